@@ -271,3 +271,20 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="KeelsonRefusedNewCertificates", severity="ticket"}', value: 1}
+
+  - name: room that is running out is a ticket, and then a page, once for the whole cluster
+    interval: 1m
+    input_series:
+      - {series: 'keelson_room_used_ratio{job="keelson", instance="n1", room="metadata"}', values: 0.6x9 0.78x9}
+      - {series: 'keelson_room_used_ratio{job="keelson", instance="n2", room="metadata"}', values: 0.6x9 0.78x9}
+      - {series: 'keelson_room_used_ratio{job="keelson", instance="n1", room="replicas"}', values: 0.59x19}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="KeelsonRoomIsShort", severity="ticket"}', value: 1}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeelsonRoomIsShort", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonRoomIsNearlyGone", severity="page"}', value: 1}

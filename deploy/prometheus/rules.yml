@@ -67,6 +67,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Partitions still work, but no stream can be created and no lost replica is rebuilt.
+      - alert: KeelsonRoomIsShort
+        expr: max by (job, room) (keelson_room_used_ratio) >= 0.6
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the room for {{ $labels.room }} is in use. `keelson audit` shows who creates streams."
+      - alert: KeelsonRoomIsNearlyGone
+        expr: max by (job, room) (keelson_room_used_ratio) >= 0.75
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the room for {{ $labels.room }} is in use. From 80%, only administrators can add streams."
       - alert: KeelsonConsumerFallsBehind
         expr: group_stream:keelson_consumer_lag:sum > 100000 and deriv(group_stream:keelson_consumer_lag:sum[10m]) > 0
         for: 15m

@@ -25,6 +25,16 @@ public final class NodeMetrics {
         "controller_leader",
         "1 if this node leads the controller.",
         () -> monitor.status().leadsController() ? 1 : 0);
+    metrics.gauge(
+        "room_used_ratio",
+        "How much of the metadata, and of the nodes' room for replicas, is in use. From 0.8 only administrators can add streams.",
+        "room",
+        () ->
+            Map.of(
+                "metadata",
+                monitor.room().metadataPercent() / 100.0,
+                "replicas",
+                monitor.room().replicasPercent() / 100.0));
     publishes(metrics, monitor.publishes());
     disk(metrics, monitor);
     partitions(metrics, monitor);

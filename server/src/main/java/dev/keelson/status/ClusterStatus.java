@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
@@ -36,6 +37,7 @@ public record ClusterStatus(
     FeatureStatus features,
     PartitionCounts partitions,
     ExposedStreams exposedToNodeLoss,
+    Room room,
     Traffic traffic,
     List<NodeView> nodes,
     List<Event> events) {
@@ -107,6 +109,7 @@ public record ClusterStatus(
       List<Placement> placements,
       RackAudit racks,
       ExposedStreams exposed,
+      Room room,
       List<NodeReport> reports) {
     int partitions = placements.size();
     var heard = new TreeMap<Integer, NodeStatus>();
@@ -164,6 +167,7 @@ public record ClusterStatus(
             awaitedDisks,
             racks,
             exposed,
+            room,
             controller != null,
             reports.stream()
                 .map(NodeReport::divergence)
@@ -181,6 +185,7 @@ public record ClusterStatus(
         features,
         counts,
         exposed,
+        room,
         Traffic.of(
             sum(heard, status -> status.traffic().messagesPerSecond()),
             sum(heard, status -> status.traffic().bytesPerSecond()),

@@ -3,6 +3,7 @@ package dev.keelson.status;
 import static dev.keelson.status.Words.count;
 
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
@@ -24,6 +25,7 @@ final class Diagnosis {
   private static final double SLOW_MILLIS = 250;
 
   private static final int MAX_DIVERGENCES = 3;
+  private static final int ROOM_NOTICE_PERCENT = 60;
   private static final Duration URGENT_EXPIRY = Duration.ofDays(7);
 
   private final List<NodeView> nodes;
@@ -39,6 +41,7 @@ final class Diagnosis {
       List<Integer> awaitedDisks,
       RackAudit racks,
       ExposedStreams exposed,
+      Room room,
       boolean hasController,
       List<String> divergences,
       boolean majorityIsLost,
@@ -87,6 +90,8 @@ final class Diagnosis {
     findSickNodes();
     findCertificates();
     findExposedStreams(exposed);
+    findLittleRoom(room.metadataPercent(), "the metadata's room");
+    findLittleRoom(room.replicasPercent(), "the nodes' room for replicas");
     findNodes(
         Health.HEALTHY,
         node -> !node.up() && node.replicas() == 0,
@@ -164,6 +169,16 @@ final class Diagnosis {
               .formatted(
                   exposed.total() == 1 ? "stream" : "streams",
                   Words.list(exposed.names(), exposed.total(), "and")));
+    }
+  }
+
+  /** The cluster stays healthy, or any user who may create streams could hold up an upgrade. */
+  private void findLittleRoom(int usedPercent, String what) {
+    if (usedPercent >= ROOM_NOTICE_PERCENT) {
+      find(
+          Health.HEALTHY,
+          "%d%% of %s is in use, and from %d%% only administrators can add streams"
+              .formatted(usedPercent, what, Room.ORDINARY_USERS_PERCENT));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.status;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
@@ -221,6 +222,10 @@ public final class NodeMonitor {
     var racks = new Racks(cluster.metadata().nodes());
     List<Placement> all = status().leadsController() ? cluster.metadata().placements() : List.of();
     return () -> RackAudit.of(racks, all);
+  }
+
+  public Room room() {
+    return Room.of(cluster.metadata());
   }
 
   public PublishStats publishes() {

@@ -5,6 +5,7 @@ import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.gossip.ClusterQuery;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
@@ -109,6 +110,7 @@ public final class StatusCollector {
           List<Topic> allTopics = topics();
           List<Placement> all = placements;
           FeatureStatus features = FeatureStatus.of(cluster.metadata());
+          Room room = monitor.room();
           var racks = new Racks(cluster.metadata().nodes());
           done.accept(
               () ->
@@ -121,6 +123,7 @@ public final class StatusCollector {
                           .toList(),
                       RackAudit.of(racks, all),
                       ExposedStreams.of(allTopics, all),
+                      room,
                       ClusterQuery.split(answers).stream().map(NodeReport::decode).toList()));
         });
   }

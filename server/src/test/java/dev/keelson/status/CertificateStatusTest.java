@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
@@ -53,6 +54,7 @@ class CertificateStatusTest {
             List.of(),
             RackAudit.of(new Racks(List.of()), List.of()),
             new ExposedStreams(0, List.of()),
+            new Room(0, 0),
             List.of(NodeReport.decode(new NodeReport(node, latencies, "").encode())));
 
     assertThat(status.health()).isEqualTo(health);

@@ -2,6 +2,7 @@ package dev.keelson.http;
 
 import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.schema.Release;
 import dev.keelson.status.ClusterStatus;
@@ -30,6 +31,7 @@ final class FakeClusterStatus {
         new FeatureStatus(2, 2, null, List.of(), List.of()),
         new ClusterStatus.PartitionCounts(16 * size, 0, 32, 0, 0, 0, 0),
         new ExposedStreams(0, List.of()),
+        new Room(1, 1),
         new Traffic(2_900L * size, 2_900_000L * size, 0, 3.1, 6.2),
         IntStream.rangeClosed(1, size).mapToObj(id -> node(id, racks, random)).toList(),
         List.of(

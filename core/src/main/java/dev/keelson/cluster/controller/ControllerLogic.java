@@ -16,6 +16,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
@@ -41,12 +42,6 @@ final class ControllerLogic {
   private static final int MAX_REPLICAS = 7;
   private static final int UNCOUNTED = -1;
 
-  /**
-   * A snapshot must fit in one record batch. This limit leaves room for nodes and receipts, which
-   * are not counted.
-   */
-  private static final long MAX_METADATA_BYTES = 6 << 20;
-
   private final MetadataDelta delta;
   private final Placer placer;
   private final FeatureLevelRules featureLevels;
@@ -55,6 +50,9 @@ final class ControllerLogic {
   private final AuditRecorder audit;
   private int nodesInService = UNCOUNTED;
   private int widestCreated;
+
+  /** The share of the cluster's {@link Room} that the command being carried out may fill. */
+  private int usablePercent = 100;
 
   ControllerLogic(
       MetadataDelta delta,
@@ -109,6 +107,7 @@ final class ControllerLogic {
       return new ControllerReply.NotNow();
     }
     int changesBefore = delta.changes().size();
+    usablePercent = submit.actor().ordinary() ? Room.ORDINARY_USERS_PERCENT : 100;
     List<Verdict> verdicts = carryOut(submit.command());
     if (delta.changes().size() > changesBefore) {
       audit.carriedOut(submit.actor(), submit.command(), verdicts);
@@ -192,7 +191,8 @@ final class ControllerLogic {
       return Verdict.INVALID_SETTINGS;
     } else if (!isAtLevelFor(topic.settings())) {
       return Verdict.FEATURE_OFF;
-    } else if (!fits(Metadata.sizeBytesOfTopic(topic.name(), topic.settings()))) {
+    } else if (!topicFits(
+        topic.settings(), Metadata.sizeBytesOfTopic(topic.name(), topic.settings()))) {
       return Verdict.TOO_LARGE;
     }
     Verdict verdict =
@@ -243,21 +243,22 @@ final class ControllerLogic {
     } else if (replicas > nodesInService()) {
       return Verdict.NOT_ENOUGH_NODES;
     }
-    if (count > Command.MAX_ITEMS || !fits(count * Metadata.sizeBytesOfPartition(replicas))) {
+    if (count > Command.MAX_ITEMS
+        || !topicFits(settings, count * Metadata.sizeBytesOfPartition(replicas))) {
       return Verdict.TOO_LARGE;
     }
     if (!placedOn.isEmpty()) {
       return hasRoomFor(placedOn) ? Verdict.DONE : Verdict.NO_CAPACITY;
     }
     // Keelson's own topics are small, and consumer groups must work in a cluster that is full.
-    return settings.internal() || new Capacity(delta, isUp).fitsNewPartitions(count, replicas)
+    return settings.internal() || capacity().fitsNewPartitions(count, replicas)
         ? Verdict.DONE
         : Verdict.NO_CAPACITY;
   }
 
   /** The nodes of each new partition, or null if one of the partitions finds no room. */
   private @Nullable List<List<Integer>> place(int count, int replicas, TopicSettings settings) {
-    var capacity = new Capacity(delta, isUp);
+    Capacity capacity = capacity();
     var placed = new ArrayList<List<Integer>>();
     boolean asChosen = true;
     while (placed.size() < count) {
@@ -291,7 +292,7 @@ final class ControllerLogic {
 
   /** Whether exactly these nodes can take a replica for each list that they are in. */
   private boolean hasRoomFor(List<List<Integer>> lists) {
-    var capacity = new Capacity(delta, isUp);
+    Capacity capacity = capacity();
     return lists.stream().allMatch(nodes -> nodes.equals(capacity.reserve(nodes)));
   }
 
@@ -341,7 +342,7 @@ final class ControllerLogic {
       return Verdict.INVALID_SETTINGS;
     } else if (!isAtLevelFor(settings)) {
       return Verdict.FEATURE_OFF;
-    } else if (growthBytes > 0 && !fits(growthBytes)) {
+    } else if (growthBytes > 0 && !topicFits(settings, growthBytes)) {
       return Verdict.TOO_LARGE;
     }
     return done(
@@ -368,7 +369,7 @@ final class ControllerLogic {
     } else if (!hasRoomFor(List.of(added))) {
       return Verdict.NO_CAPACITY;
     } else if (nodes.size() > now.slots().size()
-        && !fits(Metadata.sizeBytesOfPartition(nodes.size()))) {
+        && !topicFits(settings, Metadata.sizeBytesOfPartition(nodes.size()))) {
       return Verdict.TOO_LARGE;
     }
     widestCreated = Math.max(widestCreated, nodes.size());
@@ -523,8 +524,18 @@ final class ControllerLogic {
     return nodesInService;
   }
 
+  private Capacity capacity() {
+    return new Capacity(delta, isUp, usablePercent);
+  }
+
+  private boolean topicFits(TopicSettings settings, long bytes) {
+    long limitBytes =
+        Math.min(Room.MAX_BYTES_FOR_TOPICS, Room.MAX_METADATA_BYTES * usablePercent / 100);
+    return settings.internal() || delta.sizeBytes() + bytes <= limitBytes;
+  }
+
   private boolean fits(long bytes) {
-    return delta.sizeBytes() + bytes <= MAX_METADATA_BYTES;
+    return delta.sizeBytes() + bytes <= Room.MAX_METADATA_BYTES;
   }
 
   private Verdict done(Change change) {

@@ -210,7 +210,7 @@ public final class ClusterMember implements Cluster {
       loop.runOrFail(
           () ->
               CommandSplitter.submit(
-                  command, (part, then) -> client.submit(actor, part, then), done));
+                  actor, command, (part, then) -> client.submit(actor, part, then), done));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Verdict;
@@ -17,17 +18,24 @@ import java.util.stream.Gatherers;
 final class CommandSplitter {
   private static final int TOPICS_EACH = 500;
 
+  /**
+   * Each node stops to apply a command, and an ordinary user must not hold up others' publishes.
+   */
+  private static final int TOPICS_EACH_OF_ORDINARY_USER = 20;
+
   private CommandSplitter() {}
 
   static void submit(
+      Actor actor,
       Command command,
       BiConsumer<Command, Consumer<CommandResult>> submitOne,
       Consumer<CommandResult> done) {
-    if (!(command instanceof Command.CreateTopics create) || command.items() <= TOPICS_EACH) {
+    int topicsEach = actor.ordinary() ? TOPICS_EACH_OF_ORDINARY_USER : TOPICS_EACH;
+    if (!(command instanceof Command.CreateTopics create) || command.items() <= topicsEach) {
       submitOne.accept(command, done);
       return;
     }
-    var parts = create.topics().stream().gather(Gatherers.windowFixed(TOPICS_EACH)).toList();
+    var parts = create.topics().stream().gather(Gatherers.windowFixed(topicsEach)).toList();
     var commands = new ArrayDeque<Command>();
     parts.forEach(part -> commands.add(new Command.CreateTopics(part, create.validateOnly())));
     submitRest(commands, new ArrayList<>(), submitOne, done);

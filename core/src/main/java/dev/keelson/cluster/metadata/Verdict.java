@@ -12,13 +12,14 @@ public enum Verdict {
       "A setting is out of range, or conflicts with another or with the number of replicas."),
   NOT_ENOUGH_NODES("Too few nodes are in service for that many replicas. Add a node first."),
   NOT_DRAINED("The node is not drained. Drain it, and wait until it holds no replicas."),
-  TOO_LARGE("The request, or the cluster's metadata, would be too large. Ask for less."),
+  TOO_LARGE(
+      "The request, or the cluster's metadata, would be too large. Ask for less, or delete streams. The last fifth of the metadata is kept for administrators."),
   BEING_DELETED(
       "Nodes that held a deleted stream of that name are out of reach, and may still be serving it."
           + " Bring them back or remove them, or use another name."),
   NO_CAPACITY(
       "The nodes cannot run that many partitions. A node runs 80 replicas for each MiB of its"
-          + " --memory. Raise --memory, add nodes, or delete streams."),
+          + " --memory. Raise --memory, add nodes, or delete streams. The last fifth of each node is kept for administrators."),
   FEATURE_OFF(
       "The cluster's feature level is too low for that. Upgrade every node, and run `keelson feature raise`."),
   LEVEL_UNSUPPORTED(

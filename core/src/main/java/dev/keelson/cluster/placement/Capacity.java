@@ -23,12 +23,19 @@ import org.jspecify.annotations.Nullable;
 public final class Capacity {
   private final MetadataDelta delta;
   private final IntPredicate isAvailable;
+  private final int usablePercent;
 
   /** Replicas that {@link #reserve} has promised, and that are not in the delta yet. */
   private final Int2IntCounterMap reserved = new Int2IntCounterMap(0);
 
   /** {@code isAvailable} tells which nodes to prefer as substitutes. */
   public Capacity(MetadataDelta delta, IntPredicate isAvailable) {
+    this(delta, isAvailable, 100);
+  }
+
+  /** New replicas may fill only that share of each node. */
+  public Capacity(MetadataDelta delta, IntPredicate isAvailable, int usablePercent) {
+    this.usablePercent = usablePercent;
     this.delta = delta;
     this.isAvailable = isAvailable;
   }
@@ -123,7 +130,8 @@ public final class Capacity {
   }
 
   private int roomOn(int id) {
-    return Math.max(0, node(id).maxReplicas() - delta.partitionsOn(id) - reserved.get(id));
+    int usable = (int) ((long) node(id).maxReplicas() * usablePercent / 100);
+    return Math.max(0, usable - delta.partitionsOn(id) - reserved.get(id));
   }
 
   private List<Node> nodes() {

@@ -9,18 +9,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Quota;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.PlacementModel;
 import dev.keelson.partition.Partitions;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -233,6 +238,51 @@ class ControllerLogicTest {
 
     assertThat(rig.metadata().topics()).hasSizeGreaterThan(45_000);
     assertThat(rig.cache.snapshot().remaining()).isLessThan(Partitions.MAX_BATCH_BYTES - (1 << 20));
+  }
+
+  @Test
+  void ordinaryUserLeavesRoomForAnAdministratorWhoLeavesRoomForUsersAndGroups() {
+    var tenant = new Actor("tenant", "10.0.0.7", "kafka", 1, true);
+    fillMetadata(tenant);
+    var longSetting =
+        SettingEdit.set(TopicSetting.LEADER_REPLICATION_THROTTLED_REPLICAS, "1".repeat(999));
+    var first = rig.metadata().topics().iterator().next().id();
+
+    assertThat(rig.submit(tenant, new Command.AddPartitions(first, 9)))
+        .containsExactly(Verdict.TOO_LARGE);
+    assertThat(rig.submit(tenant, new Command.AlterSettings(first, List.of(longSetting))))
+        .containsExactly(Verdict.TOO_LARGE);
+    assertThat(rig.submit(create("scans"))).containsExactly(DONE);
+
+    fillMetadata(Actor.KEELSON);
+    assertThat(
+            rig.submit(
+                new Command.AlterQuotas(
+                    "tenant", Map.of(Quota.REQUEST_PERCENTAGE, 1.0), List.of())))
+        .containsExactly(DONE);
+    int users = 0;
+    while (rig.submit(put("user/" + users, "x".repeat(200), true)).contains(DONE)) {
+      users++;
+    }
+    assertThat(users).isGreaterThan(1000);
+    var own = new NewTopic("__own", 8, 3, new TopicSettings(-1, -1, 1_000, true));
+    assertThat(rig.submit(new Command.CreateTopics(List.of(own)))).containsExactly(DONE);
+  }
+
+  /** Creates topics until not even one with a short name fits. */
+  private void fillMetadata(Actor actor) {
+    for (int nameChars : new int[] {240, 0}) {
+      List<Verdict> verdicts = List.of();
+      while (!verdicts.contains(Verdict.TOO_LARGE)) {
+        String prefix = "x".repeat(nameChars) + rig.cache.version() + "-";
+        verdicts =
+            rig.submit(
+                actor,
+                create(IntStream.range(0, 500).mapToObj(i -> prefix + i).toArray(String[]::new)));
+        // The archiver would move these out of the metadata.
+        rig.metadata().values("").keySet().forEach(key -> rig.submit(new Command.DeleteValue(key)));
+      }
+    }
   }
 
   private Topic topic(String name) {

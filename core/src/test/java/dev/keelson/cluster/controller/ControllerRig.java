@@ -41,12 +41,19 @@ public final class ControllerRig {
   }
 
   public ControllerRequest.Submit firstSending(Command command) {
-    return new ControllerRequest.Submit(
-        random.nextLong(), cache.version(), false, command, Actor.KEELSON);
+    return firstSending(Actor.KEELSON, command);
+  }
+
+  private ControllerRequest.Submit firstSending(Actor actor, Command command) {
+    return new ControllerRequest.Submit(random.nextLong(), cache.version(), false, command, actor);
   }
 
   public List<Verdict> submit(Command command) {
-    return ((ControllerReply.Decided) decide(firstSending(command)).getFirst()).verdicts();
+    return submit(Actor.KEELSON, command);
+  }
+
+  public List<Verdict> submit(Actor actor, Command command) {
+    return ((ControllerReply.Decided) decide(firstSending(actor, command)).getFirst()).verdicts();
   }
 
   /** Decides the requests in one delta. */

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,7 +108,7 @@ public final class Exchange {
    */
   public Actor actor() {
     Objects.requireNonNull(audit, "this route is not audited").skipSuccess();
-    return audit.actor(user());
+    return audit.actor(user(), !may(new Permission.OnCluster(AclOperation.ALTER)));
   }
 
   /** Says that the request only tries a change out, so that its success is not audited. */

@@ -42,8 +42,8 @@ final class RequestAudit {
     return new RequestAudit(cluster, address, request);
   }
 
-  Actor actor(String user) {
-    return new Actor(user, address, "http", cluster.self());
+  Actor actor(String user, boolean ordinary) {
+    return new Actor(user, address, "http", cluster.self(), ordinary);
   }
 
   void denied(String user, Problem problem) {
@@ -64,7 +64,7 @@ final class RequestAudit {
     if (result != Result.DONE || !successIsRecorded) {
       String action = route.method() + " " + String.join("/", route.path());
       String why = problem == null ? "" : String.valueOf(problem.getMessage());
-      cluster.audit().report(actor(user), action, List.of(new Item(target, why, result)));
+      cluster.audit().report(actor(user, false), action, List.of(new Item(target, why, result)));
     }
   }
 }

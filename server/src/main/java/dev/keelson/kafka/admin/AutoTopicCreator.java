@@ -68,7 +68,7 @@ public final class AutoTopicCreator {
     }
     if (!topics.isEmpty()) {
       cluster.submit(
-          call.client().actorAt(cluster.self()),
+          call.actorAt(cluster.self()),
           new Command.CreateTopics(topics),
           result -> conclude(topics, result));
     }

@@ -32,7 +32,7 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
 
   @Override
   public void handle(Call call, R request) {
-    Actor actor = call.client().actorAt(cluster.self());
+    Actor actor = call.actorAt(cluster.self());
     String named = MessageFields.namesIn(request);
     boolean isTrial = MessageFields.isTrial(request);
     call.audit(

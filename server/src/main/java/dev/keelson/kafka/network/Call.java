@@ -182,6 +182,11 @@ public final class Call {
     return connection.authorizer().allows(client(), operation, type, name);
   }
 
+  /** The client, as the controller and the audit log know it. {@code node} is this node. */
+  public Actor actorAt(int node) {
+    return client().actorAt(node, !mayOnCluster(AclOperation.ALTER));
+  }
+
   public void audit(Actor actor, Auditor auditor) {
     audit = new Audit(actor, auditor);
   }

@@ -41,9 +41,8 @@ public final class ClientContext {
         : "unknown";
   }
 
-  /** The client as the audit log shows it. {@code node} is this node. */
-  public Actor actorAt(int node) {
-    return new Actor(user.equals(ANONYMOUS) ? "ANONYMOUS" : user, host(), "kafka", node);
+  Actor actorAt(int node, boolean ordinary) {
+    return new Actor(user.equals(ANONYMOUS) ? "ANONYMOUS" : user, host(), "kafka", node, ordinary);
   }
 
   /** What an API remembers of this connection, made on first use. */

@@ -1078,6 +1078,12 @@ components:
           properties:
             total: {type: integer}
             names: {type: array, items: {type: string}, description: The first 100.}
+        room:
+          type: object
+          description: How much is in use. From 80%, only administrators can add streams or partitions.
+          properties:
+            metadataPercent: {type: integer}
+            replicasPercent: {type: integer, description: Of the replicas that the nodes can run.}
         traffic: {$ref: "#/components/schemas/Traffic"}
         nodes:
           type: array
