@@ -28,5 +28,7 @@ The node that is asked says whether the user is ordinary, in a field that an ear
 | before the change | 17,659 in 18 s | 8 | 231 | 376 |
 | with the tiers | 14,093 in 15 s | 7 | 95 | 153 |
 | and 20 topics in each of an ordinary user's commands, in place of 500 | 14,048 in 36 s; in 35 s | 10; 8 | 29; 28 | 90; 56 |
+| and names checked by Kafka's loop, on a busier machine | 14,048 in 36 s | 8 | 37 | 133 |
 
-That still misses 20 ms. Part of the rest is the collector, which copied the new replicas every four seconds, for 8 to 34 ms on each node.
+That still misses 20 ms. Part of the rest is the collector, which copied the new replicas every four seconds, for 8 to 34 ms on each node. The regular expression that checked
+names had been a sixth of the samples on the asked node's loop, but any gain from replacing it was lost in the noise.

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongFunction;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     id is never used again.
  */
 public record Topic(String name, UUID id, List<Long> partitionIds, TopicSettings settings) {
-  private static final Pattern NAME = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
-
   /** Kafka's rule, so that every topic can be reached through both the Kafka protocol and HTTP. */
   public static boolean isValidName(String name) {
-    return NAME.matcher(name).matches() && !name.equals(".") && !name.equals("..");
+    return org.apache.kafka.common.internals.Topic.isValid(name);
   }
 
   public int partitions() {
