@@ -16,7 +16,7 @@ The node that is asked says whether the user is ordinary, in a field that an ear
 | shared | could one user exhaust it for good? |
 |---|---|
 | the nodes' replicas | Yes: 51,199 partitions take only half the metadata. The same 80% now applies. |
-| the audit log | Yes: each change is kept for 400 days, and nobody could shorten that. A cap by default would let a user push records out, so an administrator sets one, of 1 GB at least. |
+| the audit log | Yes, slowly: each change is kept for 400 days. A cap on its size was tried and taken out, because whoever can set the cap, or make changes under it, can push out the records of what they did. |
 | consumer groups | One user can fill the eight partitions, but an administrator can delete groups. There is no reserve. |
 | producer ids | No. They are random, and [eviction](stream-forgetting.md) takes from the partitions that have most. |
 | pending deletions | No. Each is smaller than the partition that it replaces, and counts towards the same 80%. |

@@ -3,15 +3,11 @@ package dev.keelson.status;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.AuditLog;
-import dev.keelson.cluster.Command.NewTopic;
-import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.Permission;
 import dev.keelson.sim.Simulation;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What one user can use up, and what the operator is told and can do about it. */
@@ -41,20 +37,6 @@ class RoomTest {
     assertThat(tenant.call("PUT /v1/streams/more", "{}").body())
         .contains("kept for administrators");
     assertThat(admin.call("PUT /v1/streams/scans", "{\"partitions\":4}").status()).isEqualTo(201);
-  }
-
-  @Test
-  void administratorCanLimitTheAuditLogButNotEraseIt() {
-    cluster.withTopics(
-        List.of(new NewTopic(AuditLog.TOPIC, 1, 3, new TopicSettings(-1, -1, 1_000_000, true))));
-    String patch = "PATCH /v1/streams/" + AuditLog.TOPIC;
-    String limit = "{\"retentionBytes\":1000000000}";
-
-    assertThat(tenant.call(patch, limit).status()).isEqualTo(403);
-    assertThat(admin.call(patch, "{\"retentionBytes\":1000}").body()).contains("for itself");
-    assertThat(admin.call(patch, "{\"retentionMillis\":1000}").body()).contains("for itself");
-    assertThat(admin.call(patch, limit).status()).isEqualTo(204);
-    assertThat(admin.get("/v1/audit").body()).contains("SET retention.bytes 1000000000");
   }
 
   private int grow(int total) {

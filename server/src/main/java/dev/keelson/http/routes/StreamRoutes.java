@@ -6,7 +6,6 @@ import static org.apache.kafka.common.acl.AclOperation.CREATE;
 import static org.apache.kafka.common.acl.AclOperation.DELETE;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 
-import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
@@ -111,12 +110,6 @@ public final class StreamRoutes {
 
   record CreateResponse(String name, int partitions, int replicas, boolean created) {}
 
-  /**
-   * Any user who may change something can lengthen the audit log, so an administrator may limit its
-   * size. The limit cannot be so low that it would erase recent records.
-   */
-  private static final long MIN_AUDIT_BYTES = 1_000_000_000;
-
   private final Cluster cluster;
   private final TopicLookup topics;
   private final CommandSubmitter commands;
@@ -189,26 +182,15 @@ public final class StreamRoutes {
   private void alter(Exchange exchange) {
     exchange.offLoop(
         () -> Json.read(exchange.body().bytes(), AlterRequest.class).edits(),
-        edits -> topics.find(exchange, topic -> alter(exchange, topic, edits)));
-  }
-
-  private void alter(Exchange exchange, Topic topic, List<SettingEdit> edits) {
-    TopicSettings wanted = topic.settings().with(edits);
-    if (topic.name().equals(AuditLog.TOPIC) && onlyLimitsSize(edits, wanted)) {
-      exchange.require(new Permission.OnCluster(ALTER));
-    } else {
-      TopicLookup.refuseInternal(topic);
-    }
-    requireAcceptable(wanted, topic.fewestReplicas(cluster.metadata()::placement));
-    commands.carryOut(
-        exchange,
-        new Command.AlterSettings(topic.id(), edits),
-        TopicLookup.noSuchStream(topic.name()));
-  }
-
-  private static boolean onlyLimitsSize(List<SettingEdit> edits, TopicSettings wanted) {
-    return edits.stream().allMatch(edit -> edit.setting() == TopicSetting.RETENTION_BYTES)
-        && (wanted.retentionBytes() < 0 || wanted.retentionBytes() >= MIN_AUDIT_BYTES);
+        edits ->
+            change(
+                exchange,
+                topic -> {
+                  requireAcceptable(
+                      topic.settings().with(edits),
+                      topic.fewestReplicas(cluster.metadata()::placement));
+                  return new Command.AlterSettings(topic.id(), edits);
+                }));
   }
 
   /** The controller checks again, but its verdict cannot name the setting. */
