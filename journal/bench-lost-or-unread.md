@@ -11,7 +11,10 @@ It now reports `check=INCOMPLETE expired_unread=47470 violations=0`, and the lat
 |---|---|
 | Believe any first offset that the leader names. | A node that expires data by the wrong setting would pass. |
 | Judge by the high watermark in the last fetch. | It can be older than the last acknowledgment, and Kafka gives none with `OFFSET_OUT_OF_RANGE`. |
-| **Ask with ListOffsets, and hold the answer against the stream's `retention.ms`.** | Chosen. A skipped message was saved after the last message read was due, which bounds its age without a second clock. |
+| **Ask with ListOffsets, and hold the answer against the stream's `retention.ms`.** | Chosen. The times at which messages were due bound their ages without a second clock. |
+
+The first version judged a whole skip by its oldest message, so a late consumer would have called a wiped stream expired. Now the producers keep 32 samples of offset and time for each stream.
+It also excused whatever a producer lacked after a skip. Now the missing messages are counted against the unread offsets, and any excess is lost.
 
 The price: with `retention.bytes` any age is accepted, and the offsets of a producer some of whose messages expired are no longer compared with its acknowledgments.
 

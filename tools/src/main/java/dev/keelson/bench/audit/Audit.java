@@ -1,7 +1,5 @@
 package dev.keelson.bench.audit;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.keelson.bench.job.Target;
 import dev.keelson.bench.result.Findings;
 import dev.keelson.bench.result.Findings.Violation;
@@ -19,14 +17,15 @@ import org.jspecify.annotations.Nullable;
  * that of its {@link AckedOffsets}. A consumer can be ahead of the acknowledgments only by the
  * messages in flight, so the last few digests are enough to compare at the same count.
  *
- * <p>A message that was not read is called lost only on evidence: another message has its offset,
- * the stream ends before it, or the stream starts after it although it is too young to expire.
+ * <p>A message that was not read is called lost only on evidence: more messages are missing than
+ * the stream has unread offsets, or the stream starts after a message that is too young to expire.
  */
 public final class Audit {
   private static final int DIGESTS_KEPT = AckedOffsets.MAX_IN_FLIGHT + 1;
 
   private final Target target;
   private final Payloads payloads;
+  private final RecentAcks recentAcks;
   private final Findings findings;
   private final int[] nextSequences;
   private final long[] digests;
@@ -38,15 +37,18 @@ public final class Audit {
   private final BitSet partlyRead = new BitSet();
 
   private long nextOffset;
-  private long skippedTo = -1;
-  private long endOffset = -1;
+  private long endOffset = Long.MAX_VALUE;
+
+  /** The offsets that were skipped, less the messages that later sequence numbers put in them. */
+  private long spareSkippedOffsets;
 
   /** Every message that is still unread was saved after this time. */
   private long latestDueNanos;
 
-  public Audit(Target target, Payloads payloads, Findings findings) {
+  public Audit(Target target, Payloads payloads, RecentAcks recentAcks, Findings findings) {
     this.target = target;
     this.payloads = payloads;
+    this.recentAcks = recentAcks;
     this.findings = findings;
     this.nextSequences = new int[target.producers()];
     this.digests = new long[target.producers() * DIGESTS_KEPT];
@@ -75,6 +77,7 @@ public final class Audit {
     latestDueNanos = Math.max(latestDueNanos, Payloads.dueNanos(message));
     if (sequence > expected && resuming.get(producer)) {
       partlyRead.set(producer);
+      spareSkippedOffsets -= sequence - expected;
     } else if (sequence != expected) {
       report(
           sequence < expected ? Violation.DUPLICATED : Violation.OUT_OF_ORDER,
@@ -94,21 +97,23 @@ public final class Audit {
 
   /** The leader says that the stream now starts here. Skips whatever is unread before that. */
   public void startsAt(long offset, long nowNanos) {
-    long skipped = offset - nextOffset;
-    if (skipped <= 0) {
+    if (offset <= nextOffset) {
       return;
     }
-    if (NANOSECONDS.toMillis(nowNanos - latestDueNanos) >= target.keptMillis()) {
-      findings.countExpired(skipped);
-    } else {
+    long firstYoung =
+        recentAcks.isYoung(latestDueNanos, nowNanos)
+            ? nextOffset
+            : Math.clamp(recentAcks.firstYoungOffset(nowNanos), nextOffset, offset);
+    findings.countExpired(firstYoung - nextOffset);
+    if (firstYoung < offset) {
       report(
           Violation.LOST,
-          skipped,
+          offset - firstYoung,
           "offsets %d to %d are gone, and were too young to expire"
-              .formatted(nextOffset, offset - 1));
+              .formatted(firstYoung, offset - 1));
     }
+    spareSkippedOffsets += offset - nextOffset;
     nextOffset = offset;
-    skippedTo = offset;
     resuming.set(0, nextSequences.length);
   }
 
@@ -119,20 +124,14 @@ public final class Audit {
 
   /** Ends the audit, once the producers have stopped and the consumer has read all that it can. */
   public void finish(List<AckedOffsets> byProducer) {
+    long missing = -spareSkippedOffsets;
+    long ackedEnd = 0;
     for (int producer = 0; producer < byProducer.size(); producer++) {
       AckedOffsets acked = byProducer.get(producer);
       int read = nextSequences[producer];
-      if (read < acked.count() && acked.highestOffset() < skippedTo) {
-        continue; // These messages were counted when they were skipped.
-      }
-      if (read < acked.count() && mayLieAhead(acked)) {
-        findings.countStalled(acked.count() - read);
-      } else if (read < acked.count()) {
-        report(
-            Violation.LOST,
-            acked.count() - read,
-            "producer %d had %d messages acknowledged, but only %d could be read"
-                .formatted(producer, acked.count(), read));
+      ackedEnd = Math.max(ackedEnd, acked.offsetsKnown() ? acked.highestOffset() + 1 : endOffset);
+      if (read < acked.count()) {
+        missing += acked.count() - read;
       } else if (acked.offsetsKnown()
           && !partlyRead.get(producer)
           && digests[slot(producer, acked.count())] != acked.digest()) {
@@ -142,13 +141,12 @@ public final class Audit {
             "producer %d was told other offsets than its messages have".formatted(producer));
       }
     }
-  }
-
-  /** Whether the producer's last message may be in the part of the stream that is unread. */
-  private boolean mayLieAhead(AckedOffsets acked) {
-    boolean readPastIt = acked.offsetsKnown() && acked.highestOffset() < nextOffset;
-    return !readPastIt
-        && (endOffset < 0 || Math.max(nextOffset, acked.highestOffset()) < endOffset);
+    long unreadOffsets = Math.max(0, Math.min(ackedEnd, endOffset) - nextOffset);
+    findings.countStalled(Math.clamp(missing, 0, unreadOffsets));
+    long lost = missing - unreadOffsets;
+    if (lost > 0) {
+      report(Violation.LOST, lost, lost + " acknowledged messages are not in the stream");
+    }
   }
 
   private static int slot(int producer, int count) {

@@ -3,6 +3,7 @@ package dev.keelson.bench.load;
 import dev.keelson.bench.audit.AckedOffsets;
 import dev.keelson.bench.audit.Audit;
 import dev.keelson.bench.audit.Payloads;
+import dev.keelson.bench.audit.RecentAcks;
 import dev.keelson.bench.job.KnownLeader;
 import dev.keelson.bench.job.Target;
 import dev.keelson.bench.result.Findings.Violation;
@@ -30,13 +31,13 @@ final class ConsumerPosition {
   private int leaderChanges;
   private boolean countsLeaderChanges;
 
-  ConsumerPosition(ClientLoop loop, Target target, boolean live) {
+  ConsumerPosition(ClientLoop loop, Target target, RecentAcks recentAcks, boolean live) {
     this.measurements = loop.measurements();
     this.target = target;
     this.topicId = Uuid.fromString(target.topicId());
     this.exposure = loop.job().exposure(target);
     this.live = live;
-    this.audit = new Audit(target, loop.payloads(), measurements.findings());
+    this.audit = new Audit(target, loop.payloads(), recentAcks, measurements.findings());
     this.leader = target.leader();
     this.validatedEpoch = leader.epoch();
   }
@@ -97,6 +98,9 @@ final class ConsumerPosition {
   }
 
   void finishAudit(List<AckedOffsets> acked) {
+    if (unread(acked) == 0) {
+      audit.endsAt(offset());
+    }
     audit.finish(acked);
   }
 

@@ -1,5 +1,8 @@
 package dev.keelson.bench.load;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.bench.audit.RecentAcks;
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.Target;
 import java.util.HashMap;
@@ -29,12 +32,22 @@ final class LoadConsumer {
   private final Map<ConsumerPosition, Object> relocations = new HashMap<>();
   private final Map<Broker, Fetcher> fetchers = new HashMap<>();
 
-  LoadConsumer(ClientLoop loop, LeaderLookup leaders, List<Target> targets, Mode mode) {
+  LoadConsumer(
+      ClientLoop loop,
+      LeaderLookup leaders,
+      List<Target> targets,
+      Map<Integer, RecentAcks> recentAcks,
+      Mode mode) {
     this.loop = loop;
     this.leaders = leaders;
     this.mode = mode;
     this.positions =
-        targets.stream().map(t -> new ConsumerPosition(loop, t, mode == Mode.LIVE)).toList();
+        targets.stream()
+            .map(
+                t ->
+                    new ConsumerPosition(
+                        loop, t, requireNonNull(recentAcks.get(t.index())), mode == Mode.LIVE))
+            .toList();
   }
 
   void start() {

@@ -5,6 +5,7 @@ import static dev.keelson.bench.audit.AckedOffsets.OFFSET_UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.bench.audit.AckedOffsets;
+import dev.keelson.bench.audit.RecentAcks;
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.KnownLeader;
 import dev.keelson.bench.job.Target;
@@ -36,6 +37,7 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   private final ClientLoop loop;
   private final LeaderLookup leaders;
   private final Target target;
+  private final RecentAcks recentAcks;
   private final int stream;
   private final byte[] topic;
   private final int number;
@@ -70,10 +72,12 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   /**
    * @param number which of the stream's producers this is
    */
-  LoadProducer(ClientLoop loop, LeaderLookup leaders, Target target, int number) {
+  LoadProducer(
+      ClientLoop loop, LeaderLookup leaders, Target target, RecentAcks recentAcks, int number) {
     this.loop = loop;
     this.leaders = leaders;
     this.target = target;
+    this.recentAcks = recentAcks;
     this.stream = target.index();
     this.topic = target.topic().getBytes(UTF_8);
     this.number = number;
@@ -245,6 +249,7 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
 
   private void saved(int sequence, long offset) {
     loop.measurements().acknowledged(exposure, dueNanos[sequence % MAX_IN_FLIGHT]);
+    recentAcks.add(offset, dueNanos[sequence % MAX_IN_FLIGHT]);
     offsets[sequence % MAX_IN_FLIGHT] = offset;
     while (acked.count() < nextSequence && offsets[acked.count() % MAX_IN_FLIGHT] != UNANSWERED) {
       acked = acked.and(offsets[acked.count() % MAX_IN_FLIGHT]);

@@ -34,6 +34,7 @@ class AuditTest {
 
   private final Payloads payloads = new Payloads(42, Sizes.USUAL);
   private final Findings findings = new Findings();
+  private final RecentAcks recentAcks = new RecentAcks(KEPT_MILLIS);
   private final Audit audit =
       new Audit(
           new Target(
@@ -47,6 +48,7 @@ class AuditTest {
               1,
               2),
           payloads,
+          recentAcks,
           findings);
   private final List<byte[]> log = new ArrayList<>();
   private final List<AckedOffsets> acked = Arrays.asList(AckedOffsets.NONE, AckedOffsets.NONE);
@@ -123,6 +125,35 @@ class AuditTest {
     readUpTo(40);
     audit.startsAt(START + 70, OLD_ENOUGH_NANOS / 2);
     assertThat(readAll()).isEqualTo(Map.of(LOST, 30L));
+  }
+
+  @Test
+  void youngMessagesThatGoWithOldOnesAreLost() {
+    // One message every 200 ms, of which the last 24 are younger than the retention.
+    for (int i = 0; i < MESSAGES; i++) {
+      recentAcks.add(START + i, i * 200_000_000L);
+    }
+    audit.startsAt(START + 90, MESSAGES * 200_000_000L);
+    assertThat(readAll()).isEqualTo(Map.of(LOST, 14L));
+    assertThat(findings.expiredUnread()).isEqualTo(76);
+  }
+
+  @Test
+  void lossThatWasReadPastIsNotHiddenByALaterExpiry() {
+    log.set(MESSAGES - 1, message(STREAM, 0, MESSAGES / 2));
+    acknowledge(0, START + MESSAGES - 1);
+    acknowledge(0, START + MESSAGES);
+    readUpTo(MESSAGES);
+    audit.startsAt(START + MESSAGES + 1, OLD_ENOUGH_NANOS);
+    audit.finish(acked);
+    assertThat(findings.violations()).isEqualTo(Map.of(LOST, 1L));
+  }
+
+  @Test
+  void lossJustAfterWhatExpiredIsFound() {
+    log.remove(40);
+    audit.startsAt(START + 40, OLD_ENOUGH_NANOS);
+    assertThat(readAll()).isEqualTo(Map.of(LOST, 1L));
   }
 
   @Test
