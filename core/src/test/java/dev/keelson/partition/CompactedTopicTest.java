@@ -5,6 +5,7 @@ import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.clients.PublishAssert.assertThat;
 import static dev.keelson.sim.clients.SimBatches.keyed;
@@ -90,6 +91,45 @@ class CompactedTopicTest {
   }
 
   @Test
+  void rebuildThatACommitNeedsPassesOverAPeerWhoseDiskHasFrozen() {
+    SimNode absent = pauseAFollowerThatIsBehindTheRetainedData();
+    SimNode leader = cluster.leaderOf("parcels");
+    absent.resume();
+    awaitSnapshotOn(absent);
+
+    leader.disk().freeze();
+
+    assertThatAPublishIsSavedWithin(seconds(1));
+  }
+
+  @Test
+  void rebuildThatACommitNeedsDoesNotAskAPeerWhoseHeartbeatsShowAFrozenDisk() {
+    SimNode absent = pauseAFollowerThatIsBehindTheRetainedData();
+    cluster.leaderOf("parcels").disk().freeze();
+    cluster.publish("parcels", keyed(1) + "waits for the frozen disk");
+    cluster.runFor(millis(500));
+
+    absent.resume();
+    awaitSnapshotOn(absent);
+
+    assertThatAPublishIsSavedWithin(millis(300));
+  }
+
+  @Test
+  void rebuildThatACommitNeedsGoesOnAsSoonAsItsOwnDiskThaws() {
+    SimNode absent = pauseAFollowerThatIsBehindTheRetainedData();
+    absent.resume();
+    awaitSnapshotOn(absent);
+    absent.disk().freeze();
+    cluster.runFor(seconds(5));
+
+    absent.disk().thaw();
+    cluster.leaderOf("parcels").disk().freeze();
+
+    assertThatAPublishIsSavedWithin(seconds(1));
+  }
+
+  @Test
   void moveCopiesTheRetainedDataBeforeTheOldReplicaGoes() {
     writeAll("loaded");
     writeAll("delivered");
@@ -158,6 +198,26 @@ class CompactedTopicTest {
     makeLeader(wiped);
 
     assertThat(cluster.readAll("parcels")).containsAll(all("loaded")).containsAll(all("delivered"));
+  }
+
+  private SimNode pauseAFollowerThatIsBehindTheRetainedData() {
+    SimNode absent = cluster.followersOf("parcels").getFirst();
+    absent.host().isolate();
+    writeAll("loaded");
+    cluster.runFor(seconds(40));
+    absent.pause();
+    absent.host().rejoin();
+    return absent;
+  }
+
+  private void awaitSnapshotOn(SimNode node) {
+    assertThat(cluster.runUntil(logOn(node)::lacksRetainedData, seconds(5))).isTrue();
+  }
+
+  private void assertThatAPublishIsSavedWithin(long nanos) {
+    Publish publish = send(sequence, keyed(0) + "new");
+    assertThat(publish).isSaved();
+    assertThat(publish.waitNanos()).isLessThan(nanos);
   }
 
   /** Leaves the node as the only one that can be elected, and then has the leader fail. */

@@ -1,6 +1,7 @@
 package dev.keelson.store.compaction;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The disk thread on which all retained data is written, with its memory and its pace. */
 final class CleanerThread {
+  /**
+   * A step that took longer has met a stall of the disk. That stall is over, and a commit may be
+   * waiting for the replica that is being rebuilt.
+   */
+  private static final long LONGEST_REST_NANOS = Nanos.millis(200);
 
   final StoreSettings settings;
   final SegmentFiles files;
@@ -40,7 +46,10 @@ final class CleanerThread {
    * most, and the slower the disk gets, the less is asked of it.
    */
   <T> void step(DiskWorkers.Task<T> task, Consumer<T> done) {
-    worker.time(task, (result, tookNanos) -> loop.schedule(tookNanos, () -> done.accept(result)));
+    worker.time(
+        task,
+        (result, tookNanos) ->
+            loop.schedule(Math.min(tookNanos, LONGEST_REST_NANOS), () -> done.accept(result)));
   }
 
   /** Only inside a step. The map that was made before this one can no longer be used. */
