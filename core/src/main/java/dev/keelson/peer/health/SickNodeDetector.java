@@ -67,6 +67,7 @@ public final class SickNodeDetector {
   private @Nullable Sickness sickness;
   private long unaccusedForNanos;
   private long settledForNanos;
+  private long sinceNewReplicaNanos;
   private int mostPeers;
   private long accusedForNanos;
   private double ownStallShare;
@@ -171,13 +172,12 @@ public final class SickNodeDetector {
             * Math.min(1, elapsedNanos / (double) OWN_STALLS_AVERAGED_OVER_NANOS);
     settledForNanos = verdicts.size() > mostPeers ? 0 : settledForNanos + tickNanos;
     mostPeers = Math.max(mostPeers, verdicts.size());
+    sinceNewReplicaNanos += tickNanos;
 
     boolean accused = isAccused(verdicts);
     accusedForNanos = Math.max(0, accusedForNanos + (accused ? tickNanos : -tickNanos));
     if (accused
-        && (sickness != null
-            || settledForNanos > WARM_UP_NANOS
-            || accusedForNanos > PATIENCE_WHILE_UNSETTLED_NANOS)) {
+        && (sickness != null || isSettled() || accusedForNanos > PATIENCE_WHILE_UNSETTLED_NANOS)) {
       accusedForNanos = 0;
       sickness = guessSickness(peers);
       unaccusedForNanos = 0;
@@ -188,9 +188,18 @@ public final class SickNodeDetector {
     }
   }
 
+  /**
+   * New replicas cost CPU, so they excuse only a node whose own ticks are late. A cluster that
+   * forms can also swamp a node's network, which the node's ticks do not show.
+   */
+  private boolean isSettled() {
+    return settledForNanos > WARM_UP_NANOS
+        && (sinceNewReplicaNanos > WARM_UP_NANOS || ownStallShare <= MILD_SHARE);
+  }
+
   /** The node has been given a new replica. */
   public void unsettle() {
-    settledForNanos = 0;
+    sinceNewReplicaNanos = 0;
   }
 
   private Sickness guessSickness(List<RoundTrips> peers) {

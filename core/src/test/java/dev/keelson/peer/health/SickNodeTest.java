@@ -123,6 +123,17 @@ class SickNodeTest {
   }
 
   @Test
+  void newReplicaDoesNotExcuseHeavyLoss() {
+    OpenLoad load = warmLoad(6, 1_500);
+    load.cluster.withStream("new");
+    SimNode sick = load.cluster.leaderOf("new");
+
+    Fault.HEAVY_LOSS.begin(sick);
+
+    assertThat(load.cluster.runUntil(sick.core().partitions()::isSick, seconds(2))).isTrue();
+  }
+
+  @Test
   void mildLossDoesNotKeepItsStreamsSlow() {
     OpenLoad load = warmLoad(6, 3_000);
     SimNode sick = load.cluster.node(2);
