@@ -53,6 +53,12 @@ public final class FaultsInForce {
     /**
      * The nodes to which the present process has been connected for {@code ACQUAINTED_AFTER_NANOS}.
      */
+    final BitSet reached = new BitSet();
+
+    /**
+     * The nodes that have been reached since the last mount, and had a link to this one. A node
+     * links only to peers that it knows of and needs, and saves which of them it has heard.
+     */
     final BitSet heard = new BitSet();
 
     boolean healthy;
@@ -159,7 +165,7 @@ public final class FaultsInForce {
     return of(node).remounted;
   }
 
-  /** Whether the node's present process has heard the other node, or can do so now. */
+  /** Whether the node has heard the other node since its last mount, or can do so now. */
   public boolean canHaveHeard(SimNode node, SimNode other) {
     return of(node).heard.get(other.id()) || steadyForNanos(node, other) >= 0;
   }
@@ -176,7 +182,10 @@ public final class FaultsInForce {
         sinceNanos[other.id()] =
             steady ? Math.min(sinceNanos[other.id()], simulation.nanos()) : NEVER;
         if (steadyForNanos(node, other) >= ACQUAINTED_AFTER_NANOS) {
-          machine.heard.set(other.id());
+          machine.reached.set(other.id());
+          if (node.equals(other) || node.isLinkedToProcess(other.processId())) {
+            machine.heard.set(other.id());
+          }
         }
       }
       if (machine.remounted) {
@@ -212,16 +221,18 @@ public final class FaultsInForce {
       mendedAtNanos = restarted || healthy ? changedAtNanos : mendedAtNanos;
     }
     if (restarted) {
-      machine.heard.clear();
+      machine.reached.clear();
       interrupted(node);
     }
     if (machine.tamperings != node.tamperings()) {
       machine.suspect = machine.incarnation;
-      machine.heard.clear();
+      machine.reached.clear();
       interrupted(node);
     }
-    machine.remounted |=
-        machine.powerCuts != node.powerCuts() || machine.tamperings != node.tamperings();
+    if (machine.powerCuts != node.powerCuts() || machine.tamperings != node.tamperings()) {
+      machine.remounted = true;
+      machine.heard.clear();
+    }
     Integer incarnation = node.promises.incarnation();
     if (incarnation != null) {
       machine.incarnation = incarnation;
@@ -241,13 +252,15 @@ public final class FaultsInForce {
       return;
     }
     long waitNanos = simulation.setup.restartWaitNanos + ACQUAINTED_AFTER_NANOS;
-    if (machine.heard.cardinality() == simulation.nodes().size()) {
-      machine.remounted = false;
+    if (machine.reached.cardinality() == simulation.nodes().size()) {
       machine.suspect = null;
-    } else if (machine.suspect == null) {
+    }
+    if (machine.suspect == null) {
       machine.remounted =
-          simulation.nodes().stream()
-              .noneMatch(other -> !other.equals(node) && steadyForNanos(node, other) >= waitNanos);
+          machine.heard.cardinality() < simulation.nodes().size()
+              && simulation.nodes().stream()
+                  .noneMatch(
+                      other -> !other.equals(node) && steadyForNanos(node, other) >= waitNanos);
     }
   }
 
