@@ -10,7 +10,7 @@ final class PreCandidate implements Role {
   private final long proposedTerm;
   private final Set<Long> granted = new HashSet<>();
   private final Set<Long> answered = new HashSet<>();
-  private final long retryAtNanos;
+  private long retryAtNanos;
 
   PreCandidate(Raft raft, long proposedTerm, long retryAtNanos) {
     this.raft = raft;
@@ -38,6 +38,14 @@ final class PreCandidate implements Role {
     granted.add(voter);
     if (raft.election.hasWonPreVote(granted::contains)) {
       raft.election.campaign();
+    }
+  }
+
+  /** A member that has just come within reach has not been asked, so the back-off ends. */
+  @Override
+  public void onLinkChanged(long member) {
+    if (raft.host.isReachable(member)) {
+      retryAtNanos = raft.host.nanos();
     }
   }
 

@@ -47,6 +47,45 @@ class HealthyMajorityTest {
     assertThatWritesGoOn(producer);
   }
 
+  /** The leader has no use for its links to nodes that only forward, or relay, publishes. */
+  @Test
+  void stallOfALinkThatOnlyThePeerWantsRevealsTheLossOfLargePacketsOnAllLinks() {
+    cluster = Simulation.ofNodes(16).withStream("scans");
+    cluster.runFor(seconds(15));
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode stranger =
+        cluster.nodes().stream()
+            .filter(node -> node != leader && !leader.core().peers().isUp(node.id()))
+            .findFirst()
+            .orElseThrow();
+    cluster.await("a link", cluster.publish(stranger, "scans", "small")::isSaved);
+
+    leader.loseLargePackets();
+    cluster.publish(stranger, "scans", "x".repeat(MESSAGE_BYTES));
+    cluster.await("the stall", () -> !leader.core().peers().isUp(stranger.id()));
+    cluster.runFor(millis(750));
+
+    assertThat(leader.core().peers().up()).isEmpty();
+  }
+
+  @Test
+  void electionThatHasLongGoneUnansweredEndsAsSoonAsAVoterIsLinked() {
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode first = cluster.followersOf("scans").getFirst();
+    SimNode second = cluster.followersOf("scans").getLast();
+    first.cutFrom(second);
+    // The leader's node is in reach, but its replica is gone and answers nothing.
+    leader.wipe();
+    leader.start();
+    cluster.runFor(seconds(5));
+
+    cluster.network().heal();
+    cluster.await("the link", () -> first.core().peers().isUp(second.id()));
+    cluster.runFor(millis(60));
+
+    assertThat(cluster.currentLeaderOf(cluster.partitionOf("scans"))).isIn(first, second);
+  }
+
   @Test
   void writesGoOnWhenTheLeadersDiskIsFrozenAndSoAreHalfOfItsPeers() {
     cluster = Simulation.ofNodes(5).withStream("scans").withStreams("other", 10);

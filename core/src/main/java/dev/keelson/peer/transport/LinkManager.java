@@ -158,9 +158,10 @@ public final class LinkManager {
   }
 
   /**
-   * After a link has been lost, sends a large message each way on all the others. A fault that
-   * drops large packets may affect those links too, and would go unnoticed while they carry only
-   * small messages. The probe finds it on all links at once, rather than on one after another.
+   * After a link that either end wanted has been lost, sends a large message each way on all the
+   * others. A fault that drops large packets may affect those links too, and would go unnoticed
+   * while they carry only small messages. The probe finds it on all links at once, rather than on
+   * one after another.
    */
   public void probeIfDue() {
     if (!probeDue) {
@@ -223,7 +224,7 @@ public final class LinkManager {
       link.close();
       table.setLink(peer, null);
       identity.onLinkDown(peer.node());
-      probeDue |= peer.isWanted(loop.nanos());
+      probeDue |= peer.isWanted(loop.nanos()) || link.lastHeartbeat().wanted();
       rpc.abandon(peer);
       listeners.forEach(listener -> listener.down(peer.node()));
     }
