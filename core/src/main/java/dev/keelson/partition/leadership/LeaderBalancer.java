@@ -321,7 +321,7 @@ public final class LeaderBalancer {
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
     if (own == Fitness.SICK) {
       // If the load is what makes nodes sick, it must not go round and round among them.
-      return theirs == Fitness.FIT;
+      return links.hasRelapsed() ? theirs == Fitness.FIT : theirs.canLead();
     }
     return theirs.canLead()
         || (theirs == Fitness.SICK && (own == Fitness.FULL || links.health().isMemoryShort()))

@@ -65,6 +65,7 @@ public final class SickNodeDetector {
 
   private final HoldDown holdDown = new HoldDown(false);
   private @Nullable Sickness sickness;
+  private boolean relapsed;
   private long unaccusedForNanos;
   private long settledForNanos;
   private long sinceNewReplicaNanos;
@@ -179,6 +180,7 @@ public final class SickNodeDetector {
     if (accused
         && (sickness != null || isSettled() || accusedForNanos > PATIENCE_WHILE_UNSETTLED_NANOS)) {
       accusedForNanos = 0;
+      relapsed = sickness == null ? holdDown.holds() : relapsed;
       sickness = guessSickness(peers);
       unaccusedForNanos = 0;
       holdDown.onUnwell();
@@ -215,6 +217,11 @@ public final class SickNodeDetector {
   /** Null unless the node is sick. */
   public @Nullable Sickness sickness() {
     return sickness;
+  }
+
+  /** Whether the latest sickness began during the hold-down for an earlier sickness. */
+  public boolean hasRelapsed() {
+    return relapsed;
   }
 
   Fitness fitness() {

@@ -162,6 +162,11 @@ public final class Links implements Peers {
     return sickNode.sickness();
   }
 
+  /** See {@link SickNodeDetector#hasRelapsed}. */
+  public boolean hasRelapsed() {
+    return sickNode.hasRelapsed();
+  }
+
   /** See {@link PeerTable#mayJustHaveFailed}. */
   public boolean mayJustHaveFailed(int node, long sinceNanos) {
     return table.mayJustHaveFailed(node, sinceNanos);

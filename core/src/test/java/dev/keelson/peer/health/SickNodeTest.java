@@ -134,6 +134,39 @@ class SickNodeTest {
   }
 
   @Test
+  void sickNodeGivesWayToFollowersThatHaveJustRestarted() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    cluster.runFor(seconds(16));
+    SimNode sick = cluster.leaderOf("scans");
+    for (SimNode follower : cluster.followersOf("scans")) {
+      follower.restart();
+      cluster.runFor(seconds(1));
+    }
+    assertThat(cluster.leaderOf("scans")).isSameAs(sick);
+
+    Fault.DISTANCE.begin(sick);
+    cluster.await("the verdict", sick.core().partitions()::isSick);
+    cluster.runFor(millis(300));
+
+    assertThat(cluster.leaderOf("scans")).isNotSameAs(sick);
+  }
+
+  @Test
+  void faultThatFollowsTheLeaderDoesNotMoveItRoundAndRound() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    cluster.runFor(seconds(16));
+
+    for (int second = 0; second < 600; second++) {
+      cluster.nodes().forEach(Fault::end);
+      Fault.DISTANCE.begin(cluster.leaderOf("scans"));
+      cluster.runFor(seconds(1));
+    }
+
+    // Ten minutes hold six doubling hold-downs, and each allows one round of the three nodes.
+    assertThat(cluster.electionsOf("scans")).isBetween(2, 30);
+  }
+
+  @Test
   void mildLossDoesNotKeepItsStreamsSlow() {
     OpenLoad load = warmLoad(6, 3_000);
     SimNode sick = load.cluster.node(2);
