@@ -33,7 +33,7 @@ All figures are from `SickNodeTest`, in the simulator. "Starved" is an hour of f
   with version 5. That one hour was not looked into. The price is that on a noisy fleet a mild fault must be less mild to be found.
 
 A node that relapses every minute for an hour moves a partition at most seven times. A sick node gives only to fit followers, so a load that makes any leader
-sick stops going round as their hold-downs grow.
+sick stops going round as their hold-downs grow. (That rule, and the allowance for new replicas below, were [later narrowed](simulator-bugs.md#a-leader-that-loses-packets).)
 
 **Followers do not depose a sick leader in a step of its own.** It obeys its peers' figures in the same code that sends its heartbeats, so one that cannot do the
 first falls silent and is replaced. The test has such cases: 30% loss, stalls of 400 ms, and 120 ms of delay.

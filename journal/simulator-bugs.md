@@ -91,7 +91,48 @@ With 22 and 23 fixed too, seeds 1 to 100,000 pass at d21c4d1, at 722b7ed and at 
 Of 100,000 seeds at e4ac893, 23 failed. All were a healthy majority that saved nothing for 2 to 4 s; none broke a rule of safety.
 
 In the six that were traced first, a replica of a compacted partition was being rebuilt, and a commit needed it. It asked a peer whose disk was frozen, and waited 3 s
-before it tried the other. It now passes over a peer whose heartbeats show a stalled disk, and gives the first try 400 ms. With that, 17 of the 23 pass. It has no scripted test yet.
+before it tried the other. It now passes over a peer whose heartbeats show a stalled disk, and gives the first try 400 ms. With that, 17 of the 23 pass.
+Held by two tests in `CompactedTopicTest`, in which a publish waits 3.05 s and 3.07 s with the fix taken out.
 
-**Six are open**, and were not understood: 13600, 43621, 60496, 66562, 73032 and 97490. In three of them a node's links are found to have stalled one after another, about
-0.7 s apart, where the probe should find them all at once. In 73032 two nodes restart while a connection is stalled, and no leader is elected for 3 s.
+The other six still failed at d45f545. They had six causes, one of them in the check. To find them, the traces were given every Raft message, every change of a link and every request of the copier.
+
+| # | seed, at d45f545 | what broke | cause | fix |
+|---|---|---|---|---|
+| 24 | 13600 | `PROGRESS`: a replica that a commit needed stayed half rebuilt | The thread that writes retained data rests after each step for as long as the step took. One step met a freeze of 5.3 s, so the rebuild stood still for 5.3 s more, on a healthy disk. | A rest lasts 200 ms at most. Held by `CompactedTopicTest`, where a publish waited 5.0 s. |
+| 25 | 43621 | `PROGRESS`: a leader that lost all large packets found its stalled links one at a time | A node probed its other links only after losing a link that it wanted itself. The first two to stall were wanted only by the peers, which were forwarding a publish. | A link that either end wanted counts. Held by `HealthyMajorityTest`. |
+| 26 | 73032 | `PROGRESS`: no leader for 3 s | A handshake between the only two voters stalled, and timed out after 2 s. Their pre-votes had gone unanswered meanwhile, and had backed off to a second. The new link did not end the back-off. | A pre-candidate asks again at its next tick when a member comes within reach. Held by `HealthyMajorityTest`. |
+| 27 | 60496 and 66562 | `PROGRESS`: a leader that lost 19% or 29% of its packets went on leading | It had been given a replica in the last 5 s, which excused any lateness. In 60496 it lost an election, and was handed the partition back. | New replicas excuse only a node whose own ticks are late. Held by `SickNodeTest`. |
+| 28 | 66562, with 27 fixed | The leader was found sick, and still led | A sick node handed off only to a fit follower. One follower had lately restarted, and the other had lately been sick. | A recovering follower will do, unless the sick node has relapsed. Held by `SickNodeTest`. |
+
+Each test was seen to fail without its fix. Each seed passes at d45f545 with only its own fixes, but that proves little if a fix changes the run before the fault. The fixes for 24
+and 26 do, so they were also tried switched on only for the failing moment. The replica of 13600 was then rebuilt 0.24 s after the thaw, and 73032 had a leader 0.53 s after the link.
+With 27 fixed, 66562 passed by luck: a late answer got through. Only its trace showed 28.
+
+We first read 60496 and 66562 as the same bug as 43621, because links stalled one after another in all three. In those two no large packet was to blame, and a probe could not have helped.
+
+**In 97490 the check was wrong.** It took a remounted node to have heard every node that was in reach for 3 s. But node 6 was new, and could not register while the controller had no leader, so
+node 5 had no address for it. Node 6 was paused 72 ms before its registration was committed, and the next change placed a partition on both. Node 5 then
+waited for node 6, [as it must](../docs/guarantees.md#after-a-restart). The check now counts a peer as heard only if it also had a link to the node, or was in the node's metadata for those 3 s (`FaultsInForceTest`).
+Our first correction counted only links. That would have excused a node that fails to link to peers that it knows, which was [an earlier bug](simulator-liveness.md).
+
+### A leader that loses packets
+
+The leader of a new stream loses packets, and every other node takes 10 publishes a second for the stream. Each row has 200 simulated runs.
+
+| nodes, loss | median time until another node leads: before | with 27 fixed | runs with a wait of over 2 s: before | with 27 fixed | longest wait: before | with 27 fixed |
+|---|---|---|---|---|---|---|
+| 3, 15% | 4.6 s | 1.2 s | 0 | 0 | 1.9 s | 1.3 s |
+| 6, 15% | 4.6 s | 1.1 s | 2 | 0 | 2.1 s | 1.6 s |
+| 3, 30% | 1.4 s | 1.3 s | 12 | 7 | 2.7 s | 2.7 s |
+| 6, 30% | 1.3 s | 1.1 s | 47 | 12 | 4.2 s | 2.8 s |
+
+**So at 30% loss a wait can still pass the 2 s that the check allows**, and a long search may meet that. It takes 0.85 s to tell a sick node from one stall, and the hand-off and the
+answers that are under way must then cross the same bad links. A node that has just started or gained peers is also still excused. Three other changes were tried and dropped:
+
+| change | result |
+|---|---|
+| Excuse no node whose ticks are on time, even while a cluster forms. | In `MassStartTest` a seed whose network was swamped was found sick, and the controller moved. |
+| End every excuse when the node loses a link. | The same: a swamped seed loses links too. |
+| Call a link stalled when it is 500 ms behind, though a few bytes still arrive. | Of 400 runs at 30% loss, 12 had a wait of over 2 s, against 17. That is too little for another rule. |
+
+The fix for 28 has a price. When a fault follows the leader from node to node for ten minutes, the partition has 26 elections, where it had 19.

@@ -105,6 +105,7 @@ These seeds fail at d6bac0a. The first two causes are fixed, and the third is no
   partition: all of them in a cluster of up to 12, and otherwise those of its copysets (`RestartWaitTest`). Linking to every node of a thousand would make
   a million links after a power cut. The crashed node's refusal of a connection is [no evidence](peer-restart-rule.md) about this node's disk, so that could
   not be used. A larger cluster can still meet the wait, if it has no copysets yet or revises them just then.
+  So can any cluster, for a node that registers and fails at the same moment ([97490](simulator-bugs.md#after-lanes-sick-nodes-and-compaction)).
 
 ## Wrong guesses
 

@@ -55,11 +55,11 @@ public final class FaultsInForce {
      */
     final BitSet reached = new BitSet();
 
-    /**
-     * The nodes that have been reached since the last mount, and had a link to this one. A node
-     * links only to peers that it knows of and needs, and saves which of them it has heard.
-     */
+    /** The reached nodes that it has had a link to, or has had in its metadata for as long. */
     final BitSet heard = new BitSet();
+
+    /** When each other node was last missing from this node's metadata. */
+    final long[] unknownAtNanos = new long[SimAdmin.MAX_NODES + 1];
 
     boolean healthy;
     boolean remounted;
@@ -165,7 +165,7 @@ public final class FaultsInForce {
     return of(node).remounted;
   }
 
-  /** Whether the node has heard the other node since its last mount, or can do so now. */
+  /** Whether the node's present process has heard the other node, or can do so now. */
   public boolean canHaveHeard(SimNode node, SimNode other) {
     return of(node).heard.get(other.id()) || steadyForNanos(node, other) >= 0;
   }
@@ -181,9 +181,12 @@ public final class FaultsInForce {
         boolean steady = machine.healthy && isHealthy(other) && areConnected(node, other);
         sinceNanos[other.id()] =
             steady ? Math.min(sinceNanos[other.id()], simulation.nanos()) : NEVER;
+        if (node.isRunning() && node.metadata().node(other.id()) == null) {
+          machine.unknownAtNanos[other.id()] = simulation.nanos();
+        }
         if (steadyForNanos(node, other) >= ACQUAINTED_AFTER_NANOS) {
           machine.reached.set(other.id());
-          if (node.equals(other) || node.isLinkedToProcess(other.processId())) {
+          if (knowsOf(node, other)) {
             machine.heard.set(other.id());
           }
         }
@@ -192,6 +195,13 @@ public final class FaultsInForce {
         endRestartWait(node, machine);
       }
     }
+  }
+
+  /** A node cannot link to a newcomer until the newcomer's registration has reached it. */
+  private boolean knowsOf(SimNode node, SimNode other) {
+    return node.equals(other)
+        || node.isLinkedToProcess(other.processId())
+        || simulation.nanos() - of(node).unknownAtNanos[other.id()] >= ACQUAINTED_AFTER_NANOS;
   }
 
   private void observeNode(SimNode node) {
@@ -221,18 +231,18 @@ public final class FaultsInForce {
       mendedAtNanos = restarted || healthy ? changedAtNanos : mendedAtNanos;
     }
     if (restarted) {
+      machine.heard.clear();
       machine.reached.clear();
       interrupted(node);
     }
     if (machine.tamperings != node.tamperings()) {
       machine.suspect = machine.incarnation;
+      machine.heard.clear();
       machine.reached.clear();
       interrupted(node);
     }
-    if (machine.powerCuts != node.powerCuts() || machine.tamperings != node.tamperings()) {
-      machine.remounted = true;
-      machine.heard.clear();
-    }
+    machine.remounted |=
+        machine.powerCuts != node.powerCuts() || machine.tamperings != node.tamperings();
     Integer incarnation = node.promises.incarnation();
     if (incarnation != null) {
       machine.incarnation = incarnation;
@@ -255,12 +265,12 @@ public final class FaultsInForce {
     if (machine.reached.cardinality() == simulation.nodes().size()) {
       machine.suspect = null;
     }
-    if (machine.suspect == null) {
+    if (machine.heard.cardinality() == simulation.nodes().size()) {
+      machine.remounted = false;
+    } else if (machine.suspect == null) {
       machine.remounted =
-          machine.heard.cardinality() < simulation.nodes().size()
-              && simulation.nodes().stream()
-                  .noneMatch(
-                      other -> !other.equals(node) && steadyForNanos(node, other) >= waitNanos);
+          simulation.nodes().stream()
+              .noneMatch(other -> !other.equals(node) && steadyForNanos(node, other) >= waitNanos);
     }
   }
 

@@ -28,16 +28,13 @@ class FaultsInForceTest {
   }
 
   @Test
-  void peerThatWasLinkedStaysHeardThroughACrashButNotThroughARemount() {
+  void registeredNodeThatWasInReachCountsAsHeard() {
     remountAndWait();
+
     cluster.node(2).pause();
-
-    remounted.restart();
     observeFor(1);
-    assertThat(faults.canHaveHeard(remounted, cluster.node(2))).isTrue();
 
-    remountAndWait();
-    assertThat(faults.canHaveHeard(remounted, cluster.node(2))).isFalse();
+    assertThat(faults.canHaveHeard(remounted, cluster.node(2))).isTrue();
   }
 
   private void remountAndWait() {
