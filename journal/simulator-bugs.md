@@ -136,3 +136,9 @@ answers that are under way must then cross the same bad links. A node that has j
 | Call a link stalled when it is 500 ms behind, though a few bytes still arrive. | Of 400 runs at 30% loss, 12 had a wait of over 2 s, against 17. That is too little for another rule. |
 
 The fix for 28 has a price. When a fault follows the leader from node to node for ten minutes, the partition has 26 elections, where it had 19.
+
+### The search after these fixes
+
+Of seeds 600,001 to 620,000, 19,999 passed (`bin/simulate --from 600001 --seeds 20000 --threads 6`, run in four parts), at 0.42 s of CPU a seed on an overloaded machine.
+Seed 610936 stopped the simulator's own producer: a random value began with `key:`, which marks a keyed message, and had no `=`. Such a value now has no key, and the seed passes.
+So few seeds cannot show that failures as rare as the six above are gone.

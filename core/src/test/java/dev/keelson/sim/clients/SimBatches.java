@@ -39,12 +39,13 @@ public final class SimBatches {
   }
 
   private static SimpleRecord record(long timeMillis, byte[] text, Header[] headers) {
-    if (Arrays.mismatch(text, KEYED) != KEYED.length) {
-      return new SimpleRecord(timeMillis, null, text, headers);
-    }
-    int equals = KEYED.length;
-    while (text[equals] != '=') {
+    // Random bytes can begin like a key too, and then may have no equals sign.
+    int equals = Arrays.mismatch(text, KEYED) == KEYED.length ? KEYED.length : text.length;
+    while (equals < text.length && text[equals] != '=') {
       equals++;
+    }
+    if (equals == text.length) {
+      return new SimpleRecord(timeMillis, null, text, headers);
     }
     byte[] key = Arrays.copyOfRange(text, KEYED.length, equals);
     return new SimpleRecord(timeMillis, key, equals == text.length - 1 ? null : text, headers);
