@@ -65,8 +65,10 @@ public final class SickNodeDetector {
 
   private final HoldDown holdDown = new HoldDown(false);
   private @Nullable Sickness sickness;
+  private boolean relapsed;
   private long unaccusedForNanos;
   private long settledForNanos;
+  private long sinceNewReplicaNanos;
   private int mostPeers;
   private long accusedForNanos;
   private double ownStallShare;
@@ -171,14 +173,14 @@ public final class SickNodeDetector {
             * Math.min(1, elapsedNanos / (double) OWN_STALLS_AVERAGED_OVER_NANOS);
     settledForNanos = verdicts.size() > mostPeers ? 0 : settledForNanos + tickNanos;
     mostPeers = Math.max(mostPeers, verdicts.size());
+    sinceNewReplicaNanos += tickNanos;
 
     boolean accused = isAccused(verdicts);
     accusedForNanos = Math.max(0, accusedForNanos + (accused ? tickNanos : -tickNanos));
     if (accused
-        && (sickness != null
-            || settledForNanos > WARM_UP_NANOS
-            || accusedForNanos > PATIENCE_WHILE_UNSETTLED_NANOS)) {
+        && (sickness != null || isSettled() || accusedForNanos > PATIENCE_WHILE_UNSETTLED_NANOS)) {
       accusedForNanos = 0;
+      relapsed = sickness == null ? holdDown.holds() : relapsed;
       sickness = guessSickness(peers);
       unaccusedForNanos = 0;
       holdDown.onUnwell();
@@ -188,9 +190,18 @@ public final class SickNodeDetector {
     }
   }
 
+  /**
+   * New replicas cost CPU, so they excuse only a node whose own ticks are late. A cluster that
+   * forms can also swamp a node's network, which the node's ticks do not show.
+   */
+  private boolean isSettled() {
+    return settledForNanos > WARM_UP_NANOS
+        && (sinceNewReplicaNanos > WARM_UP_NANOS || ownStallShare <= MILD_SHARE);
+  }
+
   /** The node has been given a new replica. */
   public void unsettle() {
-    settledForNanos = 0;
+    sinceNewReplicaNanos = 0;
   }
 
   private Sickness guessSickness(List<RoundTrips> peers) {
@@ -206,6 +217,11 @@ public final class SickNodeDetector {
   /** Null unless the node is sick. */
   public @Nullable Sickness sickness() {
     return sickness;
+  }
+
+  /** Whether the latest sickness began during the hold-down for an earlier sickness. */
+  public boolean hasRelapsed() {
+    return relapsed;
   }
 
   Fitness fitness() {
