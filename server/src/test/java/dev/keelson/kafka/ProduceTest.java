@@ -14,6 +14,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.produce.ProducerSession;
 import dev.keelson.partition.Outcome;
+import dev.keelson.record.CraftedBatches;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -161,6 +162,20 @@ class ProduceTest {
   /** The frame follows the batch's 61 bytes of header, and its sixth byte gives the window. */
   private static ByteBuffer withHugeWindow(String value) {
     return resealed(batch(Compression.zstd().build(), value).put(61 + 5, (byte) (17 << 3)));
+  }
+
+  @Test
+  void refusesABatchOfMoreThanOneFrame() {
+    assertThat(CraftedBatches.withSeveralFrames())
+        .allSatisfy(batch -> assertThat(errorOf(publish(batch))).isEqualTo(Errors.INVALID_RECORD));
+    assertThat(errorOf(publish(CraftedBatches.afterEmptyGzipMembers(50_000))))
+        .isEqualTo(Errors.INVALID_RECORD);
+  }
+
+  @Test
+  void refusesARecordWhoseWrongLengthIsPaddedToLookRight() {
+    assertThat(errorOf(publish(CraftedBatches.withPaddedWrongLength())))
+        .isEqualTo(Errors.INVALID_RECORD);
   }
 
   @Test

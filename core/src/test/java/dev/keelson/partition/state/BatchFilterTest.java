@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.keelson.record.CraftedBatches;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.store.RecordFormat;
 import java.io.IOException;
@@ -76,6 +77,20 @@ class BatchFilterTest {
     payload.putInt(Payload.BATCH + DefaultRecordBatch.RECORDS_COUNT_OFFSET, 31);
 
     assertThatIOException().isThrownBy(() -> FORMAT.filter(payload, (_, _, _, _) -> false));
+  }
+
+  @Test
+  void storedBatchOfAnyNumberOfFramesIsCompacted() throws IOException {
+    var batches = new ArrayList<>(CraftedBatches.withSeveralFrames());
+    batches.add(CraftedBatches.afterEmptyGzipMembers(50_000));
+
+    for (ByteBuffer batch : batches) {
+      ByteBuffer filtered = FORMAT.filter(Payload.of(7, batch), (at, _, _, _) -> at == 1);
+
+      assertThat(records(RecordBatches.view(Payload.batch(requireNonNull(filtered)))))
+          .extracting(record -> UTF_8.decode(record.value()).toString())
+          .containsExactly("b");
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.network.Problem;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.record.CraftedBatches;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
@@ -46,6 +47,22 @@ class MessagePageTest {
     assertThat(json(page(batch, 12)).text("/messages/0/offset")).isEqualTo("14");
     assertThat(json(page(batch, 15)).values()).isEmpty();
     assertThat(page(batch, 15).nextOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void aStoredBatchOfAnyNumberOfFramesIsServed() {
+    assertThat(json(page(CraftedBatches.afterEmptyGzipMembers(50_000), 0)).values())
+        .containsExactly("a", "b");
+    assertThat(CraftedBatches.withSeveralFrames())
+        .allSatisfy(batch -> assertThat(json(page(batch, 0)).values()).containsExactly("a", "b"));
+  }
+
+  @Test
+  void aMalformedStoredBatchIsNamed() {
+    assertThatThrownBy(() -> page(CraftedBatches.withPaddedWrongLength(), 0))
+        .isInstanceOfSatisfying(
+            Problem.class,
+            problem -> assertThat(new String(problem.json(), UTF_8)).contains("\"next\":2"));
   }
 
   @Test

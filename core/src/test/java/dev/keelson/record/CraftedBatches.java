@@ -1,0 +1,122 @@
+package dev.keelson.record;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+
+/**
+ * Batches that no ordinary client sends. Each has the same two records, "a" and then "b", under one
+ * key, at the times 1000 and 1001.
+ */
+public final class CraftedBatches {
+  private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+  private static final byte[] PLAIN =
+      Utils.toArray(RecordBatches.build(keyed(1_000, "a"), keyed(1_001, "b")));
+
+  private CraftedBatches() {}
+
+  /** The two records, without a batch's header. */
+  public static byte[] records() {
+    return Arrays.copyOfRange(PLAIN, HEADER_BYTES, PLAIN.length);
+  }
+
+  /** The JDK's reader calls itself once for each empty member. */
+  public static ByteBuffer afterEmptyGzipMembers(int members) {
+    var parts = Collections.nCopies(members, packed(CompressionType.GZIP, new byte[0]));
+    return of(
+        CompressionType.GZIP,
+        joined(parts.toArray(byte[][]::new)),
+        packed(CompressionType.GZIP, records()));
+  }
+
+  /** Version 0.2.0 stored these, though each has more than one frame of its codec. */
+  public static List<ByteBuffer> withSeveralFrames() {
+    byte[] junk = "junk".getBytes(UTF_8);
+    byte[] head = Arrays.copyOf(records(), 5);
+    byte[] tail = Arrays.copyOfRange(records(), 5, records().length);
+    byte[] skippable = hex("502a4d18020000000000");
+    var gzip = CompressionType.GZIP;
+    var zstd = CompressionType.ZSTD;
+    return List.of(
+        afterEmptyGzipMembers(2),
+        of(gzip, packed(gzip, head), packed(gzip, tail)),
+        of(gzip, packed(gzip, records()), junk),
+        of(CompressionType.LZ4, packed(CompressionType.LZ4, records()), junk),
+        of(zstd, packed(zstd, head), packed(zstd, new byte[0]), packed(zstd, tail)),
+        of(zstd, skippable, packed(zstd, records()), skippable));
+  }
+
+  /** The frame says that its blocks may have 4 MiB, as those of some clients in Go do. */
+  public static ByteBuffer withLargeLz4Blocks() {
+    byte[] records = records();
+    var literals = new byte[] {(byte) 0xf0, (byte) (records.length - 15)};
+    byte[] length = ByteBuffer.allocate(4).order(LITTLE_ENDIAN).putInt(2 + records.length).array();
+    return of(CompressionType.LZ4, hex("04224d18607073"), length, literals, records, new byte[4]);
+  }
+
+  /** The first record's length is written in two bytes instead of one, and is one too many. */
+  public static ByteBuffer withPaddedWrongLength() {
+    byte[] records = records();
+    var length = new byte[] {(byte) (0x80 | (records[0] + 2)), 0};
+    return of(CompressionType.NONE, length, Arrays.copyOfRange(records, 1, records.length));
+  }
+
+  /** A batch with a valid header for the two records, whatever its body is. */
+  public static ByteBuffer of(CompressionType codec, byte[]... body) {
+    ByteBuffer batch = ByteBuffer.wrap(joined(Arrays.copyOf(PLAIN, HEADER_BYTES), joined(body)));
+    return resealed(batch.putShort(DefaultRecordBatch.CRC_OFFSET + Integer.BYTES, codec.id));
+  }
+
+  /** Makes the length and the checksum match again, after a batch has been tampered with. */
+  public static ByteBuffer resealed(ByteBuffer batch) {
+    int from = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+    var crc = new CRC32C();
+    crc.update(batch.slice(from, batch.limit() - from));
+    return batch
+        .putInt(8, batch.limit() - 12)
+        .putInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue());
+  }
+
+  /** As Kafka's Java client compresses. */
+  public static byte[] packed(CompressionType codec, byte[] bytes) {
+    var sink = new ByteBufferOutputStream(64);
+    try (OutputStream out =
+        Compression.of(codec).build().wrapForOutput(sink, RecordBatch.MAGIC_VALUE_V2)) {
+      out.write(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Utils.toArray(sink.buffer().flip());
+  }
+
+  public static byte[] hex(String digits) {
+    return HexFormat.of().parseHex(digits);
+  }
+
+  private static byte[] joined(byte[]... parts) {
+    var all = new ByteArrayOutputStream();
+    Arrays.stream(parts).forEach(all::writeBytes);
+    return all.toByteArray();
+  }
+
+  private static SimpleRecord keyed(long timeMillis, String value) {
+    return new SimpleRecord(timeMillis, "k".getBytes(UTF_8), value.getBytes(UTF_8));
+  }
+}
