@@ -62,6 +62,7 @@ class ArchitectureTest {
       record
       partition.host partition.fetch partition.leadership partition.produce
         partition.replication partition.replica partition.state partition
+      record.decode
       peer.node peer.identity peer.transport peer.fault peer peer.health
       store.engine store.compaction store.checkpoint store.log store.wal store.segment store.disk store
       raft
@@ -113,6 +114,13 @@ class ArchitectureTest {
       "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode)\\(.*"
           + "|java\\.time\\.\\w+\\.(now|system\\w*)\\(.*"
           + "|java\\.lang\\.Math\\.random\\(\\)|java\\.util\\.UUID\\.randomUUID\\(\\)";
+
+  /** Whatever unpacks a batch or parses its records, in kafka-clients or in a codec's library. */
+  private static final String OTHER_DECODERS =
+      "org\\.apache\\.kafka\\.common\\.(record|compress)\\..*\\.(records|iterator|forEach|spliterator"
+          + "|\\w+Iterator(?<!batchIterator)|recordInputStream|wrapForInput|read\\w*From|filterTo)\\(.*"
+          + "|java\\.util\\.zip\\.(Inflater|GZIPInput).*"
+          + "|(net\\.jpountz|org\\.xerial|com\\.github\\.luben)\\..*";
 
   private static final JavaClasses CODE =
       new ClassFileImporter()
@@ -202,6 +210,20 @@ class ArchitectureTest {
             describe(
                 "it reads a clock or draws at random",
                 access -> access.getTarget().getFullName().matches(CLOCKS_AND_DICE)))
+        .check(CODE);
+  }
+
+  /** The benchmark is a client, and reads as clients do. {@code boot} unpacks the jars. */
+  @Test
+  void onlyTheBoundedDecoderReadsRecords() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages("record.decode", "bench", "boot"))
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it decodes records",
+                access -> access.getTarget().getFullName().matches(OTHER_DECODERS)))
         .check(CODE);
   }
 

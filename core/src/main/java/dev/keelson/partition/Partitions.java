@@ -17,12 +17,6 @@ public interface Partitions {
   int MAX_BATCH_BYTES = 8 << 20;
 
   /**
-   * The limit on a batch's records once they are decompressed. The listeners check it, and rely on
-   * it when they read.
-   */
-  int MAX_UNPACKED_BYTES = 64 << 20;
-
-  /**
    * Saves a batch, here or by forwarding it to the leader. Calls for one partition keep their
    * order.
    *

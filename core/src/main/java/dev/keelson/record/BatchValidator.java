@@ -1,33 +1,35 @@
 package dev.keelson.record;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.record.decode.DecodeLimits;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checks the records in batches with a {@link RecordScan}: on the loop when that is quicker than
  * handing over to another thread, and otherwise in the background.
  */
 public final class BatchValidator {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchValidator.class);
+
   /** About half a millisecond. Compressed batches share this much in each cycle. */
   private static final long LOOP_WORK = 256 << 10;
 
   /** What starting a codec costs, however small the batch. */
   private static final long CODEC_WORK = 4 << 10;
 
-  private static final int MAX_COMPRESSED_BYTES_ON_LOOP = 32 << 10;
-
   private final Loop loop;
   private final Executor background;
   private final Executor onLoop;
-  private final BufferSupplier loopBuffers = BufferSupplier.create();
   private long cycleNanos = -1;
   private long cycleWorkLeft;
 
@@ -44,35 +46,56 @@ public final class BatchValidator {
       cycleNanos = loop.nanos();
       cycleWorkLeft = LOOP_WORK;
     }
-    if (compressed && (cycleWorkLeft <= 0 || bytes.remaining() > MAX_COMPRESSED_BYTES_ON_LOOP)) {
+    if (compressed && cycleWorkLeft <= 0) {
       return null;
     }
-    var scan = new RecordScan(bytes, batch, compressed ? cycleWorkLeft : LOOP_WORK);
-    RecordScan.Result result = scan.run(RecordScan.Sought.NOTHING, loopBuffers);
+    var limits = DecodeLimits.forPublish(compressed ? cycleWorkLeft : LOOP_WORK);
+    RecordScan.Result result = RecordScan.run(bytes, batch, limits, RecordScan.Sought.NOTHING);
     if (compressed) {
-      cycleWorkLeft -= CODEC_WORK + scan.work();
+      cycleWorkLeft -= CODEC_WORK + limits.work();
     }
-    return scan.ranOutOfWork() ? null : result;
+    return limits.ranOutOfWork() ? null : result;
   }
 
   /**
-   * Scans in the background. Leave {@code bytes} alone until {@code done}, which runs on the loop.
+   * Checks a publish in the background. Leave {@code bytes} alone until {@code done}, which runs on
+   * the loop.
    *
    * @return a task that abandons the scan if it has not begun, and lets go of its memory
    */
-  public Runnable scanLater(
+  public Runnable scanLater(ByteBuffer bytes, Consumer<RecordScan.Result> done) {
+    return inBackground(() -> RecordScan.of(bytes), done);
+  }
+
+  /** As {@link #scanLater}, to find a record in a stored batch. */
+  public void searchLater(
       ByteBuffer bytes, RecordScan.Sought sought, Consumer<RecordScan.Result> done) {
-    var scan = new RecordScan(bytes, RecordBatches.view(bytes), Long.MAX_VALUE);
-    var job = new FutureTask<>(() -> runAndReport(scan, sought, done), true);
+    DefaultRecordBatch batch = RecordBatches.view(bytes);
+    Runnable _ =
+        inBackground(
+            () -> RecordScan.run(bytes, batch, DecodeLimits.forStored(), sought),
+            result -> {
+              if (result instanceof RecordScan.Unsound(Refusal refusal)) {
+                LOG.warn(
+                    "A search by time cannot read the batch at offset {}. {}",
+                    batch.baseOffset(),
+                    refusal.message());
+              }
+              done.accept(result);
+            });
+  }
+
+  private Runnable inBackground(
+      Supplier<RecordScan.Result> scan, Consumer<RecordScan.Result> done) {
+    var job = new FutureTask<>(() -> runAndReport(scan, done), true);
     background.execute(job);
     return () -> job.cancel(false);
   }
 
-  private void runAndReport(
-      RecordScan scan, RecordScan.Sought sought, Consumer<RecordScan.Result> done) {
+  private void runAndReport(Supplier<RecordScan.Result> scan, Consumer<RecordScan.Result> done) {
     RecordScan.Result result = new RecordScan.Unsound(Refusal.of(Errors.CORRUPT_MESSAGE));
     try {
-      result = scan.run(sought, BufferSupplier.NO_CACHING);
+      result = scan.get();
     } finally {
       RecordScan.Result outcome = result;
       onLoop.execute(() -> done.accept(outcome));

@@ -1,5 +1,6 @@
 package dev.keelson.record;
 
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -15,9 +16,11 @@ public final class Codecs {
    */
   public static void load() {
     for (CompressionType type : CompressionType.values()) {
-      MemoryRecords.withRecords(Compression.of(type).build(), new SimpleRecord(new byte[64]))
-          .records()
-          .forEach(_ -> {});
+      var record = new SimpleRecord(new byte[64]);
+      var batch = MemoryRecords.withRecords(Compression.of(type).build(), record).buffer();
+      if (RecordScan.of(batch) instanceof RecordScan.Unsound(Refusal refusal)) {
+        throw new KafkaException(type + ": " + refusal.message());
+      }
     }
   }
 }

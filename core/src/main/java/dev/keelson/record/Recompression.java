@@ -1,7 +1,7 @@
 package dev.keelson.record;
 
+import dev.keelson.record.decode.RecordReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,7 +9,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.Crc32C;
 
@@ -23,7 +22,6 @@ public record Recompression(ByteBuffer batch, RecordScan.Result scan) {
   private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
   private static final int ATTRIBUTES_OFFSET = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
   private static final int CODEC_MASK = 0x07;
-  private static final int CHUNK_BYTES = 16 << 10;
 
   /** Checks and converts a batch whose header is valid. Never call it on the loop. */
   public static Recompression of(ByteBuffer batch, RecordRules.Codec codec, int maxBytes) {
@@ -46,13 +44,11 @@ public record Recompression(ByteBuffer batch, RecordScan.Result scan) {
   private static ByteBuffer convert(ByteBuffer batch, RecordRules.Codec codec, int maxBytes) {
     var sink = new ByteBufferOutputStream(batch.remaining());
     sink.write(batch.slice(batch.position(), HEADER_BYTES));
-    try (InputStream in = RecordBatches.view(batch).recordInputStream(BufferSupplier.NO_CACHING);
+    try (var records = RecordReader.ofStored(batch);
         OutputStream out = codec.compression().wrapForOutput(sink, RecordBatch.MAGIC_VALUE_V2)) {
-      byte[] chunk = new byte[CHUNK_BYTES];
-      for (int length;
-          sink.position() <= maxBytes && (length = in.readNBytes(chunk, 0, CHUNK_BYTES)) > 0; ) {
-        out.write(chunk, 0, length);
-      }
+      RecordReader.Sink whileItFits =
+          (bytes, from, length) -> out.write(bytes, from, sink.position() <= maxBytes ? length : 0);
+      while (sink.position() <= maxBytes && records.copyNext(whileItFits)) {}
     } catch (IOException e) {
       throw new UncheckedIOException("records that have been scanned can be read again", e);
     }

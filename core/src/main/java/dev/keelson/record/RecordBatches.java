@@ -44,11 +44,6 @@ public final class RecordBatches {
     return (DefaultRecordBatch) batch.batchIterator().next();
   }
 
-  /** The time that the leader gave all the batch's records, or null if they have their own. */
-  public static @Nullable Long appendMillis(DefaultRecordBatch batch) {
-    return batch.timestampType() == TimestampType.LOG_APPEND_TIME ? batch.maxTimestamp() : null;
-  }
-
   public static long offsetAfter(ByteBuffer batch) {
     int start = batch.position();
     return batch.getLong(start)

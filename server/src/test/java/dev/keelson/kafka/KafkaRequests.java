@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
@@ -29,7 +28,6 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.BaseRecords;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -47,16 +45,6 @@ final class KafkaRequests {
             .map(value -> new SimpleRecord(1_000, value.getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new);
     return RecordBatches.copy(MemoryRecords.withRecords(compression, records).buffer());
-  }
-
-  /** Makes the checksum match again, after a batch has been tampered with. */
-  static ByteBuffer resealed(ByteBuffer batch) {
-    int from = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
-    var crc = new CRC32C();
-    crc.update(batch.slice(from, batch.limit() - from));
-    return batch
-        .putInt(8, batch.limit() - 12)
-        .putInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue());
   }
 
   static List<String> values(BaseRecords records) {

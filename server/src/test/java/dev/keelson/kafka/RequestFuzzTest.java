@@ -3,6 +3,7 @@ package dev.keelson.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.record.Codecs;
+import dev.keelson.record.CraftedBatches;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.PortFuzzing;
 import java.nio.ByteBuffer;
@@ -68,7 +69,7 @@ public class RequestFuzzTest extends PortFuzzing {
     }
     if (kind == BATCH && rest.length >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD) {
       return TestKafkaListener.frame(
-          KafkaRequests.produce("scans", KafkaRequests.resealed(ByteBuffer.wrap(rest))), 12, 1);
+          KafkaRequests.produce("scans", CraftedBatches.resealed(ByteBuffer.wrap(rest))), 12, 1);
     }
     return rest;
   }

@@ -9,13 +9,14 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.RecordReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /** The audit log, as one node writes to it and reads it. */
@@ -160,18 +161,18 @@ public final class NodeAuditLog implements AuditLog {
 
     /** Passes over second copies, and returns the offset after the batches. */
     private long collect(List<ByteBuffer> batches) {
-      long next = 0;
       for (ByteBuffer batch : batches) {
-        for (var message : MemoryRecords.readableRecords(batch.slice()).records()) {
-          AuditRecord record = AuditRecord.decode(message.value());
-          if (record.id() > lastId && found.size() < limit) {
-            found.add(record);
-            lastId = record.id();
-          }
-          next = message.offset() + 1;
-        }
+        RecordReader.forEachValue(
+            batch,
+            value -> {
+              AuditRecord record = AuditRecord.decode(value);
+              if (record.id() > lastId && found.size() < limit) {
+                found.add(record);
+                lastId = record.id();
+              }
+            });
       }
-      return next;
+      return RecordBatches.offsetAfter(batches.getLast());
     }
   }
 }

@@ -11,11 +11,11 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.RecordReader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
@@ -133,14 +133,14 @@ public final class ControllerLog {
 
   /** Applies a batch of the log to a copy of the metadata, and returns the offset after it. */
   public static long apply(ByteBuffer batch, MetadataCache cache) {
-    long next = 0;
-    for (var message : MemoryRecords.readableRecords(batch.slice()).records()) {
-      ByteBuffer bytes = ByteBuffer.allocate(message.valueSize()).put(message.value()).flip();
-      if (MetadataUpdate.versionOf(bytes) > cache.version()) {
-        cache.accept(MetadataUpdate.decode(bytes), bytes);
-      }
-      next = message.offset() + 1;
-    }
-    return next;
+    RecordReader.forEachValue(
+        batch,
+        value -> {
+          ByteBuffer bytes = RecordBatches.copy(value);
+          if (MetadataUpdate.versionOf(bytes) > cache.version()) {
+            cache.accept(MetadataUpdate.decode(bytes), bytes);
+          }
+        });
+    return RecordBatches.offsetAfter(batch);
   }
 }

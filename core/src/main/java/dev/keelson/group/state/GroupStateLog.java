@@ -7,12 +7,12 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.RecordReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -133,10 +133,8 @@ public final class GroupStateLog {
     long next = offset;
     for (ByteBuffer bytes : batches) {
       loggedBytes += bytes.remaining();
-      for (var batch : MemoryRecords.readableRecords(bytes.slice()).batches()) {
-        batch.forEach(record -> GroupRecordFormat.decode(record.value(), table::apply));
-        next = batch.nextOffset();
-      }
+      RecordReader.forEachValue(bytes, value -> GroupRecordFormat.decode(value, table::apply));
+      next = RecordBatches.offsetAfter(bytes);
     }
     return next;
   }

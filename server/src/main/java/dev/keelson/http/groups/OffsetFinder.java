@@ -59,7 +59,7 @@ record OffsetFinder(Partitions partitions, BatchValidator scanner) {
   /** If no record matches, the answer is {@code offset}, so that no message is skipped. */
   private void scan(ByteBuffer batch, long offset, long timeMillis, Consumer<OptionalLong> done) {
     long baseOffset = RecordBatches.view(batch).baseOffset();
-    scanner.scanLater(
+    scanner.searchLater(
         batch,
         new RecordScan.Sought(timeMillis, offset - baseOffset),
         result ->

@@ -7,26 +7,17 @@ import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
-import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.RecordReader;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.ByteBufferInputStream;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,13 +30,8 @@ public final class MessagePage {
   /** The message that takes a page past this size is the page's last. */
   private static final int FULL_BYTES = 1 << 20;
 
-  private static final int MAX_HEADERS = 10_000;
-
   /** More than the JSON around one message, or around a page's messages. */
   private static final int FRAMING_BYTES = 128;
-
-  /** The most that a record's attributes, time and offset take. */
-  private static final int HEAD_BYTES = 16;
 
   private final long notBeforeMillis;
   private final int limit;
@@ -54,7 +40,6 @@ public final class MessagePage {
   private final PageBuffer out;
   private long nextOffset;
   private int messages;
-  private long unpackedBytes;
   private int longestUnpackedBytes;
 
   private MessagePage(
@@ -139,125 +124,67 @@ public final class MessagePage {
    * request for the next page gets the error.
    */
   private boolean add(DefaultRecordBatch batch, ByteBuffer stored) {
-    unpackedBytes = 0;
-    ByteBuffer plain =
-        batch.isCompressed() ? null : stored.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
-    try (InputStream in =
-        plain == null
-            ? batch.recordInputStream(BufferSupplier.NO_CACHING)
-            : new ByteBufferInputStream(plain)) {
-      for (int left = batch.countOrNull(); left > 0; left--) {
+    if (isEmpty() && batch.maxTimestamp() < notBeforeMillis) {
+      nextOffset = Math.max(nextOffset, batch.nextOffset());
+      return true;
+    }
+    try (var records = RecordReader.ofStored(stored)) {
+      while (records.next()) {
         if (isFull()) {
           return true;
         }
-        int at = stored.position();
-        int length = readLength(in);
-        byte[] head = in.readNBytes(Math.min(length, HEAD_BYTES));
-        long offset = offsetIn(head, batch);
-        if (offset < nextOffset) {
-          in.skipNBytes(length - head.length);
-        } else if (plain != null) {
-          in.skipNBytes(length - head.length);
-          render(parse(plain.slice(at, plain.position() - at), batch), offset);
-        } else {
-          unpack(head, in, length, batch);
+        if (records.offset() >= nextOffset) {
+          if (!isEmpty() || records.timeMillis() >= notBeforeMillis) {
+            add(records, batch.isCompressed());
+          }
+          nextOffset = records.offset() + 1;
         }
-        nextOffset = Math.max(nextOffset, offset + 1);
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());
       return true;
-    } catch (IOException | KafkaException e) {
+    } catch (IOException e) {
       if (messages > 0) {
         return false;
       }
       throw new Problem(
               Problem.Kind.UNREADABLE_BATCH,
-              "The batch at offset %d unpacks to more than HTTP can serve. Read it with a Kafka"
-                      .formatted(batch.baseOffset())
-                  + " client, or go on from the offset after it.")
+              "HTTP cannot serve the batch at offset %d: %s. Read it with a Kafka client, or go on"
+                      .formatted(batch.baseOffset(), e.getMessage())
+                  + " from the offset after it.")
           .with("next", batch.nextOffset());
     }
   }
 
-  private int readLength(InputStream in) throws IOException {
-    int length = ByteUtils.readVarint(in);
-    unpackedBytes += length;
-    if (length < 0
-        || length > Partitions.MAX_BATCH_BYTES
-        || unpackedBytes > Partitions.MAX_UNPACKED_BYTES) {
-      throw new IOException("too long");
+  private void add(RecordReader record, boolean isCompressed) throws IOException {
+    int length = record.recordBytes();
+    if (length > Partitions.MAX_BATCH_BYTES) {
+      throw new IOException("a message unpacks to more than 8 MiB");
     }
-    return length;
-  }
-
-  private static long offsetIn(byte[] head, DefaultRecordBatch batch) {
-    ByteBuffer fields = ByteBuffer.wrap(head);
-    fields.get(); // The attributes,
-    ByteUtils.readVarlong(fields); // and the time.
-    return batch.baseOffset() + ByteUtils.readVarint(fields);
-  }
-
-  private void unpack(byte[] head, InputStream in, int length, DefaultRecordBatch batch)
-      throws IOException {
-    longestUnpackedBytes = Math.max(longestUnpackedBytes, length);
-    if (neededBytes() > roomBytes) {
-      in.skipNBytes(length - head.length);
+    longestUnpackedBytes = Math.max(longestUnpackedBytes, isCompressed ? length : 0);
+    if (isCompressed && neededBytes() > roomBytes) {
       out.skip(2L * length + FRAMING_BYTES);
-      messages++;
-      return;
+    } else {
+      render(record.offset(), record.timeMillis(), record.fields());
     }
-    var record = ByteBuffer.allocate(ByteUtils.sizeOfVarint(length) + length);
-    ByteUtils.writeVarint(length, record);
-    record.put(head);
-    if (in.readNBytes(record.array(), record.position(), record.remaining()) < record.remaining()) {
-      throw new IOException("cut short");
-    }
-    render(parse(record.clear(), batch), offsetIn(head, batch));
+    messages++;
   }
 
-  /**
-   * Parses one record. A header can take two bytes stored and hundreds parsed, so the number of
-   * headers is checked first.
-   */
-  private static Record parse(ByteBuffer record, DefaultRecordBatch batch) throws IOException {
-    ByteBuffer fields = record.duplicate();
-    ByteUtils.readVarint(fields); // The length,
-    fields.get(); // attributes,
-    ByteUtils.readVarlong(fields); // time
-    ByteUtils.readVarint(fields); // and offset.
-    skipBytes(fields);
-    skipBytes(fields);
-    if (ByteUtils.readVarint(fields) > MAX_HEADERS) {
-      throw new IOException("too many headers");
-    }
-    return DefaultRecord.readFrom(
-        record, 0, batch.baseTimestamp(), 0, RecordBatches.appendMillis(batch));
-  }
-
-  private static void skipBytes(ByteBuffer fields) {
-    int length = Math.max(0, ByteUtils.readVarint(fields));
-    fields.position(fields.position() + length);
-  }
-
-  private void render(Record record, long offset) {
-    if (isEmpty() && record.timestamp() < notBeforeMillis) {
-      return;
-    }
+  private void render(long offset, long timeMillis, RecordReader.Fields fields) {
     write(events ? "id: " + offset + "\ndata: " : messages > 0 ? "," : "");
     try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
       json.writeStartObject();
       json.writeNumberField("offset", offset);
-      json.writeNumberField("timestamp", record.timestamp());
-      if (record.hasKey()) {
-        writeBytes(json, "key", record.key());
+      json.writeNumberField("timestamp", timeMillis);
+      if (fields.key() != null) {
+        writeBytes(json, "key", fields.key());
       }
-      writeBytes(json, "value", record.value());
-      if (record.headers().length > 0) {
+      writeBytes(json, "value", fields.value());
+      if (!fields.headers().isEmpty()) {
         json.writeArrayFieldStart("headers");
-        for (Header header : record.headers()) {
+        for (RecordReader.Header header : fields.headers()) {
           json.writeStartObject();
-          json.writeStringField("name", header.key());
-          writeBytes(json, "value", Utils.wrapNullable(header.value()));
+          writeBytes(json, "name", header.name());
+          writeBytes(json, "value", header.value());
           json.writeEndObject();
         }
         json.writeEndArray();
@@ -267,7 +194,6 @@ public final class MessagePage {
       throw new UncheckedIOException(e);
     }
     write(events ? "\n\n" : "");
-    messages++;
   }
 
   private void write(String text) {

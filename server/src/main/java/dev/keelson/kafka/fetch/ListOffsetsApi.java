@@ -216,7 +216,7 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     private void findRecord(Search search, ByteBuffer bytes, long startOffset) {
       DefaultRecordBatch batch = RecordBatches.view(bytes);
       var sought = new RecordScan.Sought(search.timeMillis(), startOffset - batch.baseOffset());
-      validator.scanLater(
+      validator.searchLater(
           bytes,
           sought,
           result -> {

@@ -342,7 +342,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       Runnable scanLater(Consumer<RecordScan.Result> done) {
         RecordRules.Codec codec = settings().recordRules().conversionOf(RecordBatches.view(bytes));
         if (codec == null) {
-          return validator.get().scanLater(bytes, RecordScan.Sought.NOTHING, done);
+          return validator.get().scanLater(bytes, done);
         }
         return recompressor.start(
             call,

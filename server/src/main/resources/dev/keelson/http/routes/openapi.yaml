@@ -78,7 +78,7 @@ paths:
             application/problem+json:
               schema: {$ref: "#/components/schemas/Problem"}
         "422":
-          description: "A stored message unpacks to more than 8 MiB, or has more than 10,000 headers. `next` follows its batch."
+          description: "A stored message unpacks to more than 8 MiB, has more than 10,000 headers, or is malformed. `next` follows its batch."
           content: *problem
         default: {$ref: "#/components/responses/Problem"}
 
@@ -892,6 +892,7 @@ components:
             type: object
             properties:
               name: {type: string}
+              nameBase64: *base64
               value: {type: [string, "null"]}
               valueBase64: *base64
     Page:

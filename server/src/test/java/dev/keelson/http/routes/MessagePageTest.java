@@ -66,6 +66,17 @@ class MessagePageTest {
   }
 
   @Test
+  void aHeaderNameOfControlCharactersDoesNotGrowSixfold() {
+    Header[] headers = {new RecordHeader("\0".repeat(3 << 20), null)};
+    ByteBuffer batch = batch(CompressionType.ZSTD, new SimpleRecord(0, null, new byte[0], headers));
+
+    MessagePage page = page(batch, 10);
+
+    assertThat(page.heldBytes()).isLessThan(5 << 20);
+    assertThat(json(page).text("/messages/0/headers/0/nameBase64")).isEqualTo("A".repeat(4 << 20));
+  }
+
+  @Test
   void anyBytesSurvive() {
     Header[] headers = {new RecordHeader("via", new byte[] {0})};
     var binary = new SimpleRecord(7, "k".getBytes(UTF_8), new byte[] {-1, -2}, headers);

@@ -147,7 +147,7 @@ export class MessageBrowser {
     const { partition, offset, headers = [] } = message;
     return h('div', { class: 'detail' },
       h('dl', {}, pair('Key', contentOf(message, 'key')), pair('Time', { text: `${new Date(message.timestamp).toJSON() ?? ''} (${message.timestamp})` })),
-      headers.length > 0 && [h('h3', {}, 'Headers'), h('dl', {}, headers.map(header => pair(header.name, contentOf(header, 'value'))))],
+      headers.length > 0 && [h('h3', {}, 'Headers'), h('dl', {}, headers.map(header => pair(header.name ?? header.nameBase64, contentOf(header, 'value'))))],
       h('div', { class: 'title' },
         h('h3', {}, 'Value'),
         quiet(value ? `${size(bytes.length)}, ${kind}` : 'none'),
@@ -230,7 +230,7 @@ function contentOf(holder, name) {
 }
 
 function contains(message, text) {
-  const headers = (message.headers ?? []).flatMap(header => [{ text: header.name }, contentOf(header, 'value')]);
+  const headers = (message.headers ?? []).flatMap(header => [contentOf(header, 'name'), contentOf(header, 'value')]);
   return [contentOf(message, 'key'), contentOf(message, 'value'), ...headers]
     .some(content => (content?.text ?? content?.bytes)?.toLowerCase().includes(text));
 }

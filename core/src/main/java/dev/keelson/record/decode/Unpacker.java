@@ -1,0 +1,94 @@
+package dev.keelson.record.decode;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
+
+/** Unpacks the body of a compressed batch, a piece at a time, and without recursion. */
+abstract sealed class Unpacker permits GzipMembers, Lz4Blocks, SnappyBlocks, ZstdFrames {
+  /** Input can be costly though it unpacks to nothing, as a run of empty blocks does. */
+  private static final int WORK_PER_PACKED_BYTE = 8;
+
+  private static final int MIN_PIECE_BYTES = 1 << 10;
+  private static final int MAX_PIECE_BYTES = 16 << 10;
+
+  /** What is left of the body. It is on the heap. */
+  final ByteBuffer in;
+
+  final DecodeLimits limits;
+  private byte[] scratch = new byte[0];
+
+  Unpacker(ByteBuffer in, DecodeLimits limits) {
+    this.in = in;
+    this.limits = limits;
+  }
+
+  /** Null if the body is not compressed. */
+  static @Nullable Unpacker of(CompressionType codec, ByteBuffer body, DecodeLimits limits)
+      throws IOException {
+    return switch (codec) {
+      case NONE -> null;
+      case GZIP -> new GzipMembers(input(body, limits), limits);
+      case SNAPPY -> new SnappyBlocks(input(body, limits), limits);
+      case LZ4 -> new Lz4Blocks(input(body, limits), limits);
+      case ZSTD -> new ZstdFrames(input(body, limits), limits);
+    };
+  }
+
+  private static ByteBuffer input(ByteBuffer body, DecodeLimits limits) throws IOException {
+    limits.charge((long) WORK_PER_PACKED_BYTE * body.remaining());
+    return body.hasArray() ? body : ByteBuffer.allocate(body.remaining()).put(body).flip();
+  }
+
+  /**
+   * The next piece, which may be empty and is valid until the next call, or null at the end. A call
+   * that does not throw has consumed input or produced output.
+   */
+  abstract @Nullable ByteBuffer next() throws IOException;
+
+  /** Frees native memory. */
+  void close() {}
+
+  /** An array of at least that length, for the next piece. */
+  final byte[] scratch(int bytes) throws IOException {
+    limits.charge(bytes);
+    if (scratch.length < bytes) {
+      scratch = new byte[bytes];
+    }
+    return scratch;
+  }
+
+  /** The scratch of a codec that can stop anywhere in its output. */
+  final byte[] streamScratch() throws IOException {
+    return scratch(Math.clamp(4L * in.limit(), MIN_PIECE_BYTES, MAX_PIECE_BYTES));
+  }
+
+  /** Moves past so many bytes of input, and returns where they begin in its array. */
+  final int take(int bytes) throws IOException {
+    if (bytes < 0 || bytes > in.remaining()) {
+      throw new IOException("the compressed records are cut short");
+    }
+    int from = in.arrayOffset() + in.position();
+    in.position(in.position() + bytes);
+    return from;
+  }
+
+  /** Reads an unsigned number, lowest byte first. */
+  final long takeNumber(int bytes) throws IOException {
+    int from = take(bytes);
+    long number = 0;
+    for (int i = 0; i < bytes; i++) {
+      number |= Byte.toUnsignedLong(in.array()[from + i]) << (Byte.SIZE * i);
+    }
+    return number;
+  }
+
+  /** Call this at the end of a frame. Consumers differ in what they make of any more. */
+  final boolean hasMoreFrames() throws IOException {
+    if (in.hasRemaining()) {
+      limits.refuseInPublish("there is more after the codec's first frame");
+    }
+    return in.hasRemaining();
+  }
+}
