@@ -3,6 +3,7 @@ package dev.keelson.record;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,7 +13,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4FrameOutputStream;
+import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -22,8 +26,8 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /**
- * Batches that no ordinary client sends. Each has the same two records, "a" and then "b", under one
- * key, at the times 1000 and 1001.
+ * Batches that Java's client would not send. Each has the same two records, "a" and then "b", under
+ * one key, at the times 1000 and 1001.
  */
 public final class CraftedBatches {
   private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
@@ -63,8 +67,61 @@ public final class CraftedBatches {
         of(zstd, skippable, packed(zstd, records()), skippable));
   }
 
+  /** These are valid, and use the parts of each codec's framing that Java's client does not. */
+  public static List<ByteBuffer> ofOtherClients() {
+    return List.of(
+        withLargeLz4Blocks(),
+        of(CompressionType.LZ4, lz4WithSizeAndChecksums()),
+        of(CompressionType.GZIP, gzipWithEveryField()),
+        of(
+            CompressionType.SNAPPY,
+            new byte[] {(byte) records().length, (byte) (records().length - 1 << 2)},
+            records()),
+        of(CompressionType.ZSTD, Zstd.compress(records(), 22)));
+  }
+
+  private static byte[] lz4WithSizeAndChecksums() {
+    var sink = new ByteArrayOutputStream();
+    try (var out =
+        new LZ4FrameOutputStream(
+            sink,
+            LZ4FrameOutputStream.BLOCKSIZE.SIZE_256KB,
+            records().length,
+            Bits.BLOCK_INDEPENDENCE,
+            Bits.BLOCK_CHECKSUM,
+            Bits.CONTENT_SIZE,
+            Bits.CONTENT_CHECKSUM)) {
+      out.write(records());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return sink.toByteArray();
+  }
+
+  /** The header has an extra field, a name, a comment and a checksum. */
+  private static byte[] gzipWithEveryField() {
+    byte[] header = hex("1f8b081e0000000000ff" + "02000000" + "6e00" + "6300");
+    var crc = new CRC32();
+    crc.update(header);
+    byte[] usual = packed(CompressionType.GZIP, records());
+    var checksum = new byte[] {(byte) crc.getValue(), (byte) (crc.getValue() >> 8)};
+    return joined(header, checksum, Arrays.copyOfRange(usual, 10, usual.length));
+  }
+
+  /** Valid gzip of 27 KB, nearly all of which is blocks that have a Huffman code and no content. */
+  public static ByteBuffer withEmptyDeflateBlocks() {
+    byte[] usual = packed(CompressionType.GZIP, records());
+    String fourBlocks =
+        "04c081000000000090ff6b100007020000000040feaf41001c080000000000f9bf060170200000000000e4ff1a";
+    return of(
+        CompressionType.GZIP,
+        Arrays.copyOf(usual, 10),
+        hex(fourBlocks.repeat(600)),
+        Arrays.copyOfRange(usual, 10, usual.length));
+  }
+
   /** The frame says that its blocks may have 4 MiB, as those of some clients in Go do. */
-  public static ByteBuffer withLargeLz4Blocks() {
+  private static ByteBuffer withLargeLz4Blocks() {
     byte[] records = records();
     var literals = new byte[] {(byte) 0xf0, (byte) (records.length - 15)};
     byte[] length = ByteBuffer.allocate(4).order(LITTLE_ENDIAN).putInt(2 + records.length).array();

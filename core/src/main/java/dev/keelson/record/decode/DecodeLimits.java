@@ -22,6 +22,7 @@ public final class DecodeLimits {
   private long maxUnpackedBytes = MAX_UNPACKED_BYTES;
   private long unpackedBytes;
   private long work;
+  private long leastWork;
 
   private DecodeLimits(boolean isPublish, long maxWork) {
     this.isPublish = isPublish;
@@ -39,12 +40,12 @@ public final class DecodeLimits {
   }
 
   public long work() {
-    return work;
+    return Math.max(work, leastWork);
   }
 
   /** Whether decoding ended at the limit of work, which says nothing about the batch. */
   public boolean ranOutOfWork() {
-    return work > maxWork;
+    return work() > maxWork;
   }
 
   public boolean unpackedTooMuch() {
@@ -56,6 +57,12 @@ public final class DecodeLimits {
     if (ranOutOfWork()) {
       throw new IOException("the batch takes too much work");
     }
+  }
+
+  /** Charges in advance. Later charges count only once they come to more. */
+  void chargeAtLeast(long units) throws IOException {
+    leastWork = units;
+    charge(0);
   }
 
   void countUnpacked(int bytes) throws IOException {

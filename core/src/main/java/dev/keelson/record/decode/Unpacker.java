@@ -37,7 +37,7 @@ abstract sealed class Unpacker permits GzipMembers, Lz4Blocks, SnappyBlocks, Zst
   }
 
   private static ByteBuffer input(ByteBuffer body, DecodeLimits limits) throws IOException {
-    limits.charge((long) WORK_PER_PACKED_BYTE * body.remaining());
+    limits.chargeAtLeast((long) WORK_PER_PACKED_BYTE * body.remaining());
     return body.hasArray() ? body : ByteBuffer.allocate(body.remaining()).put(body).flip();
   }
 

@@ -33,7 +33,7 @@ final class CleaningPass {
   private static final Logger LOG = LoggerFactory.getLogger(CleaningPass.class);
 
   /** What one step read. {@code failure} is set if some batch could not be filtered. */
-  private record Scanned(Checked checked, List<ByteBuffer> kept, @Nullable IOException failure) {}
+  private record Scanned(Checked checked, List<ByteBuffer> kept, @Nullable Throwable failure) {}
 
   private final Replacement.Context context;
   private final DiskLog log;
@@ -246,7 +246,10 @@ final class CleaningPass {
                 giveUp();
               } else if (scanned.failure != null) {
                 LOG.warn(
-                    "partition {} cannot be compacted: {}", log.id(), scanned.failure.toString());
+                    "partition {} cannot be compacted, because of the batch that ends before offset {}: {}",
+                    log.id(),
+                    scanned.checked.upTo().offset(),
+                    scanned.failure.toString());
                 giveUp();
               } else {
                 then.accept(scanned);
@@ -255,21 +258,39 @@ final class CleaningPass {
   }
 
   private Scanned read(Segment segment, Point from, RecordFormat.Filter filter) throws IOException {
-    var entries = new ArrayList<Entry>();
     CleanerThread thread = context.thread();
-    Checked checked = thread.files.visit(segment, from, thread.settings.chunkBytes(), entries::add);
-    var kept = new ArrayList<ByteBuffer>();
-    try {
-      for (Entry entry : entries) {
+    var chunk = new Chunk(filter);
+    Checked checked = thread.files.visit(segment, from, thread.settings.chunkBytes(), chunk::add);
+    return new Scanned(checked, chunk.kept, chunk.failure);
+  }
+
+  /** The payloads that one step keeps. They can be far longer than those that it read. */
+  private final class Chunk {
+    final RecordFormat.Filter filter;
+    final List<ByteBuffer> kept = new ArrayList<>();
+    long keptBytes;
+    @Nullable Throwable failure;
+
+    Chunk(RecordFormat.Filter filter) {
+      this.filter = filter;
+    }
+
+    /** Returns whether the step should go on. */
+    boolean add(Entry entry) {
+      try {
         ByteBuffer payload =
             entry.kind() == Entry.Kind.DATA ? format.filter(entry.payload(), filter) : null;
         if (payload != null) {
           kept.add(payload);
+          keptBytes += payload.remaining();
         }
+        return keptBytes < context.thread().settings.chunkBytes();
+      } catch (IOException | RuntimeException | Error unfilterable) {
+        // Every replica has this batch, and would meet it again after each restart. Filtering has
+        // changed nothing outside this pass, so only the pass need end.
+        failure = unfilterable;
+        return false;
       }
-      return new Scanned(checked, kept, null);
-    } catch (IOException unfilterable) {
-      return new Scanned(checked, kept, unfilterable);
     }
   }
 

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,14 +134,17 @@ public final class SegmentFiles {
   }
 
   /**
-   * Visits about {@code bytes} of entries, or those up to the segment's end or the first damage.
+   * Visits about {@code bytes} of entries, or those up to the segment's end or the first damage, or
+   * up to and including the first for which {@code visitor} returns false.
    */
-  public Checked visit(Segment segment, Point from, long bytes, Consumer<Entry> visitor)
+  public Checked visit(Segment segment, Point from, long bytes, Predicate<Entry> visitor)
       throws IOException {
     try (var scanner = new SegmentScanner(disk, segment, from, chunkBytes / 2)) {
       ByteBuffer body;
       while (scanner.at().position() - from.position() < bytes && (body = scanner.next()) != null) {
-        visitor.accept(EntryBody.decode(body));
+        if (!visitor.test(EntryBody.decode(body))) {
+          break;
+        }
       }
       return new Checked(scanner.at(), scanner.isDamaged());
     }

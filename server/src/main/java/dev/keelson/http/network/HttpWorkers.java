@@ -46,6 +46,9 @@ public final class HttpWorkers {
             loop.execute(() -> done.accept(result));
           } catch (RuntimeException e) {
             loop.execute(() -> failed.accept(e));
+          } catch (Error e) {
+            // The work shares no state with the loop, so the node is none the worse for this.
+            loop.execute(() -> failed.accept(new IllegalStateException(e)));
           }
         });
   }

@@ -1,0 +1,90 @@
+package dev.keelson.store.engine;
+
+import static dev.keelson.store.engine.KeyedLog.FOR_EVER;
+import static dev.keelson.store.engine.KeyedLog.eager;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.store.RecordFormat;
+import dev.keelson.store.StoredLog;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** What a partition holds can end its own cleaning, and nothing else. */
+class CleanerLimitsTest {
+  private final StoreRig rig = new StoreRig(1);
+  private final KeyedLog odd = KeyedLog.create(rig, 1);
+
+  @Test
+  void errorInReadingOnePartitionLeavesTheOthersToBeCompacted() {
+    KeyedLog other = KeyedLog.create(rig, 2);
+    compactOddBy(
+        _ -> {
+          throw new StackOverflowError();
+        });
+    odd.save("a=1", "a=2");
+    rig.runMillis(3_000);
+    other.compact(eager(FOR_EVER));
+    other.save("a=1", "a=2");
+    rig.runMillis(3_000);
+
+    assertThat(rig.failures).isEmpty();
+    assertThat(odd.read()).hasSize(2);
+    assertThat(other.read()).hasSize(1);
+  }
+
+  /** A producer may have compressed a batch fifty times as well as the cleaner does. */
+  @Test
+  void batchesThatGrowAreNotAllHeldAtOnce() {
+    int chunkBytes = rig.settings.chunkBytes();
+    var heldBytesByStep = new HashMap<Long, Integer>();
+    compactOddBy(
+        payload -> {
+          heldBytesByStep.merge(rig.loop.nanos(), chunkBytes / 2, Integer::sum);
+          return ByteBuffer.allocate(chunkBytes / 2).put(payload.duplicate()).clear();
+        });
+    for (int i = 0; i < 20; i++) {
+      odd.save("a=" + i);
+    }
+    rig.runMillis(3_000);
+
+    assertThat(odd.log().baseIndex()).isEqualTo(20);
+    assertThat(heldBytesByStep.values()).allMatch(bytes -> bytes <= chunkBytes);
+  }
+
+  private void compactOddBy(UnaryOperator<ByteBuffer> rewrite) {
+    odd.log()
+        .compact(
+            new StoredLog.Compaction(
+                eager(FOR_EVER), new Rewriting(rewrite), () -> Long.MAX_VALUE));
+  }
+
+  private record Rewriting(UnaryOperator<ByteBuffer> rewrite) implements RecordFormat {
+    @Override
+    public ByteBuffer filter(ByteBuffer payload, Filter filter) {
+      return rewrite.apply(payload);
+    }
+
+    @Override
+    public ByteBuffer placeholder(long endOffset) {
+      return BatchFilter.INSTANCE.placeholder(endOffset);
+    }
+
+    @Override
+    public boolean isPlaceholder(ByteBuffer payload) {
+      return BatchFilter.INSTANCE.isPlaceholder(payload);
+    }
+
+    @Override
+    public long endOffset(ByteBuffer payload) {
+      return BatchFilter.INSTANCE.endOffset(payload);
+    }
+
+    @Override
+    public long timeMillis(ByteBuffer payload) {
+      return BatchFilter.INSTANCE.timeMillis(payload);
+    }
+  }
+}
