@@ -297,7 +297,7 @@ public final class RecordReader implements AutoCloseable {
         next = unpacker == null ? null : unpacker.next();
       } while (next != null && !next.hasRemaining());
     } catch (RuntimeException e) {
-      throw new IOException(e.getMessage(), e);
+      throw new IOException("the compressed records are damaged", e);
     }
     if (next == null) {
       return false;
