@@ -1,24 +1,32 @@
 package dev.keelson.record;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.keelson.record.decode.RecordReader;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import net.jpountz.lz4.LZ4FrameOutputStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.xerial.snappy.Snappy;
 
 class RecordScanTest {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -30,11 +38,27 @@ class RecordScanTest {
       batches.add(CraftedBatches.of(codec, CraftedBatches.packed(codec, CraftedBatches.records())));
     }
 
-    for (ByteBuffer batch : batches) {
-      assertThat(RecordScan.of(batch)).isInstanceOf(RecordScan.Sound.class);
-      long beforeBytes = THREADS.getCurrentThreadAllocatedBytes();
-      RecordScan.of(batch);
-      assertThat(THREADS.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(16 << 10);
+    assertThat(batches)
+        .allSatisfy(batch -> assertThat(heapBytesToScan(batch)).isLessThan(16 << 10));
+  }
+
+  /** Seven threads decode, and no budget of the heap has room for a block on each. */
+  @Test
+  void blockOfMegabytesIsNotUnpackedOnTheHeap() throws IOException {
+    var value = ByteBuffer.wrap("left the depot ".repeat(250_000).getBytes(UTF_8));
+    ByteBuffer plain = RecordBatches.build(new SimpleRecord(value), new SimpleRecord(new byte[1]));
+    byte[] records = Utils.toArray(plain.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
+    var lz4 = new ByteArrayOutputStream();
+    try (var out = new LZ4FrameOutputStream(lz4, LZ4FrameOutputStream.BLOCKSIZE.SIZE_4MB)) {
+      out.write(records);
+    }
+
+    for (ByteBuffer batch :
+        List.of(
+            CraftedBatches.of(CompressionType.SNAPPY, Snappy.compress(records)),
+            CraftedBatches.of(CompressionType.LZ4, lz4.toByteArray()))) {
+      assertThat(heapBytesToScan(batch)).isLessThan(16 << 10);
+      assertThat(values(batch)).containsExactly(value, ByteBuffer.allocate(1));
     }
   }
 
@@ -75,10 +99,21 @@ class RecordScanTest {
     var records = values.stream().map(SimpleRecord::new).toArray(SimpleRecord[]::new);
     ByteBuffer batch = MemoryRecords.withRecords(Compression.of(codec).build(), records).buffer();
 
-    var read = new ArrayList<ByteBuffer>();
-    RecordReader.forEachValue(batch, read::add);
-
     assertThat(RecordScan.of(batch)).isInstanceOf(RecordScan.Sound.class);
-    assertThat(read).isEqualTo(values);
+    assertThat(values(batch)).isEqualTo(values);
+  }
+
+  /** The first scan may load classes. */
+  private static long heapBytesToScan(ByteBuffer batch) {
+    assertThat(RecordScan.of(batch)).isInstanceOf(RecordScan.Sound.class);
+    long beforeBytes = THREADS.getCurrentThreadAllocatedBytes();
+    RecordScan.of(batch);
+    return THREADS.getCurrentThreadAllocatedBytes() - beforeBytes;
+  }
+
+  private static List<ByteBuffer> values(ByteBuffer batch) {
+    var values = new ArrayList<ByteBuffer>();
+    RecordReader.forEachValue(batch, values::add);
+    return values;
   }
 }

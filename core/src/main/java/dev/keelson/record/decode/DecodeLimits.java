@@ -11,9 +11,9 @@ public final class DecodeLimits {
   private static final int MAX_UNPACKED_BYTES = 64 << 20;
 
   /**
-   * The most that a codec may hold of what it has unpacked: a block of Snappy or LZ4 on the heap,
-   * or Zstandard's window in native memory. Some clients make each batch one Snappy block. It is
-   * also the largest window that RFC 8878 asks a decoder to support.
+   * The most native memory that a codec may hold of what it has unpacked: a block of Snappy or LZ4,
+   * or Zstandard's window. Some clients make each batch one Snappy block. It is also the largest
+   * window that RFC 8878 asks a decoder to support.
    */
   static final int MAX_HELD_BYTES = 8 << 20;
 

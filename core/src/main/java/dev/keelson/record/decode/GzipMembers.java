@@ -31,18 +31,18 @@ final class GzipMembers extends Unpacker {
     if (inflater.finished() && !beginNextMember()) {
       return null;
     }
-    byte[] piece = streamScratch();
+    ByteBuffer piece = streamScratch();
     int length;
     try {
       length = inflater.inflate(piece);
     } catch (DataFormatException e) {
       throw new IOException(e.getMessage(), e);
     }
-    checksum.update(piece, 0, length);
+    checksum.update(piece.array(), 0, length);
     if (length == 0 && !inflater.finished()) {
       throw new IOException("a gzip member is cut short");
     }
-    return ByteBuffer.wrap(piece, 0, length);
+    return piece.flip();
   }
 
   private boolean beginNextMember() throws IOException {

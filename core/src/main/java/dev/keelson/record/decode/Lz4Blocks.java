@@ -66,19 +66,20 @@ final class Lz4Blocks extends Unpacker {
             && HASH.hash(in.array(), from, length, 0) != (int) takeNumber(4))) {
       throw new IOException("an LZ4 block is too long, or does not match its checksum");
     }
+    var block = ByteBuffer.wrap(in.array(), from, length);
     boolean isCompressed = header > 0;
     if (!isCompressed) {
-      return ByteBuffer.wrap(in.array(), from, length);
+      return block;
     }
-    int unpackedBytes = unpackedBytes(ByteBuffer.wrap(in.array(), from, length));
+    int unpackedBytes = unpackedBytes(block.duplicate());
     if (unpackedBytes > maxBlockBytes) {
       throw new IOException("an LZ4 block unpacks to more than its frame declares");
     } else if (unpackedBytes == 0) {
       limits.refuseInPublish("an LZ4 block is empty");
     }
-    byte[] piece = scratch(unpackedBytes);
-    return ByteBuffer.wrap(
-        piece, 0, LZ4.decompress(in.array(), from, length, piece, 0, unpackedBytes));
+    ByteBuffer piece = scratch(unpackedBytes);
+    LZ4.decompress(block, piece);
+    return piece.flip();
   }
 
   /**

@@ -25,6 +25,7 @@ public final class RecordReader implements AutoCloseable {
 
   private static final int MAX_VARINT_BYTES = 5;
   private static final int MAX_VARLONG_BYTES = 10;
+  private static final int MAX_COPIED_BYTES = 16 << 10;
 
   /** A header can take two bytes stored, and a hundred as an object. */
   private static final int MAX_HEADERS_HELD = 10_000;
@@ -267,12 +268,16 @@ public final class RecordReader implements AutoCloseable {
     return filledPiece().get();
   }
 
-  /** A sink needs the batch to be on the heap. */
   private void pass(int length, @Nullable Sink sink) throws IOException {
     for (int left = length; left > 0; ) {
       int count = Math.min(left, filledPiece().remaining());
-      if (sink != null) {
+      if (sink != null && piece.hasArray()) {
         sink.accept(piece.array(), piece.arrayOffset() + piece.position(), count);
+      } else if (sink != null) {
+        count = Math.min(count, MAX_COPIED_BYTES);
+        byte[] copy = new byte[count];
+        piece.get(piece.position(), copy);
+        sink.accept(copy, 0, count);
       }
       piece.position(piece.position() + count);
       left -= count;

@@ -1,6 +1,7 @@
 package dev.keelson.record.decode;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.Snappy;
@@ -37,7 +38,14 @@ final class SnappyBlocks extends Unpacker {
           "a Snappy block claims to unpack to %d bytes, and %d is the most"
               .formatted(claimedBytes, mostBytes));
     }
-    byte[] piece = scratch(claimedBytes);
-    return ByteBuffer.wrap(piece, 0, Snappy.uncompress(in.array(), from, length, piece, 0));
+    ByteBuffer piece = scratch(claimedBytes);
+    if (piece.hasArray()) {
+      return piece.limit(Snappy.uncompress(in.array(), from, length, piece.array(), 0));
+    }
+    // The library writes to native memory only what it reads from there.
+    try (var arena = Arena.ofConfined()) {
+      ByteBuffer block = arena.allocate(length).asByteBuffer().put(0, in.array(), from, length);
+      return piece.limit(Snappy.uncompress(block, piece));
+    }
   }
 }

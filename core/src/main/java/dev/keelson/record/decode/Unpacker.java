@@ -1,6 +1,7 @@
 package dev.keelson.record.decode;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +14,15 @@ abstract sealed class Unpacker permits GzipMembers, Lz4Blocks, SnappyBlocks, Zst
   private static final int MIN_PIECE_BYTES = 1 << 10;
   private static final int MAX_PIECE_BYTES = 16 << 10;
 
+  /** A longer block is unpacked in native memory, since no budget of the heap has room for it. */
+  private static final int MAX_HEAP_BLOCK_BYTES = 256 << 10;
+
   /** What is left of the body. It is on the heap. */
   final ByteBuffer in;
 
   final DecodeLimits limits;
-  private byte[] scratch = new byte[0];
+  private byte[] heapScratch = new byte[0];
+  private @Nullable Arena nativeScratch;
 
   Unpacker(ByteBuffer in, DecodeLimits limits) {
     this.in = in;
@@ -48,20 +53,34 @@ abstract sealed class Unpacker permits GzipMembers, Lz4Blocks, SnappyBlocks, Zst
   abstract @Nullable ByteBuffer next() throws IOException;
 
   /** Frees native memory. */
-  void close() {}
-
-  /** An array of at least that length, for the next piece. */
-  final byte[] scratch(int bytes) throws IOException {
-    limits.charge(bytes);
-    if (scratch.length < bytes) {
-      scratch = new byte[bytes];
-    }
-    return scratch;
+  void close() {
+    freeScratch();
   }
 
-  /** The scratch of a codec that can stop anywhere in its output. */
-  final byte[] streamScratch() throws IOException {
+  /** Room for exactly that many bytes, in place of the last piece. */
+  final ByteBuffer scratch(int bytes) throws IOException {
+    limits.charge(bytes);
+    freeScratch();
+    if (bytes > MAX_HEAP_BLOCK_BYTES) {
+      nativeScratch = Arena.ofConfined();
+      return nativeScratch.allocate(bytes).asByteBuffer();
+    }
+    if (heapScratch.length < bytes) {
+      heapScratch = new byte[bytes];
+    }
+    return ByteBuffer.wrap(heapScratch, 0, bytes);
+  }
+
+  /** The scratch of a codec that can stop anywhere in its output. It is on the heap. */
+  final ByteBuffer streamScratch() throws IOException {
     return scratch(Math.clamp(4L * in.limit(), MIN_PIECE_BYTES, MAX_PIECE_BYTES));
+  }
+
+  private void freeScratch() {
+    if (nativeScratch != null) {
+      nativeScratch.close();
+      nativeScratch = null;
+    }
   }
 
   /** Moves past so many bytes of input, and returns where they begin in its array. */

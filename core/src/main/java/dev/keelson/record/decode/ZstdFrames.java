@@ -64,7 +64,7 @@ final class ZstdFrames extends Unpacker {
     if (!stream.hasRemaining()) {
       return null;
     }
-    var piece = ByteBuffer.wrap(streamScratch());
+    ByteBuffer piece = streamScratch();
     int before = in.position();
     if (stream.read(piece) == 0 && in.position() == before && stream.hasRemaining()) {
       throw new IOException("a Zstandard frame is cut short");
