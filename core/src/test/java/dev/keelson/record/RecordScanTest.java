@@ -62,6 +62,17 @@ class RecordScanTest {
     }
   }
 
+  /** The format forbids a match in a block's last 12 bytes, but Kafka's reader allows it. */
+  @Test
+  void lz4BlockWhoseLastMatchIsLateIsAccepted() {
+    String block = "f002" + "10000000026b026100" + "20000202026b1261" + "0100" + "506161616100";
+    byte[] frame = CraftedBatches.hex("04224d18607073" + "1b000000" + block + "00000000");
+    ByteBuffer batch = CraftedBatches.of(CompressionType.LZ4, frame);
+
+    assertThat(RecordBatches.view(batch)).hasSize(2);
+    assertThat(RecordScan.of(batch)).isInstanceOf(RecordScan.Sound.class);
+  }
+
   @Test
   void inputThatUnpacksToNothingCountsAsTheLoopsWork() {
     var validator = new BatchValidator(new SimLoop(new Scheduler(1)), Runnable::run, Runnable::run);

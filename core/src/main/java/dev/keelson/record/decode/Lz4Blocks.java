@@ -23,6 +23,9 @@ final class Lz4Blocks extends Unpacker {
 
   private static final int MIN_MATCH_BYTES = 4;
 
+  /** The library refuses a match near the end of its room, and Kafka gives it room to spare. */
+  private static final int MARGIN_BYTES = 64;
+
   private final int flags;
   private final int maxBlockBytes;
 
@@ -77,7 +80,7 @@ final class Lz4Blocks extends Unpacker {
     } else if (unpackedBytes == 0) {
       limits.refuseInPublish("an LZ4 block is empty");
     }
-    ByteBuffer piece = scratch(unpackedBytes);
+    ByteBuffer piece = scratch(Math.min(maxBlockBytes, unpackedBytes + MARGIN_BYTES));
     LZ4.decompress(block, piece);
     return piece.flip();
   }
