@@ -75,7 +75,7 @@ public final class CraftedBatches {
         of(CompressionType.GZIP, gzipWithEveryField()),
         of(
             CompressionType.SNAPPY,
-            new byte[] {(byte) records().length, (byte) (records().length - 1 << 2)},
+            new byte[] {(byte) records().length, (byte) ((records().length - 1) << 2)},
             records()),
         of(CompressionType.ZSTD, Zstd.compress(records(), 22)));
   }

@@ -38,11 +38,11 @@ final class GzipMembers extends Unpacker {
     } catch (DataFormatException e) {
       throw new IOException(e.getMessage(), e);
     }
-    checksum.update(piece.array(), 0, length);
+    checksum.update(piece.flip());
     if (length == 0 && !inflater.finished()) {
       throw new IOException("a gzip member is cut short");
     }
-    return piece.flip();
+    return piece.rewind();
   }
 
   private boolean beginNextMember() throws IOException {
@@ -77,7 +77,7 @@ final class GzipMembers extends Unpacker {
     }
     if ((flags & HEADER_CHECKSUM_FLAG) != 0) {
       checksum.reset();
-      checksum.update(in.array(), from, take(0) - from);
+      checksum.update(input, from, take(0) - from);
       if (takeNumber(2) != (checksum.getValue() & 0xffff)) {
         throw new IOException("a gzip header does not match its checksum");
       }

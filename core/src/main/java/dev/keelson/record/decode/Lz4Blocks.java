@@ -48,7 +48,7 @@ final class Lz4Blocks extends Unpacker {
       throw new IOException("the LZ4 frame has linked blocks, a dictionary or an unknown version");
     }
     take((flags & CONTENT_SIZE_FLAG) == 0 ? 0 : Long.BYTES);
-    if ((HASH.hash(in.array(), from, take(0) - from, 0) >> 8 & 0xff) != takeNumber(1)) {
+    if ((HASH.hash(input, from, take(0) - from, 0) >> 8 & 0xff) != takeNumber(1)) {
       throw new IOException("the LZ4 frame's header does not match its checksum");
     }
   }
@@ -66,10 +66,10 @@ final class Lz4Blocks extends Unpacker {
     int from = take(length);
     if (length > maxBlockBytes
         || ((flags & BLOCK_CHECKSUM_FLAG) != 0
-            && HASH.hash(in.array(), from, length, 0) != (int) takeNumber(4))) {
+            && HASH.hash(input, from, length, 0) != (int) takeNumber(4))) {
       throw new IOException("an LZ4 block is too long, or does not match its checksum");
     }
-    var block = ByteBuffer.wrap(in.array(), from, length);
+    var block = ByteBuffer.wrap(input, from, length);
     boolean isCompressed = header > 0;
     if (!isCompressed) {
       return block;

@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * IOException}, after which the reader can only be closed.
  */
 public final class RecordReader implements AutoCloseable {
-  /** Parsing a number costs about this many times as much as unpacking a byte. */
-  private static final int WORK_PER_NUMBER = 16;
+  /** Parsing a record or a header costs about as much as unpacking this many bytes. */
+  private static final int WORK_PER_RECORD = 96;
+
+  private static final int WORK_PER_HEADER = 32;
 
   private static final int MAX_VARINT_BYTES = 5;
   private static final int MAX_VARLONG_BYTES = 10;
@@ -42,6 +44,9 @@ public final class RecordReader implements AutoCloseable {
   }
 
   private final DefaultRecordBatch batch;
+  private final long baseTimeMillis;
+  private final boolean hasAppendTime;
+  private final int lastOffsetDelta;
   private final DecodeLimits limits;
   private final @Nullable Unpacker unpacker;
 
@@ -64,6 +69,9 @@ public final class RecordReader implements AutoCloseable {
       throws IOException {
     this.batch = batch;
     this.limits = limits;
+    baseTimeMillis = batch.baseTimestamp();
+    hasAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
+    lastOffsetDelta = (int) (batch.lastOffset() - batch.baseOffset());
     recordsLeft = batch.countOrNull();
     int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     ByteBuffer body = bytes.slice(bytes.position() + headerBytes, bytes.remaining() - headerBytes);
@@ -101,10 +109,10 @@ public final class RecordReader implements AutoCloseable {
       return false;
     }
     readByte(); // The attributes, of which none is defined.
-    timeMillis = batch.baseTimestamp() + readNumber(MAX_VARLONG_BYTES);
+    timeMillis = baseTimeMillis + readNumber(MAX_VARLONG_BYTES);
     int delta = (int) readNumber(MAX_VARINT_BYTES);
     // Offsets rise, with only as many gaps as the header admits. A publish has none.
-    if (delta <= offsetDelta || delta > batch.lastOffset() - batch.baseOffset() - recordsLeft) {
+    if (delta <= offsetDelta || delta > (long) lastOffsetDelta - recordsLeft) {
       throw new IOException("the offset delta " + delta + " follows " + offsetDelta);
     }
     offsetDelta = delta;
@@ -136,9 +144,7 @@ public final class RecordReader implements AutoCloseable {
 
   /** The record's own timestamp, or the one that the leader gave its batch. */
   public long timeMillis() {
-    return batch.timestampType() == TimestampType.LOG_APPEND_TIME
-        ? batch.maxTimestamp()
-        : timeMillis;
+    return hasAppendTime ? batch.maxTimestamp() : timeMillis;
   }
 
   /** The record's length, unpacked. */
@@ -156,6 +162,7 @@ public final class RecordReader implements AutoCloseable {
     int valueBytes = readLength();
     pass(valueBytes, null);
     for (int left = readCount(); left > 0; left--) {
+      limits.charge(WORK_PER_HEADER);
       pass(readCount(), null);
       pass(readLength(), null);
     }
@@ -197,6 +204,7 @@ public final class RecordReader implements AutoCloseable {
       return false;
     }
     recordsLeft--;
+    limits.charge(WORK_PER_RECORD);
     long start = position();
     long bodyBytes = readNumber(MAX_VARINT_BYTES);
     recordEnd = position() + bodyBytes;
@@ -250,15 +258,19 @@ public final class RecordReader implements AutoCloseable {
 
   /** A zigzag varint, as in Protocol Buffers. */
   private long readNumber(int maxBytes) throws IOException {
-    limits.charge(WORK_PER_NUMBER);
-    long bits = 0;
-    for (int i = 0; i < maxBytes; i++) {
+    byte first = readByte();
+    long bits = first >= 0 ? first : readLongerNumber(first, maxBytes);
+    return (bits >>> 1) ^ -(bits & 1);
+  }
+
+  private long readLongerNumber(byte first, int maxBytes) throws IOException {
+    long bits = first & 0x7f;
+    for (int i = 1; i < maxBytes; i++) {
       byte next = readByte();
       bits |= (next & 0x7fL) << (7 * i);
       if (next >= 0) {
         // Kafka's reader drops the bits that an int has no room for.
-        bits &= maxBytes == MAX_VARINT_BYTES ? 0xffffffffL : -1;
-        return (bits >>> 1) ^ -(bits & 1);
+        return maxBytes == MAX_VARINT_BYTES ? bits & 0xffffffffL : bits;
       }
     }
     throw new IOException("a number has too many bytes");
@@ -269,6 +281,14 @@ public final class RecordReader implements AutoCloseable {
   }
 
   private void pass(int length, @Nullable Sink sink) throws IOException {
+    if (sink != null || length > piece.remaining()) {
+      passInPieces(length, sink);
+    } else if (length > 0) {
+      piece.position(piece.position() + length);
+    }
+  }
+
+  private void passInPieces(int length, @Nullable Sink sink) throws IOException {
     for (int left = length; left > 0; ) {
       int count = Math.min(left, filledPiece().remaining());
       if (sink != null && piece.hasArray()) {

@@ -31,7 +31,7 @@ final class SnappyBlocks extends Unpacker {
     }
     int length = isFramed ? Integer.reverseBytes((int) takeNumber(4)) : in.remaining();
     int from = take(length);
-    int claimedBytes = Snappy.uncompressedLength(in.array(), from, length);
+    int claimedBytes = Snappy.uncompressedLength(input, from, length);
     long mostBytes = Math.min(DecodeLimits.MAX_HELD_BYTES, (long) MAX_RATIO * length);
     if (claimedBytes <= 0 || claimedBytes > mostBytes) {
       throw new IOException(
@@ -40,11 +40,12 @@ final class SnappyBlocks extends Unpacker {
     }
     ByteBuffer piece = scratch(claimedBytes);
     if (piece.hasArray()) {
-      return piece.limit(Snappy.uncompress(in.array(), from, length, piece.array(), 0));
+      return piece.limit(
+          Snappy.uncompress(input, from, length, piece.array(), piece.arrayOffset()));
     }
     // The library writes to native memory only what it reads from there.
     try (var arena = Arena.ofConfined()) {
-      ByteBuffer block = arena.allocate(length).asByteBuffer().put(0, in.array(), from, length);
+      ByteBuffer block = arena.allocate(length).asByteBuffer().put(0, input, from, length);
       return piece.limit(Snappy.uncompress(block, piece));
     }
   }

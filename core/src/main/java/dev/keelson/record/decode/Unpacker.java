@@ -17,15 +17,20 @@ abstract sealed class Unpacker permits GzipMembers, Lz4Blocks, SnappyBlocks, Zst
   /** A longer block is unpacked in native memory, since no budget of the heap has room for it. */
   private static final int MAX_HEAP_BLOCK_BYTES = 256 << 10;
 
-  /** What is left of the body. It is on the heap. */
+  /** What is left of the body. */
   final ByteBuffer in;
+
+  /** The array behind {@link #in}. {@link #take} gives places in it. */
+  final byte[] input;
 
   final DecodeLimits limits;
   private byte[] heapScratch = new byte[0];
   private @Nullable Arena nativeScratch;
 
+  @SuppressWarnings("ByteBufferBackingArray") // take() adds the array's offset.
   Unpacker(ByteBuffer in, DecodeLimits limits) {
     this.in = in;
+    this.input = in.array();
     this.limits = limits;
   }
 
@@ -34,14 +39,14 @@ abstract sealed class Unpacker permits GzipMembers, Lz4Blocks, SnappyBlocks, Zst
       throws IOException {
     return switch (codec) {
       case NONE -> null;
-      case GZIP -> new GzipMembers(input(body, limits), limits);
-      case SNAPPY -> new SnappyBlocks(input(body, limits), limits);
-      case LZ4 -> new Lz4Blocks(input(body, limits), limits);
-      case ZSTD -> new ZstdFrames(input(body, limits), limits);
+      case GZIP -> new GzipMembers(onHeap(body, limits), limits);
+      case SNAPPY -> new SnappyBlocks(onHeap(body, limits), limits);
+      case LZ4 -> new Lz4Blocks(onHeap(body, limits), limits);
+      case ZSTD -> new ZstdFrames(onHeap(body, limits), limits);
     };
   }
 
-  private static ByteBuffer input(ByteBuffer body, DecodeLimits limits) throws IOException {
+  private static ByteBuffer onHeap(ByteBuffer body, DecodeLimits limits) throws IOException {
     limits.chargeAtLeast((long) WORK_PER_PACKED_BYTE * body.remaining());
     return body.hasArray() ? body : ByteBuffer.allocate(body.remaining()).put(body).flip();
   }
@@ -98,7 +103,7 @@ abstract sealed class Unpacker permits GzipMembers, Lz4Blocks, SnappyBlocks, Zst
     int from = take(bytes);
     long number = 0;
     for (int i = 0; i < bytes; i++) {
-      number |= Byte.toUnsignedLong(in.array()[from + i]) << (Byte.SIZE * i);
+      number |= Byte.toUnsignedLong(input[from + i]) << (Byte.SIZE * i);
     }
     return number;
   }
