@@ -28,13 +28,13 @@ Reading the libraries with those two in mind turned up these. All but the last h
 |---|---|
 | Catch `StackOverflowError` | The node lives, but whether a batch is accepted still depends on the compiler, and its partition is never compacted again. |
 | Check the frames, then use Kafka's streams with no cache | Gzip's members cannot be counted without inflating them. And a batch of 96 bytes would allocate 4 MiB at every read. Refusing such frames is no way out, since some Go clients send them. |
-| Keep one buffer of a fixed size for each lane | It saves about 1 KB of garbage for each small batch, and is state that one batch leaves for the next. |
-| **Read the frames here, and give the libraries one block at a time** | 400 lines of framing. Chosen. |
+| Keep one buffer of a fixed size for each lane | It saves garbage of about the size of each batch, and is state that one batch leaves for the next. |
+| **Read the frames here, and give the libraries one block at a time** | 450 lines of framing. Chosen. |
 
 The first three were reasoned about, and not built.
 
 The first version of the LZ4 reader allocated 255 times a block's length, up to the declared size, which is 64 KB of garbage for nearly every
-ordinary batch. Adding up the block's lengths first gives the exact size. The first version also charged input on top of output, and so halved
+ordinary batch. Adding up the block's lengths first gives the exact size, but with exactly that much room the library refused a block that Kafka's reader accepts, so it gets 64 bytes more. The first version also charged input on top of output, and so halved
 the ordinary batches that a lane checks in a cycle. It now charges whichever is more.
 
 A publish must be exactly one frame of its codec. Kafka's Java client reads only the first LZ4 frame, and recurses through gzip's members as the
@@ -45,10 +45,17 @@ As a last defence, anything that is thrown while a batch is filtered or rendered
 
 ## What it costs
 
-`BatchValidator.scanNow` in a loop, on a batch in direct memory, with 1 KB of JSON in each record. It is the best of six tenths of a second, on a
-32-core machine that was busy with other work, so small differences mean nothing.
+These are of `BatchValidator.scanNow` in a loop, on a batch in direct memory, on a 32-core machine that was overloaded with other work. The same code
+varied twofold from run to run. So for uncompressed batches the old and the new code took turns in one JVM, and these are the medians of three such runs, in ns.
 
-TABLE
+| batch | before | after |
+|---|---|---|
+| one record of 1 KB | 43, 74, 83 | 38, 70, 72 |
+| 16 of 1 KB | 486, 343, 564 | 478, 332, 505 |
+| 200 of 40 bytes | 5,489, 5,029, 3,817 | 5,195, 5,215, 3,322 |
+
+The first version, which charged for each number that it parsed, was 20 to 60% slower than the old code. Gzip, Snappy and Zstandard cost what they did, within the noise.
+LZ4 costs more: 16 KB of JSON took 4 to 6 µs instead of 3, and leaves 20 KB of garbage where the cached buffer left none.
 
 ## Fuzzing
 
