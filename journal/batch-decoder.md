@@ -65,7 +65,10 @@ It takes a batch through the check, the conversion, a store on a simulated disk,
 each reader must find what Kafka's own reader finds. If it is refused it is stored anyway, and the readers may fail but the store may not.
 It has no Raft, and its inputs have 4 KiB at most, so it would not have found the depth of 11,700 members. `RecordScanTest` has the large cases.
 
-FUZZ
+Three searches side by side, of 18 minutes each, ran 3,343,698 inputs on the final code, and found nothing. Nor had 2.6 million inputs on its earlier versions.
+
+On real processes, three folders in which the old code had stored the gzip batch, and on which it kept stopping, were started with this code. All three nodes
+served the batch over HTTP and stayed up, and the partition was compacted. After the 24 KB of LZ4 batches, a node's live heap was 19 MB, as it had been before them.
 
 ## What is left
 
