@@ -135,6 +135,7 @@ public final class HttpListener {
             new HttpWorkers(background, onLoop),
             new AdmissionQueue(loop, node.partitions()::isCongested),
             new AdmissionQueue(loop, () -> false),
+            AdmissionQueue.slow(loop),
             bodies,
             answers,
             () -> keepsAlive);

@@ -43,6 +43,15 @@ public final class TlsRecords extends ChannelDuplexHandler {
   /** What the engine holds for each byte of such records, as an estimate. */
   private static final int CONTROL_EXPANSION = 8;
 
+  /**
+   * A record costs about the same however little is in it. So when one read has more than this
+   * many, they must on average hold {@link #MIN_DATA_BYTES}, which is a third of the shortest
+   * publish.
+   */
+  static final int MAX_TINY_RECORDS = 256;
+
+  private static final int MIN_DATA_BYTES = 32;
+
   private static final int HEADER_BYTES = 5;
   private static final int LENGTH_OFFSET = 3;
 
@@ -117,6 +126,7 @@ public final class TlsRecords extends ChannelDuplexHandler {
     // Data is shorter than its record, so it never overwrites a record that is still to come.
     ByteBuffer data = bytes.nioBuffer(from, end - from).slice();
     int at = from;
+    int records = 0;
     try {
       while (!inputEnded && end - at >= HEADER_BYTES) {
         int recordBytes = HEADER_BYTES + bytes.getUnsignedShort(at + LENGTH_OFFSET);
@@ -129,6 +139,9 @@ public final class TlsRecords extends ChannelDuplexHandler {
         bytes.getBytes(at, record.array(), record.arrayOffset(), recordBytes);
         unwrap(record, data);
         at += recordBytes;
+        if (++records > MAX_TINY_RECORDS && data.position() < records * MIN_DATA_BYTES) {
+          throw new SSLException("too many records with almost no data");
+        }
       }
     } catch (SSLException | RuntimeException e) {
       inputEnded = true;

@@ -11,6 +11,7 @@ import dev.keelson.http.network.HttpConnection;
 import dev.keelson.partition.Partitions;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Clients that are hasty, slow or rude cost a bounded amount, and disturb nobody else. */
@@ -94,6 +95,31 @@ class ConnectionTest {
     client.send(("400\r\n" + " ".repeat(0x400) + "\r\n").repeat(5));
 
     assertThat(client.answer().status()).isEqualTo(413);
+  }
+
+  @Test
+  void aBodyInTinyChunksIsSpreadOverCyclesAndIsNotReadMeanwhile() {
+    client.send(PUBLISH + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+    cluster.runFor(seconds(1));
+    var cyclesUnread = new AtomicInteger();
+    node.loop().afterEachCycle(() -> cyclesUnread.addAndGet(client.isBeingRead() ? 0 : 1));
+
+    client.send("1\r\nx\r\n".repeat(40_000) + "0\r\n\r\n");
+
+    assertThat(client.answer().text("/offset")).isEqualTo("0");
+    assertThat(cyclesUnread).hasValueGreaterThan(10);
+    assertThat(client.isBeingRead()).isTrue();
+  }
+
+  @Test
+  void pipelinedRequestsThatNeedNoSignInAreAnsweredSlowly() {
+    client.send(request("GET /healthz", "").repeat(200));
+
+    cluster.runFor(millis(10));
+    assertThat(client.received().split("HTTP/1.1 200", -1)).hasSizeBetween(2, 50);
+
+    cluster.runFor(seconds(1));
+    assertThat(client.received().split("HTTP/1.1 200", -1)).hasSize(1 + 200);
   }
 
   @Test

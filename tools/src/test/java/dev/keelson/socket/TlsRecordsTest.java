@@ -145,6 +145,26 @@ class TlsRecordsTest {
   }
 
   @Test
+  void aBurstOfOneByteRecordsIsCutOffAndOneOfShortPublishesIsNot() {
+    connect("TLSv1.3");
+    takeOver();
+
+    server.writeInbound(burstOf("p".repeat(70)));
+    assertThat(heardBy(server)).hasSize(70_000);
+
+    assertThatThrownBy(() -> server.writeInbound(burstOf("x")))
+        .hasMessageContaining("almost no data");
+    assertThat(heardBy(server)).hasSize(TlsRecords.MAX_TINY_RECORDS + 1);
+  }
+
+  private ByteBuf burstOf(String text) {
+    for (int i = 0; i < 1_000; i++) {
+      client.writeAndFlush(Unpooled.copiedBuffer(text, UTF_8));
+    }
+    return takeAll(client.outboundMessages());
+  }
+
+  @Test
   void renegotiationIsRefused() {
     connect("TLSv1.2");
     takeOver();

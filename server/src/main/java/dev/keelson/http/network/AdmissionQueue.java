@@ -13,13 +13,27 @@ import java.util.function.BooleanSupplier;
 public final class AdmissionQueue {
   private static final long RECHECK_NANOS = Nanos.millis(1);
   private static final int PASSES_AT_ONCE = 32;
+  private static final int SLOW_PASSES_AT_ONCE = 4;
 
   private final Loop loop;
   private final BooleanSupplier isBlocked;
+  private final int passesAtOnce;
+  private final long restNanos;
   private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
   private boolean rechecking;
 
   public AdmissionQueue(Loop loop, BooleanSupplier isShut) {
+    this(loop, isShut, PASSES_AT_ONCE, 0);
+  }
+
+  /** A queue that leaves the loop idle for most of the time, however many tasks wait. */
+  public static AdmissionQueue slow(Loop loop) {
+    return new AdmissionQueue(loop, () -> false, SLOW_PASSES_AT_ONCE, RECHECK_NANOS);
+  }
+
+  private AdmissionQueue(Loop loop, BooleanSupplier isShut, int passesAtOnce, long restNanos) {
+    this.passesAtOnce = passesAtOnce;
+    this.restNanos = restNanos;
     this.loop = loop;
     this.isBlocked = isShut;
   }
@@ -34,7 +48,7 @@ public final class AdmissionQueue {
    */
   public void queue(Runnable proceed) {
     waiting.add(proceed);
-    recheckIn(0);
+    recheckIn(restNanos);
   }
 
   void cancel(Runnable proceed) {
@@ -50,10 +64,10 @@ public final class AdmissionQueue {
 
   private void recheck() {
     int passed = 0;
-    for (; passed < PASSES_AT_ONCE && !waiting.isEmpty() && !isBlocked.getAsBoolean(); passed++) {
+    for (; passed < passesAtOnce && !waiting.isEmpty() && !isBlocked.getAsBoolean(); passed++) {
       waiting.removeFirst().run();
     }
     rechecking = false;
-    recheckIn(passed == PASSES_AT_ONCE ? 0 : RECHECK_NANOS);
+    recheckIn(passed == passesAtOnce ? restNanos : RECHECK_NANOS);
   }
 }

@@ -51,6 +51,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       HttpWorkers workers,
       AdmissionQueue congestion,
       AdmissionQueue pipelined,
+      AdmissionQueue pipelinedByStrangers,
       HttpBudget bodies,
       HttpBudget answers,
       BooleanSupplier keepsAlive) {}
@@ -89,6 +90,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
    */
   private static final int ALWAYS_SENT_BYTES = 1024;
 
+  /** A body may come in chunks of one byte. After this many, it waits as pipelined requests do. */
+  private static final int PARTS_PER_TURN = 64;
+
   private final Shared shared;
   private final Channel channel;
   private final HttpAuthorizer authorizer;
@@ -101,6 +105,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long deadlineNanos;
   private Loop.Timer deadlineCheck;
   private boolean advancing;
+  private boolean awaitsTurn;
+  private boolean hasSignedIn;
 
   // The state of the current request.
   private @Nullable Exchange exchange;
@@ -159,8 +165,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     advancing = true;
     try {
       ChannelHandlerContext context = channel.pipeline().lastContext();
+      int parts = 0;
       for (HttpObject part; wantsInput() && (part = parser.next(context)) != null; ) {
         take(part);
+        if (++parts == PARTS_PER_TURN) {
+          awaitTurn();
+        }
       }
     } finally {
       advancing = false;
@@ -176,7 +186,21 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean wantsInput() {
-    return state instanceof AwaitingHead || state instanceof AwaitingBody;
+    return !awaitsTurn && (state instanceof AwaitingHead || state instanceof AwaitingBody);
+  }
+
+  private AdmissionQueue turns() {
+    return hasSignedIn ? shared.pipelined() : shared.pipelinedByStrangers();
+  }
+
+  private void awaitTurn() {
+    awaitsTurn = true;
+    turns()
+        .queue(
+            () -> {
+              awaitsTurn = false;
+              advance();
+            });
   }
 
   private void reportHeldBytes() {
@@ -223,6 +247,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!(state instanceof AwaitingAuthorization(Request request))) {
       return;
     }
+    hasSignedIn |= !openToAnyone;
     Runnable start = () -> start(request, user);
     Loop.Timer throttled =
         quota.admit(
@@ -465,7 +490,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
           advance();
         };
     if (parser.hasInput()) {
-      shared.pipelined().queue(next);
+      turns().queue(next);
     } else {
       shared.loop().schedule(0, next);
     }

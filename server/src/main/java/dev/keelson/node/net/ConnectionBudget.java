@@ -24,6 +24,7 @@ public final class ConnectionBudget {
   private final SequencedSet<Account> holders = new LinkedHashSet<>();
   private final SequencedSet<Account> largeHolders = new LinkedHashSet<>();
   private final AtomicLong unreportedBytes = new AtomicLong();
+  private final DecodeTurns turns = new DecodeTurns();
   private long evictions;
 
   ConnectionBudget(HeapAccount.Share share, long ordinaryBytes) {
@@ -154,6 +155,11 @@ public final class ConnectionBudget {
         budget.record(this, bytes - moreBytes, bytes);
         budget.evictWhileOver();
       }
+    }
+
+    /** The turns that this class of connections shares. Null if nothing is charged. */
+    @Nullable DecodeTurns turns() {
+      return budget == null ? null : budget.turns;
     }
 
     boolean isCharged() {

@@ -2,12 +2,17 @@ package dev.keelson.node.net;
 
 import dev.keelson.socket.TlsRecords;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Ticker;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.LongConsumer;
@@ -20,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * hold. That is part of a record, and whatever came of records with no data in them: the engine
  * keeps and parses handshake messages, and queues an answer to every request for a new key. The
  * engine does not tell what it holds, so that is estimated from the size of those records.
+ *
+ * <p>It charges for time too. A record of one byte costs almost as much as a full one, so records
+ * wait for {@link DecodeTurns}: all of a stranger's, and what is unusual of a signed-in client's.
  */
 final class MeteredTls extends SslHandler implements TlsRecords.Metered {
   /** Several times a handshake with a chain of certificates. Any more closes the connection. */
@@ -34,7 +42,15 @@ final class MeteredTls extends SslHandler implements TlsRecords.Metered {
   /** The buffer for an answer costs as much, however short the record that asked for it. */
   private static final int MIN_CONTROL_RECORD_BYTES = 64;
 
+  /** A signed-in client's records take turns only beyond this many in one read. */
+  private static final int FREE_RECORDS_PER_READ = 16;
+
   private final ConnectionBudget.Account account;
+  private final Gate gate = new Gate();
+  private final DecodeTurns strangers;
+  private DecodeTurns.Taker taker;
+  private boolean signedIn;
+  private int recordsInRead;
   private final LongConsumer meter;
   private int controlBytes;
   private boolean established;
@@ -44,6 +60,8 @@ final class MeteredTls extends SslHandler implements TlsRecords.Metered {
     super(engine, tasks);
     this.account = account;
     meter = account.newMeter();
+    strangers = Objects.requireNonNull(account.turns());
+    taker = strangers.new Taker(gate::open);
     // UnauthenticatedConnections closes a connection whose handshake takes too long.
     setHandshakeTimeoutMillis(0);
   }
@@ -53,14 +71,19 @@ final class MeteredTls extends SslHandler implements TlsRecords.Metered {
       SSLEngine engine,
       ThreadPoolExecutor handshakes,
       ConnectionBudget.Account account) {
+    if (!account.isCharged()) {
+      Wire.abort(channel); // Its budget had no room for it.
+      return;
+    }
     var tasks = new HandshakeTasks(handshakes);
     var tls = new MeteredTls(engine, tasks, account);
     channel.closeFuture().addListener(_ -> tasks.cancel());
-    channel.pipeline().addLast(tls, tls.new DataWatcher());
+    channel.pipeline().addLast(tls.gate, tls, tls.new DataWatcher());
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    recordsInRead = ((ByteBuf) message).isReadable() ? 0 : recordsInRead;
     super.channelRead(context, message);
     if (!account.isCharged()) {
       return;
@@ -79,6 +102,7 @@ final class MeteredTls extends SslHandler implements TlsRecords.Metered {
   @Override
   public LongConsumer handOverMeter() {
     account.channel().pipeline().remove(DataWatcher.class);
+    account.channel().pipeline().remove(gate);
     meter.accept((long) EXPANSION * controlBytes);
     return account.newLaneMeter();
   }
@@ -87,10 +111,28 @@ final class MeteredTls extends SslHandler implements TlsRecords.Metered {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws SSLException {
-    if (controlBytes > MAX_CONTROL_BYTES) {
-      in.skipBytes(in.readableBytes());
-      return;
+    DecodeTurns turns = account.turns();
+    if (turns != null && turns != strangers && !signedIn) {
+      signedIn = true;
+      taker = turns.new Taker(gate::open);
     }
+
+    if (controlBytes > MAX_CONTROL_BYTES || !context.channel().isOpen()) {
+      in.skipBytes(in.readableBytes());
+    } else if (turns == null || (signedIn && ++recordsInRead <= FREE_RECORDS_PER_READ)) {
+      decodeRecord(context, in, out);
+    } else if (gate.isShut || !taker.mayDecode()) {
+      gate.shut();
+    } else {
+      Ticker clock = context.executor().ticker();
+      long startNanos = clock.nanoTime();
+      decodeRecord(context, in, out);
+      taker.charge(clock.nanoTime() - startNanos, context.executor());
+    }
+  }
+
+  private void decodeRecord(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+      throws SSLException {
     int beforeBytes = in.readableBytes();
     recordHadData = false;
     super.decode(context, in, out);
@@ -99,6 +141,50 @@ final class MeteredTls extends SslHandler implements TlsRecords.Metered {
       controlBytes += Math.max(recordBytes, MIN_CONTROL_RECORD_BYTES);
       if (controlBytes > MAX_CONTROL_BYTES) {
         context.close();
+      }
+    }
+  }
+
+  /**
+   * Keeps the socket unread while the connection waits for its turn. The channel's auto-read
+   * setting is left as it was, since it belongs to the protocol's handler.
+   */
+  private final class Gate extends ChannelOutboundHandlerAdapter {
+    private @Nullable ChannelHandlerContext context;
+    private boolean isShut;
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext added) {
+      context = added;
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext removed) {
+      taker.leave();
+    }
+
+    @Override
+    public void read(ChannelHandlerContext own) {
+      if (!isShut) {
+        own.read();
+      }
+    }
+
+    void shut() {
+      isShut = true;
+      // Turning the setting off ends the polling. Turning it on asks for a read, which stops here.
+      ChannelConfig config = account.channel().config();
+      boolean autoRead = config.isAutoRead();
+      config.setAutoRead(true).setAutoRead(false).setAutoRead(autoRead);
+    }
+
+    void open() {
+      if (context != null && !context.isRemoved() && context.channel().isOpen()) {
+        isShut = false;
+        context.fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+        if (context.channel().config().isAutoRead()) {
+          context.channel().read();
+        }
       }
     }
   }

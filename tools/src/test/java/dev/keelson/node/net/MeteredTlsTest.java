@@ -8,27 +8,40 @@ import dev.keelson.security.Tls;
 import dev.keelson.security.setup.Keyring;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.MockTicker;
+import io.netty.util.concurrent.Ticker;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MeteredTlsTest {
+  private static final int TINY_RECORDS = 2_000;
+
+  /** The server's clock stands still, so each record is charged the least. */
+  private static final int RECORDS_PER_ROUND =
+      (int) (DecodeTurns.ROUND_NANOS / DecodeTurns.MIN_RECORD_NANOS);
+
   /** Has no threads: the test runs what is queued. */
   private final ThreadPoolExecutor handshakes =
       new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), _ -> null);
 
   private final ConnectionBudget budget =
       ConnectionBudget.forUnauthenticated(HeapAccount.unlimited(), 1 << 20);
-  private final EmbeddedChannel server = new EmbeddedChannel();
+  private final MockTicker clock = Ticker.newMockTicker();
+  private final EmbeddedChannel server = EmbeddedChannel.builder().ticker(clock).build();
+  private final ConnectionBudget.Account account = budget.open(server);
   private final EmbeddedChannel client = new EmbeddedChannel();
   private SslHandler clientTls;
 
@@ -38,7 +51,7 @@ class MeteredTlsTest {
     keyring.create("admin");
     List<String> hosts = List.of("localhost");
     Tls tls = NodeSecrets.read(keyring.issueNode(hosts), hosts, Instant.now()).tls();
-    MeteredTls.install(server, tls.acceptClient(), handshakes, budget.open(server));
+    MeteredTls.install(server, tls.acceptClient(), handshakes, account);
     clientTls = new SslHandler(tls.dialPeer());
     client.pipeline().addLast(clientTls);
   }
@@ -94,6 +107,7 @@ class MeteredTlsTest {
       clientTls.engine().beginHandshake();
       client.writeAndFlush(Unpooled.EMPTY_BUFFER);
       carry(client, server);
+      nextRound();
     }
 
     assertThat(server.isOpen()).isFalse();
@@ -107,6 +121,78 @@ class MeteredTlsTest {
     Wire.abort(server);
 
     assertThat(handshakes.getQueue()).isEmpty();
+  }
+
+  @Test
+  void aStrangersTinyRecordsAreDecodedAFewAtATimeAndNoneIsLost() {
+    sendTinyRecords();
+
+    assertThat(server.inboundMessages()).hasSizeBetween(1, RECORDS_PER_ROUND);
+    for (int round = 0; round < TINY_RECORDS / RECORDS_PER_ROUND; round++) {
+      nextRound();
+    }
+    assertThat(server.inboundMessages()).hasSize(TINY_RECORDS);
+  }
+
+  @Test
+  void soAreThoseOfAClientThatHasSignedIn() {
+    exchange();
+    account.moveTo(ConnectionBudget.forAuthenticated(HeapAccount.unlimited(), 1 << 20));
+
+    sendTinyRecords();
+
+    assertThat(server.inboundMessages()).hasSizeBetween(1, 2 * RECORDS_PER_ROUND);
+  }
+
+  @Test
+  void theSocketIsNotReadWhileRecordsWait() {
+    var reads = new AtomicInteger();
+    sendTinyRecords();
+    server
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void read(ChannelHandlerContext context) {
+                reads.incrementAndGet();
+              }
+            });
+
+    nextRound();
+    assertThat(reads).hasValue(0);
+
+    while (server.inboundMessages().size() < TINY_RECORDS) {
+      nextRound();
+    }
+    assertThat(reads).hasPositiveValue();
+    assertThat(server.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void recordsThatStillWaitWhenTheClientHangsUpAreNotDecoded() {
+    sendTinyRecords();
+
+    Wire.abort(server);
+    server.runPendingTasks();
+
+    assertThat(server.inboundMessages()).hasSizeBetween(1, RECORDS_PER_ROUND);
+  }
+
+  private void sendTinyRecords() {
+    exchange();
+    ByteBuf records = Unpooled.buffer();
+    for (int i = 0; i < TINY_RECORDS; i++) {
+      client.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+      ByteBuf record = client.readOutbound();
+      records.writeBytes(record);
+      record.release();
+    }
+    server.writeInbound(records);
+  }
+
+  private void nextRound() {
+    clock.advance(DecodeTurns.ROUND_NANOS, TimeUnit.NANOSECONDS);
+    server.runPendingTasks();
   }
 
   private static ByteBuf handshakeRecord(int bytes) {
