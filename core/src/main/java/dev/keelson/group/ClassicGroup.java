@@ -114,7 +114,7 @@ final class ClassicGroup implements Group {
       case STABLE ->
           restarted
               ? applicant.metadataFor(summary.protocol()) != null
-                  && Set.copyOf(topicsOf(known)).equals(Set.copyOf(topicsOf(applicant)))
+                  && new HashSet<>(topicsOf(known)).equals(new HashSet<>(topicsOf(applicant)))
               : unchanged && !leads(known);
     };
   }

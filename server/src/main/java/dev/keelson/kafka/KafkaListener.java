@@ -60,6 +60,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 
 /** Speaks Kafka's protocol on the connections that it is given. Only serial code calls it. */
 public final class KafkaListener implements ApiRegistry {
@@ -113,6 +115,10 @@ public final class KafkaListener implements ApiRegistry {
       Executor compression,
       DirectSocket.Poller poller,
       Executor onLoop) {
+    if (ImplicitLinkedHashCollection.class.isInstance(new CreateTopicsRequestData().topics())) {
+      throw new IllegalStateException(
+          "keelson-core.jar must come before kafka-clients on the class path. Use bin/keelson.");
+    }
     this.loop = loop;
     this.partitions = partitions;
     this.cluster = cluster;
@@ -127,7 +133,7 @@ public final class KafkaListener implements ApiRegistry {
     partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
     var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
-    this.dispatcher = new Dispatcher(routing::isThisNode);
+    this.dispatcher = new Dispatcher(loop, cluster, routing::isThisNode);
     var validator = new BatchValidator(loop, background, onLoop);
     var slowResponses = new SlowResponses(loop, background, onLoop);
     this.produce =

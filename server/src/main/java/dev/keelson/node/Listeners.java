@@ -99,7 +99,7 @@ final class Listeners {
                 store.logs().size(),
                 core.lastCountedProducers(),
                 groups.stateBytes() + store.heapBytes()));
-    GroupApis.register(kafka, groups, core.cluster());
+    GroupApis.register(kafka, loop, groups, core.cluster());
 
     if (accounts == null) {
       kafka.register(new DescribeNoUsersApi());

@@ -104,7 +104,7 @@ class GroupApisTest {
             Runnable::run,
             DirectSocket.Poller.NONE,
             node.loop());
-    GroupApis.register(listener, rig.groupsOn(node), core.cluster());
+    GroupApis.register(listener, node.loop(), rig.groupsOn(node), core.cluster());
     listener.authorizeWith(
         new KafkaAuthorizer() {
           @Override

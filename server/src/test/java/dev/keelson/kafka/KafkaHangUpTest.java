@@ -114,7 +114,7 @@ class KafkaHangUpTest {
             loop,
             DirectSocket.Poller.NONE,
             loop);
-    GroupApis.register(listener, SimGroups.on(node, heap), core.cluster());
+    GroupApis.register(listener, loop, SimGroups.on(node, heap), core.cluster());
     listeners.put(node, listener);
   }
 

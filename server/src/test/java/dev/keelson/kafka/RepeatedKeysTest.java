@@ -17,11 +17,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/**
- * Kafka's messages keep topics in tables that take cubic time to grow if many keys are equal. One
- * request could then hold the loop for minutes. The test does not decode the answers, for that
- * reason.
- */
+/** Requests with thousands of equal keys are answered. {@link RequestCostTest} counts the work. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RepeatedKeysTest {
   private static final int TOPICS = 15_000;
@@ -57,7 +53,7 @@ class RepeatedKeysTest {
   }
 
   @Test
-  void requestThatKeepsNamingOneTopicIsRefused() {
+  void requestThatKeepsNamingOneTopicIsAnswered() {
     var request = ByteBuffer.allocate(18 + 11 * TOPICS);
     request.putInt(request.capacity() - 4).putShort(ApiKeys.OFFSET_FOR_LEADER_EPOCH.id);
     request.putShort((short) 2).putInt(1).putShort((short) 0).putInt(TOPICS);
@@ -67,7 +63,7 @@ class RepeatedKeysTest {
 
     client.sendBytes(request.array());
 
-    assertThat(client.isOpen()).isFalse();
+    assertThat(client.answerBytes().remaining()).isGreaterThan(11 * TOPICS);
   }
 
   @Test

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
@@ -22,6 +24,11 @@ public class RequestFuzzTest extends PortFuzzing {
   private static final byte BYTES = 0;
   private static final byte REQUEST = 1;
   private static final byte BATCH = 2;
+
+  /** Picks one of {@link HostileRequests}, and some of its first bytes to change. */
+  private static final byte LONG_LIST = 3;
+
+  private static final int LONG_LIST_ITEMS = 2_000;
 
   private static final int MUTANTS_EACH = 10;
   private static final long MAX_ALLOCATED_BYTES = 32 << 20;
@@ -70,7 +77,27 @@ public class RequestFuzzTest extends PortFuzzing {
       return TestKafkaListener.frame(
           KafkaRequests.produce("scans", KafkaRequests.resealed(ByteBuffer.wrap(rest))), 12, 1);
     }
-    return rest;
+    return kind == LONG_LIST && rest.length >= 4 ? longList(rest) : rest;
+  }
+
+  /** Changing single bytes would never make a list long enough to show what it costs. */
+  private static byte[] longList(byte[] choices) {
+    ApiKeys api = pick(List.copyOf(ApiKeys.brokerApis()), choices[0]);
+    short version = pick(api.allVersions(), choices[1]);
+    List<String> lists = HostileRequests.listsOf(api, version);
+    String list = lists.isEmpty() ? "" : pick(lists, choices[2]);
+    var keys = pick(List.of(HostileRequests.Keys.values()), choices[3]);
+
+    byte[] frame =
+        new HostileRequests(api, version, list, keys, Uuid.ONE_UUID).frame(LONG_LIST_ITEMS);
+    for (int at = 4; at + 1 < choices.length; at += 2) {
+      frame[Byte.toUnsignedInt(choices[at]) % frame.length] = choices[at + 1];
+    }
+    return frame;
+  }
+
+  private static <T> T pick(List<T> options, byte choice) {
+    return options.get(Byte.toUnsignedInt(choice) % options.size());
   }
 
   @Override
@@ -87,6 +114,9 @@ public class RequestFuzzTest extends PortFuzzing {
     for (CompressionType codec : CompressionType.values()) {
       seeds.add(
           seed(BATCH, KafkaRequests.batch(Compression.of(codec).build(), "a", "bbbb").array()));
+    }
+    for (byte api = 0; api < 4; api++) {
+      seeds.add(seed(LONG_LIST, new byte[] {api, 1, 0, api}));
     }
     return seeds;
   }

@@ -14,7 +14,6 @@ import dev.keelson.kafka.configs.ShownConfig;
 import dev.keelson.kafka.configs.TopicConfigs;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.Frames;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
@@ -39,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** Creates topics, all of one request with one command to the controller. */
 public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
   private static final int UNSET = -1;
+
+  /** Few, because a client can choose settings whose hash codes collide. */
+  private static final int MAX_SHARED_SHAPES = 16;
 
   private static final Refusal SIZE_AND_ASSIGNMENTS =
       new Refusal(
@@ -124,7 +126,6 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
 
   private void create(Call call, Collection<Wanted> wanted, boolean validateOnly) {
     var response = new CreateTopicsResponseData();
-    Frames.presize(response.topics(), wanted.size());
     List<NewTopic> topics = new ArrayList<>();
     List<CreatableTopicResult> answers = new ArrayList<>();
     for (Wanted one : wanted) {
@@ -206,6 +207,9 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
     }
     answer.setNumPartitions(asked.partitions()).setReplicationFactor((short) replicas);
     if (call.may(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, asked.name())) {
+      if (configs.size() > MAX_SHARED_SHAPES) {
+        configs.clear();
+      }
       answer.setConfigs(
           configs.computeIfAbsent(new Shape(asked.settings(), replicas), Shape::configs));
     } else {

@@ -6,7 +6,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
-import dev.keelson.kafka.network.Frames;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.partition.LeaderHandle;
@@ -80,7 +79,6 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     for (var topic : request.topics()) {
       var answers = new DeleteRecordsTopicResult().setName(topic.name());
       response.topics().add(answers);
-      Frames.presize(answers.partitions(), topic.partitions().size());
       for (var partition : topic.partitions()) {
         int index = partition.partitionIndex();
         var answer =

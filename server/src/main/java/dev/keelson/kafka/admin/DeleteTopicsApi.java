@@ -5,7 +5,6 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.Frames;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
@@ -18,7 +17,6 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
-import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -44,10 +42,10 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
 
   @Override
   public void handle(Call call, DeleteTopicsRequestData request) {
-    List<DeleteTopicState> asked =
+    List<TopicKey> asked =
         Stream.concat(
-                request.topics().stream(),
-                request.topicNames().stream().map(name -> new DeleteTopicState().setName(name)))
+                request.topics().stream().map(topic -> new TopicKey(topic.name(), topic.topicId())),
+                request.topicNames().stream().map(name -> new TopicKey(name, Uuid.ZERO_UUID)))
             .distinct()
             .toList();
     call.holdLaterRequests();
@@ -57,22 +55,21 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
         () -> delete(call, asked));
   }
 
-  private @Nullable Topic find(DeleteTopicState asked) {
-    return routing.topic(asked.name(), asked.topicId());
+  private @Nullable Topic find(TopicKey asked) {
+    return routing.topic(asked.name(), asked.id());
   }
 
-  private void delete(Call call, List<DeleteTopicState> asked) {
+  private void delete(Call call, List<TopicKey> asked) {
     var response = new DeleteTopicsResponseData();
-    Frames.presize(response.responses(), asked.size());
     List<UUID> doomed = new ArrayList<>();
     List<DeletableTopicResult> answers = new ArrayList<>();
-    for (DeleteTopicState one : asked) {
-      var answer = new DeletableTopicResult().setName(one.name()).setTopicId(one.topicId());
+    for (TopicKey one : asked) {
+      var answer = new DeletableTopicResult().setName(one.name()).setTopicId(one.id());
       response.responses().add(answer);
       Topic topic = find(one);
       String name = topic == null ? Objects.requireNonNullElse(one.name(), "") : topic.name();
       Refusal refusal =
-          topic == null && !one.topicId().equals(Uuid.ZERO_UUID)
+          topic == null && !one.id().equals(Uuid.ZERO_UUID)
               ? TopicRefusals.onMissing(cluster, Errors.UNKNOWN_TOPIC_ID)
               : TopicRefusals.onChanging(cluster, call, AclOperation.DELETE, name, topic);
       fill(answer, refusal);

@@ -7,7 +7,6 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.Frames;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 /** Tells a client of the live nodes, and of who leads what. It also creates topics on first use. */
 public final class MetadataApi implements Api<MetadataRequestData> {
   private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
-
-  private record Wanted(@Nullable String name, Uuid id) {}
 
   private final Cluster cluster;
   private final Routing routing;
@@ -77,10 +74,10 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                   topic -> listed(call, topic)));
       return;
     }
-    Set<Wanted> wanted = new LinkedHashSet<>();
+    Set<TopicKey> wanted = new LinkedHashSet<>();
     for (var topic : request.topics()) {
       boolean byId = !topic.topicId().equals(Uuid.ZERO_UUID);
-      wanted.add(new Wanted(byId ? null : topic.name(), topic.topicId()));
+      wanted.add(new TopicKey(byId ? null : topic.name(), topic.topicId()));
     }
     Set<String> creatable = request.allowAutoTopicCreation() ? creatableAmong(wanted) : Set.of();
     creator.create(
@@ -112,7 +109,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   }
 
   /** A long list is not looked through, since that is done again at each change of a leader. */
-  private boolean hasSettledLeaders(Set<Wanted> wanted, long askedAtNanos) {
+  private boolean hasSettledLeaders(Set<TopicKey> wanted, long askedAtNanos) {
     return sizeOf(wanted) > SlowResponses.ITEMS_PER_CYCLE
         || wanted.stream()
             .map(topic -> routing.topic(topic.name(), topic.id()))
@@ -122,9 +119,9 @@ public final class MetadataApi implements Api<MetadataRequestData> {
             .noneMatch(id -> routing.isChangingLeader(id, askedAtNanos));
   }
 
-  private Set<String> creatableAmong(Set<Wanted> wanted) {
+  private Set<String> creatableAmong(Set<TopicKey> wanted) {
     var names = new LinkedHashSet<String>();
-    for (Wanted topic : wanted) {
+    for (TopicKey topic : wanted) {
       String name = topic.name();
       if (name != null && routing.topic(name) == null && creator.covers(name)) {
         names.add(name);
@@ -134,7 +131,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   }
 
   /** Counts partitions, but looks at no more topics than one cycle could answer for. */
-  private long sizeOf(Set<Wanted> wanted) {
+  private long sizeOf(Set<TopicKey> wanted) {
     return wanted.stream()
         .limit(SlowResponses.ITEMS_PER_CYCLE + 1)
         .map(topic -> routing.topic(topic.name(), topic.id()))
@@ -151,7 +148,6 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     if (request.includeClusterAuthorizedOperations()) {
       response.setClusterAuthorizedOperations(DescribeClusterApi.authorizedOperations(call));
     }
-    Frames.presize(response.topics(), topics.size());
     Function<T, IntSupplier> step =
         topic ->
             () -> {
@@ -197,7 +193,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     return response;
   }
 
-  private MetadataResponseTopic describe(Call call, Wanted wanted, Set<String> creatable) {
+  private MetadataResponseTopic describe(Call call, TopicKey wanted, Set<String> creatable) {
     Topic topic = routing.topic(wanted.name(), wanted.id());
     String name = topic == null ? wanted.name() : topic.name();
     Errors error;

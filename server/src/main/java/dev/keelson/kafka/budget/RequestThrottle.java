@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestThrottle {
   /** In the units in which {@code MeteredReader} weighs requests. It is about 200 heartbeats. */
-  private static final long CYCLE_BYTES = 256 << 10;
+  static final long CYCLE_BYTES = 256 << 10;
 
   public static final long REFUSED_PUBLISH_BYTES = 1 << 10;
 

@@ -14,10 +14,11 @@ import dev.keelson.record.RecordScan;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -99,14 +100,15 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     }
 
     void start(ListOffsetsRequestData request) {
-      Set<TopicPartition> seen = new HashSet<>();
+      Map<String, Set<Integer>> seenByTopic = new HashMap<>();
       for (var topic : request.topics()) {
         var answers = new ListOffsetsTopicResponse().setName(topic.name());
         response.topics().add(answers);
+        Set<Integer> seen = seenByTopic.computeIfAbsent(topic.name(), _ -> new HashSet<>());
         for (ListOffsetsPartition asked : topic.partitions()) {
           var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
           answers.partitions().add(answer);
-          if (seen.add(new TopicPartition(topic.name(), asked.partitionIndex()))) {
+          if (seen.add(asked.partitionIndex())) {
             list(topic.name(), asked, answer);
           } else {
             answer.setErrorCode(TopicRefusals.NAMED_TWICE.code());

@@ -30,21 +30,23 @@ record ConsumerGroupDescribeApi(CoordinatorRelay relay)
   @Override
   public void handle(Call call, ConsumerGroupDescribeRequestData request) {
     var response = new ConsumerGroupDescribeResponseData();
-    var parts = new Countdown(() -> call.reply(response));
-    for (String group : new LinkedHashSet<>(request.groupIds())) {
-      parts.begin();
-      relay.send(
-          call,
-          AclOperation.DESCRIBE,
-          group,
-          new ConsumerGroupDescribeRequestData().setGroupIds(List.of(group)),
-          error -> new ConsumerGroupDescribeResponseData().setGroups(List.of(failed(group, error))),
-          one -> {
-            response.groups().add(shown(call, request, one));
-            parts.end();
-          });
-    }
-    parts.seal();
+    Countdown.forEach(
+        call,
+        new LinkedHashSet<>(request.groupIds()),
+        (group, done) ->
+            relay.send(
+                call,
+                AclOperation.DESCRIBE,
+                group,
+                new ConsumerGroupDescribeRequestData().setGroupIds(List.of(group)),
+                error ->
+                    new ConsumerGroupDescribeResponseData()
+                        .setGroups(List.of(failed(group, error))),
+                one -> {
+                  response.groups().add(shown(call, request, one));
+                  done.run();
+                }),
+        () -> call.reply(response));
   }
 
   private static DescribedGroup shown(

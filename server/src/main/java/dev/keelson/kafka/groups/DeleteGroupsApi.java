@@ -22,21 +22,21 @@ record DeleteGroupsApi(CoordinatorRelay relay) implements Api<DeleteGroupsReques
   @Override
   public void handle(Call call, DeleteGroupsRequestData request) {
     var response = new DeleteGroupsResponseData();
-    var parts = new Countdown(() -> call.reply(response));
-    for (String group : new LinkedHashSet<>(request.groupsNames())) {
-      parts.begin();
-      relay.send(
-          call,
-          AclOperation.DELETE,
-          group,
-          new DeleteGroupsRequestData().setGroupsNames(List.of(group)),
-          error -> failed(group, error),
-          one -> {
-            one.results().forEach(result -> response.results().add(result.duplicate()));
-            parts.end();
-          });
-    }
-    parts.seal();
+    Countdown.forEach(
+        call,
+        new LinkedHashSet<>(request.groupsNames()),
+        (group, done) ->
+            relay.send(
+                call,
+                AclOperation.DELETE,
+                group,
+                new DeleteGroupsRequestData().setGroupsNames(List.of(group)),
+                error -> failed(group, error),
+                one -> {
+                  response.results().addAll(one.results());
+                  done.run();
+                }),
+        () -> call.reply(response));
   }
 
   private static DeleteGroupsResponseData failed(String group, Errors error) {

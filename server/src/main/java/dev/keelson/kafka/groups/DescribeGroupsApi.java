@@ -25,21 +25,21 @@ record DescribeGroupsApi(CoordinatorRelay relay) implements Api<DescribeGroupsRe
   @Override
   public void handle(Call call, DescribeGroupsRequestData request) {
     var response = new DescribeGroupsResponseData();
-    var parts = new Countdown(() -> call.reply(response));
-    for (String group : new LinkedHashSet<>(request.groups())) {
-      parts.begin();
-      relay.send(
-          call,
-          AclOperation.DESCRIBE,
-          group,
-          new DescribeGroupsRequestData().setGroups(List.of(group)),
-          error -> new DescribeGroupsResponseData().setGroups(List.of(failed(group, error))),
-          one -> {
-            response.groups().add(shown(call, request, one));
-            parts.end();
-          });
-    }
-    parts.seal();
+    Countdown.forEach(
+        call,
+        new LinkedHashSet<>(request.groups()),
+        (group, done) ->
+            relay.send(
+                call,
+                AclOperation.DESCRIBE,
+                group,
+                new DescribeGroupsRequestData().setGroups(List.of(group)),
+                error -> new DescribeGroupsResponseData().setGroups(List.of(failed(group, error))),
+                one -> {
+                  response.groups().add(shown(call, request, one));
+                  done.run();
+                }),
+        () -> call.reply(response));
   }
 
   private static DescribedGroup shown(

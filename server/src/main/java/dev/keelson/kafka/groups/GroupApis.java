@@ -3,12 +3,13 @@ package dev.keelson.kafka.groups;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.network.ApiRegistry;
+import dev.keelson.loop.Loop;
 
 /** Registers the APIs for consumer groups. */
 public final class GroupApis {
   private GroupApis() {}
 
-  public static void register(ApiRegistry registry, Groups groups, Cluster cluster) {
+  public static void register(ApiRegistry registry, Loop loop, Groups groups, Cluster cluster) {
     var relay = new CoordinatorRelay(groups);
     registry.register(new FindCoordinatorApi(groups));
     registry.register(new JoinGroupApi(relay));
@@ -20,7 +21,7 @@ public final class GroupApis {
     registry.register(new OffsetCommitApi(relay, cluster));
     registry.register(new OffsetFetchApi(relay, cluster));
     registry.register(new OffsetDeleteApi(relay));
-    registry.register(new ListGroupsApi(groups));
+    registry.register(new ListGroupsApi(loop, groups));
     registry.register(new DescribeGroupsApi(relay));
     registry.register(new DeleteGroupsApi(relay));
   }

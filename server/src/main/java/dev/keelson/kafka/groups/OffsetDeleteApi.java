@@ -28,7 +28,7 @@ record OffsetDeleteApi(CoordinatorRelay relay) implements Api<OffsetDeleteReques
     List<OffsetDeleteResponseTopic> denied = new ArrayList<>();
     for (var topic : request.topics()) {
       if (call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
-        allowed.topics().add(topic.duplicate());
+        allowed.topics().add(topic);
       } else {
         denied.add(denied(topic));
       }

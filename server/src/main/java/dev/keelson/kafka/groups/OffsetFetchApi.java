@@ -51,17 +51,16 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
       return;
     }
     var response = new OffsetFetchResponseData();
-    var parts = new Countdown(() -> call.reply(response));
     Set<String> seen = new HashSet<>();
-    for (OffsetFetchRequestGroup group : request.groups()) {
-      if (seen.add(group.groupId())) {
-        var result = new OffsetFetchResponseGroup().setGroupId(group.groupId());
-        response.groups().add(result);
-        parts.begin();
-        fetchInto(result, call, group, parts::end);
-      }
-    }
-    parts.seal();
+    Countdown.forEach(
+        call,
+        request.groups().stream().filter(group -> seen.add(group.groupId())).toList(),
+        (group, done) -> {
+          var result = new OffsetFetchResponseGroup().setGroupId(group.groupId());
+          response.groups().add(result);
+          fetchInto(result, call, group, done);
+        },
+        () -> call.reply(response));
   }
 
   private void fetchInto(

@@ -1,5 +1,8 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.cluster.Cluster;
+import dev.keelson.kafka.budget.HeavyRequests;
+import dev.keelson.loop.Loop;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -28,10 +31,9 @@ public final class Dispatcher {
       return version >= signature.oldestVersion() && version <= signature.newestVersion();
     }
 
-    boolean start(KafkaConnection connection, short version, ByteBuffer frame)
+    boolean start(KafkaConnection connection, short version, MeteredReader in)
         throws BadRequestException {
-      int frameBytes = frame.remaining();
-      var in = new MeteredReader(signature.key(), frame, connection.maxRequestWeightBytes());
+      int frameBytes = in.remaining();
       var header = new RequestHeaderData();
       R request;
       try {
@@ -61,13 +63,17 @@ public final class Dispatcher {
   private final @Nullable ApiKeys[] keysById = new ApiKeys[Byte.MAX_VALUE + 1];
 
   private final ApiVersionsApi versions;
+  private final FieldLimits fieldLimits;
+  private final HeavyRequests heavyRequests;
   private KafkaAuthorizer authorizer = KafkaAuthorizer.OPEN;
   private long failures;
 
   /**
    * {@code isThisNode} is given the IDs of the cluster and the node that a client meant to reach.
    */
-  public Dispatcher(BiPredicate<String, Integer> isThisNode) {
+  public Dispatcher(Loop loop, Cluster cluster, BiPredicate<String, Integer> isThisNode) {
+    fieldLimits = new FieldLimits(cluster, this::authorizer);
+    heavyRequests = new HeavyRequests(loop);
     versions = new ApiVersionsApi(this::signatures, isThisNode);
     register(versions);
   }
@@ -118,8 +124,8 @@ public final class Dispatcher {
   }
 
   /**
-   * Starts an admitted request, unless it must wait for memory. Then what was decoded is thrown
-   * away, so that the node holds at most one request that has not been charged for.
+   * Starts an admitted request, unless it must wait for its turn or for memory. What was decoded is
+   * then thrown away, so that the node holds at most one request that has not been charged for.
    *
    * @param frame all that follows the length
    */
@@ -128,7 +134,7 @@ public final class Dispatcher {
     Served<?> served = apis.get(api);
     short version = frame.getShort(frame.position() + 2);
     if (served != null && served.takes(version)) {
-      return served.start(connection, version, frame);
+      return start(connection, served, version, frame);
     } else if (api == ApiKeys.API_VERSIONS) {
       // Nothing after the correlation ID can be read, since a later version may have changed it.
       var header = new RequestHeaderData().setCorrelationId(frame.getInt(frame.position() + 4));
@@ -137,6 +143,24 @@ public final class Dispatcher {
       return true;
     } else {
       throw new BadRequestException(api.name + " version " + version + " is not supported");
+    }
+  }
+
+  private boolean start(
+      KafkaConnection connection, Served<?> served, short version, ByteBuffer frame)
+      throws BadRequestException {
+    ApiKeys api = served.signature().key();
+    ClientContext client = connection.client();
+    var in = new MeteredReader(api, frame, connection.maxRequestWeightBytes(), fieldLimits, client);
+    if (api == ApiKeys.PRODUCE || api == ApiKeys.FETCH) {
+      return served.start(connection, version, in);
+    } else if (!heavyRequests.mayStart(client.user(), frame.remaining(), connection)) {
+      return false;
+    }
+    try {
+      return served.start(connection, version, in);
+    } finally {
+      heavyRequests.charge(client.user(), in.weightBytes());
     }
   }
 

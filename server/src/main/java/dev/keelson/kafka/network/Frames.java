@@ -8,7 +8,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
-import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 
 /** Kafka's framing: a length, a header and a message. */
 public final class Frames {
@@ -21,15 +20,6 @@ public final class Frames {
   static final int MAX_REQUEST_BYTES = 16 << 20;
 
   private Frames() {}
-
-  /**
-   * Sizes an empty hash table in a response so that it never has to grow. Its keys may all be
-   * equal, as the names of topics that were asked for by ID are, and growing would then take cubic
-   * time. The table grows as soon as it is full, hence the extra entry.
-   */
-  public static void presize(ImplicitLinkedHashCollection<?> table, int entries) {
-    table.clear(entries + 1);
-  }
 
   /**
    * {@code allocator} is given the room that the frame needs, and may throw if there is no room for

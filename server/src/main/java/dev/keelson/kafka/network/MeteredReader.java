@@ -1,17 +1,14 @@
 package dev.keelson.kafka.network;
 
 import java.nio.ByteBuffer;
-import org.agrona.collections.IntHashSet;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Decodes one request while estimating the heap that it will take, which is its <i>weight</i>, and
- * refuses a request that is too costly to decode. There are two dangers. Two bytes on the wire can
- * become a whole object. And Kafka's messages keep many lists as hash tables, which take cubic time
- * to grow if their keys are equal.
+ * refuses a request that is too costly to decode: two bytes on the wire can become a whole object.
+ * The work for a request is in proportion to its fields, so a limit on those bounds the work.
  */
 final class MeteredReader extends ByteBufferAccessor {
   /** Enough to fetch from 16,000 topics at once. */
@@ -19,11 +16,11 @@ final class MeteredReader extends ByteBufferAccessor {
 
   private static final int MAX_PRODUCE_FIELDS = 20_000;
 
-  /** Each group that a request names is a call to its coordinator, all made in one cycle. */
+  /** Each group that a request names is a call to its coordinator. */
   private static final int MAX_GROUPS = 5_000;
 
-  /** The first this many keys are not checked for repeats, and this many of the rest may repeat. */
-  private static final int FREE_KEYS = 400;
+  /** Decoding, hashing and answering this much of a name is about as much work as a field. */
+  private static final int NAME_BYTES_PER_FIELD = 64;
 
   /**
    * The heap that a field takes: its part of the request, of the answer, and of the work between.
@@ -41,34 +38,31 @@ final class MeteredReader extends ByteBufferAccessor {
 
   private final long maxWeightBytes;
   private final int coveredBytes;
-  private final boolean namesAreKeys;
+  private final int maxFields;
+  private final FieldLimits limits;
+  private final ClientContext client;
   private long weightBytes;
-  private int fieldsLeft;
-  private int keys;
-  private int repeats;
-  private @Nullable IntHashSet hashes;
+  private int fields;
+  private int allowedFields;
 
-  MeteredReader(ApiKeys api, ByteBuffer frame, long maxWeightBytes) {
+  MeteredReader(
+      ApiKeys api,
+      ByteBuffer frame,
+      long maxWeightBytes,
+      FieldLimits limits,
+      ClientContext client) {
     super(frame);
+    this.client = client;
+    this.limits = limits;
     this.maxWeightBytes = maxWeightBytes;
     coveredBytes = api == ApiKeys.PRODUCE ? PLAIN_PUBLISH_BYTES : 0;
-    fieldsLeft =
+    maxFields =
         switch (api) {
           case PRODUCE -> MAX_PRODUCE_FIELDS;
           case DESCRIBE_GROUPS, DELETE_GROUPS -> MAX_GROUPS;
           default -> MAX_FIELDS;
         };
-    namesAreKeys =
-        switch (api) {
-          case PRODUCE,
-              OFFSET_FOR_LEADER_EPOCH,
-              DELETE_RECORDS,
-              CREATE_PARTITIONS,
-              JOIN_GROUP,
-              OFFSET_DELETE ->
-              true;
-          default -> false;
-        };
+    allowedFields = Math.min(maxFields, FieldLimits.FOR_ANYONE);
   }
 
   /**
@@ -87,20 +81,19 @@ final class MeteredReader extends ByteBufferAccessor {
   }
 
   private void spend() {
-    if (--fieldsLeft < 0) {
-      throw new IllegalArgumentException("the request has too many fields; split it");
-    }
+    count(1);
     weigh(FIELD_BYTES);
   }
 
-  private <K> K noted(K key) {
-    if (namesAreKeys && ++keys > FREE_KEYS) {
-      hashes = hashes == null ? new IntHashSet() : hashes;
-      if (!hashes.add(key.hashCode()) && ++repeats > FREE_KEYS) {
-        throw new IllegalArgumentException("the request keeps repeating names; give each once");
+  private void count(int moreFields) {
+    fields += moreFields;
+    if (fields > allowedFields) {
+      allowedFields = Math.min(maxFields, limits.of(client));
+      if (fields > allowedFields) {
+        throw new IllegalArgumentException(
+            "the request has more than the " + allowedFields + " fields allowed; split it");
       }
     }
-    return key;
   }
 
   /** Strings are read through this too. Each byte counts twice, as it is copied on its way. */
@@ -112,12 +105,13 @@ final class MeteredReader extends ByteBufferAccessor {
 
   @Override
   public String readString(int length) {
-    return noted(super.readString(length));
-  }
-
-  @Override
-  public Uuid readUuid() {
-    return noted(super.readUuid());
+    count(length / NAME_BYTES_PER_FIELD);
+    String name = super.readString(length);
+    // A byte that is not UTF-8 is read as a character of three bytes, and answers repeat names.
+    if (length > Short.MAX_VALUE / 3 && Utils.utf8Length(name) > Short.MAX_VALUE) {
+      throw new IllegalArgumentException("a name is not UTF-8");
+    }
+    return name;
   }
 
   @Override

@@ -77,14 +77,14 @@ public final class SlowResponses {
   }
 
   private void encode(Call call, ApiMessage response) {
-    // If it cannot be encoded, the loop tries too, and so closes the connection.
-    Runnable reply = () -> call.reply(response);
     try {
       ByteBuf frame = call.encode(response);
-      reply = () -> call.reply(frame);
-    } finally {
-      onLoop.execute(reply);
-      onLoop.execute(this::startNext);
+      onLoop.execute(() -> call.reply(frame));
+    } catch (RuntimeException _) {
+      // An exception on this thread would stop the node. The loop fails too, and closes the
+      // connection.
+      onLoop.execute(() -> call.reply(response));
     }
+    onLoop.execute(this::startNext);
   }
 }

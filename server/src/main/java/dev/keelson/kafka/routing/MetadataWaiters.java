@@ -5,6 +5,7 @@ import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.Slices;
 import dev.keelson.partition.Partitions;
 import io.netty.util.AttributeKey;
 import java.util.ArrayList;
@@ -118,6 +119,6 @@ public final class MetadataWaiters {
   private void runWaiting() {
     List<Runnable> due = waiting;
     waiting = new ArrayList<>();
-    due.forEach(Runnable::run);
+    Slices.forEach(loop, due, Runnable::run, () -> {});
   }
 }

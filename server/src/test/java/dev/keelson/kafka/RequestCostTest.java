@@ -1,0 +1,239 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.core.Core;
+import dev.keelson.group.SimGroups;
+import dev.keelson.kafka.HostileRequests.Keys;
+import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.groups.GroupApis;
+import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.KafkaAuthorizer;
+import dev.keelson.kafka.replicas.DataFolder;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.kafka.security.SaslAuthorizer;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.security.Accounts;
+import dev.keelson.security.Administrator;
+import dev.keelson.sim.SimLoop;
+import dev.keelson.sim.Simulation;
+import dev.keelson.socket.DirectSocket;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Sends hostile requests to every API that a node offers, in its oldest and newest version, and
+ * counts the node's work in {@link Steps}. A million steps take about a millisecond.
+ */
+class RequestCostTest {
+  private static final int ITEMS = 4_000;
+
+  /** A publish takes the most, about 1,500. Quadratic work would take more than this. */
+  private static final long MAX_STEPS_PER_ITEM = ITEMS / 2;
+
+  private static final long MAX_STEPS_PER_CYCLE = 5_000_000;
+  private static final int MAX_ANSWER_BYTES_PER_BYTE = 32;
+
+  @Test
+  void workIsInProportionToTheRequest() throws ReflectiveOperationException {
+    Steps.counting(Permitted.class).run();
+  }
+
+  @Test
+  void aUserWithNoPermissionHoldsTheNodeOnlyBriefly() throws ReflectiveOperationException {
+    Steps.counting(Forbidden.class).run();
+  }
+
+  @Test
+  void aCrowdThatListsManyGroupsHoldsTheNodeOnlyBriefly() throws ReflectiveOperationException {
+    Steps.counting(Listers.class).run();
+  }
+
+  public static final class Permitted implements Runnable {
+    @Override
+    public void run() {
+      for (HostileRequests hostile : new Node().hostileRequests()) {
+        // A publish of more would have too many fields.
+        int items = hostile.api() == ApiKeys.PRODUCE ? 2_500 : ITEMS;
+
+        new Node().attack(hostile, items, MAX_STEPS_PER_ITEM * items);
+      }
+    }
+  }
+
+  public static final class Forbidden implements Runnable {
+    @Override
+    public void run() {
+      var node = new Node();
+      node.permits = false;
+      for (HostileRequests hostile : node.hostileRequests()) {
+        for (int items : List.of(1_000, 9_000)) {
+          node.attack(hostile, items, MAX_STEPS_PER_ITEM * items);
+
+          assertThat(node.longestCycleSteps).as("%s", hostile).isLessThan(MAX_STEPS_PER_CYCLE);
+        }
+      }
+    }
+  }
+
+  public static final class Listers implements Runnable {
+    @Override
+    public void run() {
+      var node = new Node();
+      var offsets = new OffsetCommitRequestTopic().setName("scans");
+      offsets.partitions().add(new OffsetCommitRequestPartition());
+      var commit = new OffsetCommitRequestData().setTopics(List.of(offsets));
+      node.ask(
+          IntStream.range(0, 1_000)
+              .mapToObj(group -> TestKafkaListener.frame(commit.setGroupId("g" + group), 2, 1))
+              .toList());
+      byte[] list = TestKafkaListener.frame(new ListGroupsRequestData(), 4, 1);
+      assertThat(node.ask(List.of(list)).getFirst().length).isGreaterThan(10_000);
+      node.permits = false;
+
+      assertThat(node.ask(Collections.nCopies(200, list))).hasSize(200);
+
+      assertThat(node.longestCycleSteps).isLessThan(MAX_STEPS_PER_CYCLE);
+    }
+  }
+
+  /** A cluster of one node, with every API, and with the topic {@code scans}. */
+  private static final class Node implements KafkaAuthorizer {
+    private final Simulation cluster = Simulation.ofNodes(1).withStream("scans", 1);
+    private final SimLoop loop = cluster.node(1).loop();
+    private final KafkaListener listener;
+    private boolean permits = true;
+    private long cycleBeganAtSteps;
+    private long longestCycleSteps;
+
+    Node() {
+      Core core = cluster.node(1).core();
+      var heap = HeapAccount.unlimited();
+      listener =
+          new KafkaListener(
+              loop,
+              core.partitions(),
+              core.cluster(),
+              new BrokerSettings(false, 1),
+              new DataFolder("/data", 0, () -> 0, core.replicaManager()::describeReplicas),
+              48 << 20,
+              heap,
+              loop,
+              loop,
+              DirectSocket.Poller.NONE,
+              loop);
+      GroupApis.register(listener, loop, SimGroups.on(cluster.node(1), heap), core.cluster());
+      SaslAuthorizer.install(
+          listener, core.cluster(), new Accounts(core.cluster(), new Administrator("", List.of())));
+      listener.authorizeWith(this);
+      loop.setCycleCost(this::endCycle);
+
+      // This creates the stream that groups are kept in.
+      ask(List.of(TestKafkaListener.frame(new FindCoordinatorRequestData().setKey("g"), 2, 1)));
+      cluster.runFor(seconds(1));
+    }
+
+    @Override
+    public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
+      return true;
+    }
+
+    @Override
+    public boolean allows(ClientContext client, AclOperation what, ResourceType type, String name) {
+      return permits;
+    }
+
+    private long endCycle() {
+      longestCycleSteps = Math.max(longestCycleSteps, Steps.taken() - cycleBeganAtSteps);
+      cycleBeganAtSteps = Steps.taken();
+      return 1_000;
+    }
+
+    List<HostileRequests> hostileRequests() {
+      byte[] answer =
+          ask(List.of(TestKafkaListener.frame(new ApiVersionsRequestData(), 0, 1))).getFirst();
+      var body = new ByteBufferAccessor(Unpooled.wrappedBuffer(answer).skipBytes(8).nioBuffer());
+      Uuid topicId = Routing.idOf(requireNonNull(cluster.metadata().topic("scans")));
+
+      var all = new ArrayList<HostileRequests>();
+      for (var offered : new ApiVersionsResponseData(body, (short) 0).apiKeys()) {
+        ApiKeys api = ApiKeys.forId(offered.apiKey());
+        short oldest = (short) Math.max(offered.minVersion(), api.oldestVersion());
+        for (short version : new TreeSet<>(List.of(oldest, offered.maxVersion()))) {
+          for (String list : HostileRequests.listsOf(api, version)) {
+            for (Keys keys : Keys.values()) {
+              all.add(new HostileRequests(api, version, list, keys, topicId));
+            }
+          }
+        }
+      }
+      assertThat(all).hasSizeGreaterThan(400);
+      return all;
+    }
+
+    void attack(HostileRequests hostile, int items, long maxSteps) {
+      byte[] frame = hostile.frame(items);
+      // The node makes a user wait after heavy requests, and that idle time would count as work.
+      cluster.runFor(seconds(1) / 10);
+
+      Steps.allow(maxSteps, hostile + " takes too many steps");
+      List<byte[]> answers = ask(List.of(frame));
+      Steps.allow(Integer.MAX_VALUE, "the test takes too many steps");
+
+      assertThat(answers)
+          .as("%s", hostile)
+          .allMatch(answer -> answer.length < MAX_ANSWER_BYTES_PER_BYTE * frame.length);
+      assertThat(listener.stats().failures()).as("%s", hostile).isZero();
+    }
+
+    /** Sends each frame on a connection of its own, and returns the answers that come. */
+    List<byte[]> ask(List<byte[]> frames) {
+      var channels = new ArrayList<EmbeddedChannel>();
+      for (byte[] frame : frames) {
+        var channel = new EmbeddedChannel();
+        channels.add(channel);
+        loop.execute(
+            () -> {
+              listener.serve(channel);
+              channel.writeInbound(Unpooled.wrappedBuffer(frame));
+            });
+      }
+      cycleBeganAtSteps = Steps.taken();
+      longestCycleSteps = 0;
+
+      var answers = new ArrayList<byte[]>();
+      for (EmbeddedChannel channel : channels) {
+        cluster.await(
+            "an answer", () -> !channel.isOpen() || !channel.outboundMessages().isEmpty());
+        if (channel.readOutbound() instanceof ByteBuf answer) {
+          answers.add(ByteBufUtil.getBytes(answer));
+          answer.release();
+        }
+        loop.execute(channel::finishAndReleaseAll);
+      }
+      return answers;
+    }
+  }
+}
