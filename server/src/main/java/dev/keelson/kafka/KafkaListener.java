@@ -55,13 +55,13 @@ import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.DirectSocket;
 import io.netty.channel.Channel;
+import java.util.AbstractCollection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashMultiCollection;
 
 /** Speaks Kafka's protocol on the connections that it is given. Only serial code calls it. */
 public final class KafkaListener implements ApiRegistry {
@@ -115,7 +115,7 @@ public final class KafkaListener implements ApiRegistry {
       Executor compression,
       DirectSocket.Poller poller,
       Executor onLoop) {
-    if (ImplicitLinkedHashCollection.class.isInstance(new CreateTopicsRequestData().topics())) {
+    if (ImplicitLinkedHashMultiCollection.class.getSuperclass() != AbstractCollection.class) {
       throw new IllegalStateException(
           "keelson-core.jar must come before kafka-clients on the class path. Use bin/keelson.");
     }
