@@ -33,6 +33,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -69,6 +70,26 @@ class RequestCostTest {
   @Test
   void aCrowdThatListsManyGroupsHoldsTheNodeOnlyBriefly() throws ReflectiveOperationException {
     Steps.counting(Listers.class).run();
+  }
+
+  @Test
+  void aCrowdWithCostlyRegularExpressionsHoldsTheNodeOnlyBriefly()
+      throws ReflectiveOperationException {
+    Steps.counting(Subscribers.class).run();
+  }
+
+  public static final class Subscribers implements Runnable {
+    @Override
+    public void run() {
+      var node = new Node();
+      var beat = new ConsumerGroupHeartbeatRequestData().setGroupId("g").setMemberId("m");
+      beat.setMemberEpoch(1).setSubscribedTopicRegex("(.*a){0,999}");
+
+      assertThat(node.ask(Collections.nCopies(200, TestKafkaListener.frame(beat, 1, 1))))
+          .hasSize(200);
+
+      assertThat(node.longestCycleSteps).isLessThan(MAX_STEPS_PER_CYCLE);
+    }
   }
 
   public static final class Permitted implements Runnable {

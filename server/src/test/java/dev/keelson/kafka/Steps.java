@@ -15,9 +15,9 @@ import java.lang.constant.ConstantDescs;
 import java.util.Objects;
 
 /**
- * Measures work in a way that does not depend on the machine. It loads its own copy of Keelson's
- * and Kafka's classes, in which each branch and each return counts as a step. The JDK's classes
- * count only through what they call, such as the {@code equals} of a key.
+ * Measures work in a way that does not depend on the machine. It loads its own copy of Keelson's,
+ * Kafka's and RE2/J's classes, in which each branch and each return counts as a step. The JDK's
+ * classes count only through what they call, such as the {@code equals} of a key.
  */
 public final class Steps extends ClassLoader {
   private static final Steps COUNTING = new Steps();
@@ -54,7 +54,7 @@ public final class Steps extends ClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!name.matches("(dev\\.keelson|org\\.apache\\.kafka)\\..*")
+    if (!name.matches("(dev\\.keelson|org\\.apache\\.kafka|com\\.google\\.re2j)\\..*")
         || name.equals(Steps.class.getName())) {
       return super.loadClass(name, resolve);
     }

@@ -31,6 +31,11 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
   }
 
   @Override
+  public long extraWeightBytes(R request) {
+    return api.extraWeightBytes(request);
+  }
+
+  @Override
   public void handle(Call call, R request) {
     Actor actor = call.client().actorAt(cluster.self());
     String named = MessageFields.namesIn(request);

@@ -22,6 +22,11 @@ public interface Api<R> {
 
   Signature<R> signature();
 
+  /** What to add to the weight of a request that is more work than its fields suggest. */
+  default long extraWeightBytes(R request) {
+    return 0;
+  }
+
   /**
    * Starts a request, and sees to it that {@code call} is answered, now or later. Any {@code
    * ByteBuffer} or records in the request are valid only until this returns. An exception closes

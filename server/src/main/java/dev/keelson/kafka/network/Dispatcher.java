@@ -39,6 +39,7 @@ public final class Dispatcher {
       try {
         header.read(in, signature.key().requestHeaderVersion(version));
         request = signature.decoder().decode(in, version);
+        in.weigh(api.extraWeightBytes(request));
       } catch (RuntimeException e) {
         throw new BadRequestException("malformed " + signature.key().name + " request: " + e);
       }

@@ -73,7 +73,7 @@ final class MeteredReader extends ByteBufferAccessor {
     return Math.max(0, weightBytes - coveredBytes);
   }
 
-  private void weigh(long bytes) {
+  void weigh(long bytes) {
     weightBytes += bytes;
     if (weightBytes > maxWeightBytes) {
       throw new IllegalArgumentException("the request is too large; split it, or raise --memory");
