@@ -11,6 +11,11 @@ public final class TopicPattern {
   private static final int MAX_CHARS = 2000;
   private static final int MAX_EXPANDED_CHARS = 20_000;
 
+  // RE2/J's compiler recurses into each group, and twice for each optional repetition. These keep
+  // it well within a thread's stack. No topic's name is long enough to need more repetitions.
+  private static final int MAX_GROUPS = 200;
+  private static final int MAX_REPETITIONS = 255;
+
   /** A counted repetition such as <code>{2,8}</code>, with the character before it. */
   private static final java.util.regex.Pattern REPETITION =
       java.util.regex.Pattern.compile("(?s)(?<=(.))\\{(?:\\d+,)?(\\d+),?}");
@@ -30,6 +35,14 @@ public final class TopicPattern {
       throw new IllegalArgumentException(
           "The regular expression is too large. It may have 2,000 characters, and fewer if it has"
               + " counted repetitions.");
+    }
+    if (regex.chars().filter(c -> c == '(').count() > MAX_GROUPS
+        || REPETITION
+            .matcher(regex)
+            .results()
+            .anyMatch(found -> Double.parseDouble(found.group(2)) > MAX_REPETITIONS)) {
+      throw new IllegalArgumentException(
+          "A regular expression may have 200 groups, and may count to 255 in a repetition.");
     }
     if (BEYOND_ASCII.matcher(regex).find()) {
       throw new IllegalArgumentException(

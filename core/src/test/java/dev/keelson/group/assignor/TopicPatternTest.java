@@ -19,6 +19,7 @@ class TopicPatternTest {
       strings = {
         "scans(",
         "(?=scans)",
+        "(.*a){0,256}",
         "((a{1000}){1000}){1000}",
         "((a{1,999}){999,}){999}",
         "a{1000}\\Q\\E{1000}",
@@ -31,9 +32,16 @@ class TopicPatternTest {
   }
 
   @Test
+  void groupsThatCouldOverflowTheStackAreRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> TopicPattern.compile("(".repeat(201) + "a" + ")".repeat(201)));
+  }
+
+  @Test
   void theLargestThatAreAcceptedCompile() {
-    assertThat(TopicPattern.compile("(".repeat(999) + "a" + ")".repeat(999)).matches("a")).isTrue();
-    assertThat(TopicPattern.compile("(a?){1000}").matches("a")).isTrue();
+    assertThat(TopicPattern.compile("(b|c".repeat(200) + ")*".repeat(200) + "a").matches("a"))
+        .isTrue();
+    assertThat(TopicPattern.compile("(a?){0,255}").matches("a")).isTrue();
     assertThat(TopicPattern.compile("(?i)[\\x00-\\777]+").matches("a")).isTrue();
   }
 }
