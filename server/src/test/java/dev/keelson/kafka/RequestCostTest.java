@@ -83,7 +83,7 @@ class RequestCostTest {
     public void run() {
       var node = new Node();
       var beat = new ConsumerGroupHeartbeatRequestData().setGroupId("g").setMemberId("m");
-      beat.setMemberEpoch(1).setSubscribedTopicRegex("(.*a){0,255}");
+      beat.setMemberEpoch(1).setSubscribedTopicRegex("(?i)" + "\\W".repeat(300));
 
       assertThat(node.ask(Collections.nCopies(200, TestKafkaListener.frame(beat, 1, 1))))
           .hasSize(200);
