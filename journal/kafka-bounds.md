@@ -30,6 +30,8 @@ we check the claim against the block's size first.
 
 ## Equal keys
 
+The tables described here have since been [replaced](request-cost.md).
+
 Kafka's message classes keep topics in hash tables with linear probing. We knew that equal names cost
 quadratic time there, and had rationed a publish's fields for that. But such a table grows by removing
 its entries one at a time, and each removal reseats the rest of their run, so the cost is cubic. We

@@ -1,0 +1,69 @@
+# What a request may cost
+
+**The problem.** An audit silenced three nodes with one CreateTopics request of 272 KB each, from a user with no permission. A stranger's TLS records
+of one byte made a node give up its partitions. [The first cause was known](kafka-bounds.md#equal-keys), and had been patched for six APIs.
+
+## Finding the relatives
+
+`RequestCostTest` makes requests from each API's schema, with one long list whose keys are equal, collide, are consecutive, or are not UTF-8.
+It counts the branches and returns that Keelson's and Kafka's classes execute. With 2,000 items in the list:
+
+| where | steps for each item, before | after |
+|---|---|---|
+| Kafka's keyed lists, in ten APIs' requests or answers | over 100,000, where it was stopped | under 1,600 |
+| our sets of topics in Metadata, DeleteTopics and ListOffsets | 6,000 to 11,000 | under 1,200, unless topics are created |
+| Kafka's keyed lists with consecutive numbers or IDs | 3,400 to 16,000 | under 1,000 |
+
+Two ways to stop a node turned up that have nothing to do with hashing:
+
+- A name of 20,000 bytes that are not UTF-8 is read as 60,000, and no longer fits in an answer. A long Metadata answer is encoded on a worker thread, where the
+  exception ended the process. It needed no permission, and was confirmed on a real node.
+- Compiling the subscription `(.*a){0,999}` overflowed the stack in the test, whose frames are larger than a node's. It was not seen on a real node,
+  but whether it fits depended on the state of the JVM.
+
+Reading found three more: ListGroups compared each filter with each group, a static member's topics went through `Set.copyOf`, and CreateTopics hashed settings.
+The test does not see these, since the work is inside the JDK or needs several requests.
+
+## Kafka's tables
+
+| option | why not |
+|---|---|
+| Watch for repeated hash codes while decoding, as before | Different hash codes can fill one run of slots too. It covers neither answers nor the coordinator's own decoding. |
+| Decode on a worker thread | The worker is then lost for minutes, and one growth of a table cannot be interrupted. |
+| Decode these messages by hand | Thirteen APIs, their answers, and the consumer protocol's own messages. |
+| **Replace the table's class with a list of the same name** | Chosen. It is one class of about a hundred lines, and removed the checks for repeats and the presizing. |
+
+The price is that the order of the class path matters. The node puts its own jars first, and refuses to start if it has Kafka's class. An upgrade of kafka-clients
+that moves the class fails that check or `RequestCostTest`. The stock Java clients in our own tests get the replacement too.
+
+## Linear work is still work
+
+A request of 200,000 fields took 10 to 150 ms in one piece, and 330 ms once, in code that had not been compiled yet. Slicing every API would have been a case for each.
+Instead the number of fields follows the user's permissions, and heavy requests are spaced out for each user. Calls to coordinators, which cost the most, are sliced.
+**A user with wide permissions can still hold a node for that long**, about once a second.
+
+## Tiny records
+
+Closing a connection for small records was the first idea. It is safe for Kafka's protocol, whose shortest publish is known, but an honest HTTP client may write each small chunk
+as a record. So on the loop, records take turns by measured time, which also covers handshakes and whatever a record's content costs.
+
+The first version had two holes, which only further attacks showed. The records behind the one that closed a connection were decoded with no limit.
+And one record can hold 500 pipelined requests for `/openapi.yaml`, which were answered outside the turns.
+
+## On real processes
+
+Three nodes on loopback, and the p99 of three other publishers in ms. The machine was shared with other builds, so each figure has the same run's figure without the attack beside it.
+
+Its load average was 45 to 200 on 32 cores, so a thread that used more time also waited longer for a core. Each is one run.
+
+| attack | before | after | without the attack |
+|---|---|---|---|
+| one CreateTopics of 272 KB to each node | silent for the 40 s watched | 16 | not measured |
+| one-byte TLS records after a 401, to one node | 233, and the node gave up its partitions | 15 | 9 before; 17 after |
+| the same to all nodes, on 48 connections each | 2,758 | **28**, **74** and **379** | 11 before; 17, 17 and 871 after |
+| a user with no permission floods all nodes with the longest requests allowed | | **280 to 728** | 10 |
+| strangers flood the Kafka port with tiny records; pipeline `/openapi.yaml` | | **181**; **365** | 10 |
+| without TLS: tiny chunks; pipelined requests | | **284**; **101** | 14 |
+
+After the change no node stopped or was called sick in any run. **The floods miss the goal of 20 ms.** The loop used 14 to 41% of a core during them, and the
+median mostly stayed under 10 ms. How much of the rest is the busy machine, collection of garbage, or code that was not yet compiled is not known. It needs a quiet machine.
