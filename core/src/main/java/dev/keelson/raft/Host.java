@@ -31,6 +31,11 @@ public interface Host {
     return true;
   }
 
+  /** Asked before a leader advances its commit index. If refused, it asks again on its ticks. */
+  default boolean mayCommit() {
+    return true;
+  }
+
   /** A random duration below {@code boundNanos}. */
   long jitterNanos(long boundNanos);
 

@@ -39,6 +39,7 @@ final class Leader implements Role {
   private long lastIndexAtTick;
   private long commitAtTick;
   private boolean stalled;
+  private boolean commitRefused;
   private long durableAtLastCheck;
   private long progressAtNanos;
 
@@ -188,7 +189,9 @@ final class Leader implements Role {
    */
   private void advanceCommit() {
     long durableOnMajority = durableOnMajority();
-    if (durableOnMajority >= termStartIndex && durableOnMajority > log.commitIndex()) {
+    boolean isDue = durableOnMajority >= termStartIndex && durableOnMajority > log.commitIndex();
+    commitRefused = isDue && !host.mayCommit();
+    if (isDue && !commitRefused) {
       boolean first = log.commitIndex() < termStartIndex;
       raft.commit(durableOnMajority);
       if (first) {
@@ -304,7 +307,9 @@ final class Leader implements Role {
       transfer = null;
       host.changed();
     }
-    if (nowNanos >= reelectAtNanos
+    if (commitRefused && host.mayCommit()) {
+      advanceCommit();
+    } else if (nowNanos >= reelectAtNanos
         && transfer == null
         && raft.election.canCampaign()
         && host.admitElection()) {

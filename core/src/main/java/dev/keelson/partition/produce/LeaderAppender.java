@@ -175,7 +175,7 @@ public final class LeaderAppender {
     long last = replica.log().lastIndex();
     switch (replica.state().checkSequence(publish.payload())) {
       case SequenceCheck.Next _ -> append(publish);
-      case SequenceCheck.Repeat repeat when repeat.saved() ->
+      case SequenceCheck.Repeat repeat when repeat.saved() && replica.mayCommit() ->
           publish.answer(new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Repeat repeat ->
           await(last, publish, new Outcome.Duplicate(repeat.offset()));
@@ -274,11 +274,18 @@ public final class LeaderAppender {
   }
 
   public void onCommit() {
-    while (!waiting.isEmpty() && waiting.getFirst().index <= replica.log().commitIndex()) {
+    while (hasAnswerReady()) {
       Waiting first = waiting.removeFirst();
       first.publish.answer(first.outcome);
     }
     drain();
+  }
+
+  /** What was committed before a pause may have been given up during it. */
+  private boolean hasAnswerReady() {
+    return !waiting.isEmpty()
+        && waiting.getFirst().index <= replica.log().commitIndex()
+        && replica.mayCommit();
   }
 
   /**
@@ -324,6 +331,9 @@ public final class LeaderAppender {
       ledAtNanos = nowNanos;
     } else if (nowNanos - ledAtNanos > WAIT_FOR_SUCCESSOR_NANOS && isWaiting()) {
       giveUpAfter(0);
+    }
+    if (hasAnswerReady()) {
+      listener.notifySoon();
     }
     outOfSpace &= replica.raft().isLeader();
     if (replica.leaderNode() >= 0) {

@@ -448,6 +448,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return listener.admitElection();
   }
 
+  /** False while an operator may have recovered the partition without this node's knowing. */
+  @Override
+  public boolean mayCommit() {
+    return links.recoveryFence().isOpen(loop.nanos());
+  }
+
   @Override
   public long jitterNanos(long boundNanos) {
     return loop.random().nextLong(boundNanos);

@@ -39,6 +39,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
 
+  private final Loop loop;
   private final Store store;
   private final PeerSettings settings;
   private final PeerTable table;
@@ -49,7 +50,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   private final Compatibility compatibility;
   private final Bootstrap bootstrap;
   private final DuplicateIds duplicateIds;
-  private final RecoveryFence fence = new RecoveryFence();
+  private final RecoveryFence fence;
   private Runnable onNewIncarnation = () -> {};
   private boolean renewing;
 
@@ -61,12 +62,14 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
       PeerTable table,
       BootstrapRpc bootstrapRpc,
       Listener listener) {
+    this.loop = loop;
     this.store = store;
     this.settings = settings;
     this.table = table;
     this.listener = listener;
     rollbackDetector = new RollbackDetector(settings.node(), loop, store);
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
+    fence = new RecoveryFence(loop.nanos());
     ceiling = new TermCeiling(store, listener::onCeilingRaised);
     IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
     compatibility = new Compatibility(loop, settings);
@@ -223,7 +226,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   @Override
   public long votingCeiling() {
-    boolean mayVote = restartWait.hasWaitedForReachablePeers() && fence.allowsVotes() && !renewing;
+    boolean mayVote =
+        restartWait.hasWaitedForReachablePeers() && fence.isOpen(loop.nanos()) && !renewing;
     return mayVote ? ceiling.durable() : -1;
   }
 
@@ -233,8 +237,13 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   }
 
   @Override
+  public long lastRecoveryVersion() {
+    return fence.lastRecoveryVersion();
+  }
+
+  @Override
   public PeerProgress onLinkUp(Hello hello) {
-    fence.linkUp(hello.node(), hello.lastRecoveryVersion());
+    fence.onTold(hello.node(), hello.lastRecoveryVersion());
     DurableMark mark = rollbackDetector.open(hello.node(), hello.incarnation(), hello.boot());
     return new PeerProgress() {
       @Override
@@ -245,6 +254,11 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
       @Override
       public void onHighestTerm(long term) {
         ceiling.sawTerm(term);
+      }
+
+      @Override
+      public void onRecoveryVersion(long version, long sentAfterNanos) {
+        fence.onHeartbeat(hello.node(), version, sentAfterNanos);
       }
     };
   }

@@ -26,7 +26,7 @@ public final class RestartWait {
   private static final String NOTE = "restart-wait";
 
   /** Long enough for every peer within reach to open a link. */
-  private static final long REACHABLE_PEERS_NANOS = Nanos.seconds(1);
+  static final long REACHABLE_PEERS_NANOS = Nanos.seconds(1);
 
   private final Loop loop;
   private final Store store;

@@ -73,6 +73,7 @@ public final class Links implements Peers {
     long nowNanos = loop.nanos();
     long lateNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
     lastTickNanos = nowNanos;
+    identity.recoveryFence().tick(nowNanos, table.nodes());
     manager.tick(nowNanos, lateNanos);
     sickNode.observe(
         TICK_NANOS, lateNanos, manager.pinger().verdicts(), manager.pinger().measured());

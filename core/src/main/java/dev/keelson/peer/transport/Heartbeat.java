@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
  * @param echoNanos when the receiver sent its last heartbeat, by its own clock, plus the time for
  *     which the sender has had that. The rest, up to now, is a round trip. Negative if there is
  *     none.
+ * @param lastRecoveryVersion the metadata version of the latest recovery that the sender knows of
  */
 record Heartbeat(
     long durablePosition,
@@ -31,12 +32,14 @@ record Heartbeat(
     boolean wanted,
     Lateness verdict,
     long sentAtNanos,
-    long echoNanos) {
+    long echoNanos,
+    long lastRecoveryVersion) {
 
   Encoder write(Encoder out) {
     out.bits(durablePosition).bits(sentBytes).bits(creditLimit).bits(ceiling).bits(highestTerm);
     disk.write(out);
-    return out.flag(wanted).bits(verdict.packed()).bits(sentAtNanos).bits(echoNanos).end();
+    out.flag(wanted).bits(verdict.packed()).bits(sentAtNanos).bits(echoNanos);
+    return out.ignorable(1, lastRecoveryVersion, 0L, out::number).end();
   }
 
   static Heartbeat read(Decoder in) {
@@ -51,7 +54,8 @@ record Heartbeat(
             in.flag(),
             Lateness.unpack(in.bits()),
             in.bits(),
-            in.bits()));
+            in.bits(),
+            in.tagged(1, in::number, 0L)));
   }
 
   ByteBuffer encode() {

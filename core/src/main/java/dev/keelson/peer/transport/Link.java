@@ -241,6 +241,9 @@ final class Link implements FrameBuilder.Reader {
     heartbeatAtNanos = loop.nanos();
     header(heartbeat.durablePosition(), heartbeat.creditLimit());
     progress.onHighestTerm(heartbeat.highestTerm());
+    if (heartbeat.echoNanos() >= 0) {
+      progress.onRecoveryVersion(heartbeat.lastRecoveryVersion(), heartbeat.echoNanos());
+    }
   }
 
   private void onData(ByteBuffer frame) {

@@ -30,6 +30,9 @@ public final class LinkManager {
     /** The highest term that this node knows of, in any partition. */
     long highestTerm();
 
+    /** The metadata version of the latest recovery that this node knows of. */
+    long lastRecoveryVersion();
+
     /** Called before anything is read from a new link. Returns who takes the peer's reports. */
     PeerProgress onLinkUp(Hello hello);
 
@@ -271,7 +274,8 @@ public final class LinkManager {
         true,
         Lateness.UNKNOWN,
         -1,
-        -1);
+        -1,
+        identity.lastRecoveryVersion());
   }
 
   private Heartbeat heartbeat(Peer peer, Link link) {
@@ -285,7 +289,8 @@ public final class LinkManager {
         peer.isWanted(loop.nanos()),
         pinger.judge(peer),
         loop.nanos(),
-        link.echoNanos());
+        link.echoNanos(),
+        identity.lastRecoveryVersion());
   }
 
   /**

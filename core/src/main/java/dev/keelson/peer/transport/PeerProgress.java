@@ -7,4 +7,11 @@ public interface PeerProgress {
 
   /** Called for each heartbeat. */
   void onHighestTerm(long term);
+
+  /**
+   * Called for each heartbeat.
+   *
+   * @param sentAfterNanos by this node's clock, a time before which the heartbeat was not sent
+   */
+  void onRecoveryVersion(long version, long sentAfterNanos);
 }
