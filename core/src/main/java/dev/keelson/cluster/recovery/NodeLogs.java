@@ -57,7 +57,8 @@ record NodeLogs(
     out.number(log.commitIndex()).number(log.lastIndex()).number(log.lastTerm());
     out.number(log.endOffset()).number(log.savedOffset());
     out.number(log.epoch());
-    out.list(log.membership().voters(), out::bits).flag(log.membership().swapping()).end();
+    out.list(log.membership().voters(), out::bits).flag(log.membership().swapping());
+    out.ignorable(1, log.membership().version(), 0L, out::number).end();
   }
 
   private static LogSummary readLog(Decoder in) {
@@ -80,6 +81,6 @@ record NodeLogs(
     List<Long> voters = in.list(in::bits);
     boolean swapping = in.flag();
     Decoder.require(!swapping || voters.size() >= 2, "a swap takes two voters");
-    return new Membership(0, 0, voters, List.of(), swapping);
+    return new Membership(0, in.tagged(1, in::number, 0L), voters, List.of(), swapping);
   }
 }

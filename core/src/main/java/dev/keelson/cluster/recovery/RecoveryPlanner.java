@@ -122,8 +122,12 @@ final class RecoveryPlanner {
     LogSummary survivor =
         logs.stream().filter(LogSummary::complete).max(UP_TO_DATE).orElse(emptied(logs.getFirst()));
     RecoveryOrder order = orderFor(placement, logs, survivor);
-    List<Integer> voters =
-        survivor.membership().voters().stream().map(ReplicaSlot::nodeOf).toList();
+    // A log that was kept through the last recovery may still name the voters from before it.
+    Membership membership =
+        survivor.membership().version() < placement.recovery().version()
+            ? Membership.initial(placement.initialVoters())
+            : survivor.membership();
+    List<Integer> voters = membership.voters().stream().map(ReplicaSlot::nodeOf).toList();
     var described =
         new RecoveryPlan.Partition(
             topic,
@@ -131,7 +135,7 @@ final class RecoveryPlanner {
             survivor.node(),
             survivor.savedOffset(),
             survivor.endOffset(),
-            lossOf(survivor, logs),
+            lossOf(survivor, membership, logs),
             Stream.concat(placement.replicas().stream(), voters.stream())
                 .filter(node -> !answers.containsKey(node))
                 .distinct()
@@ -227,8 +231,7 @@ final class RecoveryPlanner {
         CONTROLLER_PARTITION, 0, member, false, true, 0, 0, 0, 0, 0, 0, Membership.NONE);
   }
 
-  private static Loss lossOf(LogSummary survivor, List<LogSummary> logs) {
-    Membership membership = survivor.membership();
+  private static Loss lossOf(LogSummary survivor, Membership membership, List<LogSummary> logs) {
     if (logs.stream().anyMatch(log -> log.savedOffset() > survivor.endOffset())) {
       return Loss.CERTAIN;
     }
