@@ -48,6 +48,25 @@ public interface StoredLog extends Log {
     void onDamage(long index);
   }
 
+  /** A place where the log may be cut, because all that follows has been set aside. */
+  interface Cut {
+    /** The last entry that stays. It is lower than was asked for if damage hides that place. */
+    long index();
+
+    /** The offset after that entry. */
+    long offset();
+
+    /** Whether the log has changed since, so that it must be set aside again. */
+    boolean isStale();
+
+    /**
+     * Drops the later entries, committed or not, and takes the owner's snapshot, which must not
+     * reflect them any more. The write-ahead log does not record this, so the owner must not write
+     * to the log before {@code whenDurable} runs. Until then a crash undoes the cut.
+     */
+    void apply(Runnable whenDurable);
+  }
+
   /** The answer to a read from disk. */
   sealed interface Read {
     /** Consecutive entries, which the caller may keep. Empty if a search found nothing. */
@@ -159,6 +178,16 @@ public interface StoredLog extends Log {
    * the next entry that it needs, or 0 if it needs no more.
    */
   long startAt(Base peersBase, List<Entry> entries);
+
+  /**
+   * Durably puts the messages after {@code index} into files that only an operator deletes. An
+   * index below the base stands for the whole log, with its retained data, and that cut must not be
+   * applied. The owner must have stopped writing to the log, and hears nothing if it deletes the
+   * log meanwhile.
+   *
+   * @param recoveryVersion goes into the names of the files
+   */
+  void setAsideAfter(long index, long recoveryVersion, Consumer<Cut> done);
 
   /** Removes the log and its files. The owner hears nothing more. */
   void delete();

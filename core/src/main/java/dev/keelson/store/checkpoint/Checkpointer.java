@@ -323,6 +323,7 @@ public final class Checkpointer {
     List<LogState.Image> images = new ArrayList<>();
     for (DiskLog log : contents.logs()) {
       LogState state = log.state();
+      contents.discard(state.dropSuperseded());
       contents.discard(state.moveToNewBase());
       List<Segment> segments = state.segments();
       long covered = state.snapshot().index();

@@ -43,6 +43,22 @@ public interface Disk {
   /** Renames atomically, replacing any file called {@code to}. */
   void rename(String from, String to) throws IOException;
 
+  /**
+   * Gives a file's present contents a second name, which must be free. This default makes a copy,
+   * for a disk that has no hard links. Throws {@link java.nio.file.NoSuchFileException} if there is
+   * no such file.
+   */
+  default void link(String name, String secondName) throws IOException {
+    try (File from = open(name);
+        File to = openOrCreate(secondName)) {
+      ByteBuffer buffer = ByteBuffer.allocate(256 << 10);
+      for (long at = 0; at < from.size(); at += buffer.capacity()) {
+        from.read(buffer.clear(), at);
+        to.write(buffer.flip(), at);
+      }
+    }
+  }
+
   /** Deletes a file, if it exists. */
   void delete(String name) throws IOException;
 

@@ -101,6 +101,12 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public void link(String name, String secondName) throws IOException {
+    beforeCall();
+    disk.link(name, secondName);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     beforeCall();
     disk.delete(name);

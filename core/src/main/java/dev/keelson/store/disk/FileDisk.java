@@ -106,6 +106,15 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public void link(String name, String secondName) throws IOException {
+    try {
+      Files.createLink(folder.resolve(secondName), folder.resolve(name));
+    } catch (IOException | UnsupportedOperationException _) {
+      Disk.super.link(name, secondName);
+    }
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(folder.resolve(name));
   }

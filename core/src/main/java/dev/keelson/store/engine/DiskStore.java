@@ -18,6 +18,7 @@ import dev.keelson.store.disk.DiskQueue;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.DiskLog;
+import dev.keelson.store.log.LogCutter;
 import dev.keelson.store.log.LogReader;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Scrubber;
@@ -48,6 +49,7 @@ public final class DiskStore implements Store {
   private final Scrubber scrubber;
   private final LogReader reader;
   private final Cleaner cleaner;
+  private final LogCutter cutter;
   private final boolean hasNewIncarnation;
   private final long mountId;
   private int incarnation;
@@ -81,6 +83,9 @@ public final class DiskStore implements Store {
     this.reader = new LogReader(loop, workers, files, wal.memory(), scrubber);
     this.cleaner =
         new Cleaner(loop, disk, settings, workers.cleaner, contents, space, flusher::checkpointNow);
+    this.cutter =
+        new LogCutter(
+            loop, disk, settings, workers.maintenance, contents, space, flusher::checkpointNow);
   }
 
   /** Opens a folder at any feature level that this build supports. */
@@ -181,7 +186,7 @@ public final class DiskStore implements Store {
   }
 
   private DiskLog add(LogState state) {
-    DiskLog log = new DiskLog(state, wal, contents, reader, scrubber);
+    DiskLog log = new DiskLog(state, wal, contents, reader, scrubber, cutter);
     contents.addLog(log);
     return log;
   }

@@ -1,7 +1,5 @@
 package dev.keelson.store.engine;
 
-import static java.util.function.Predicate.not;
-
 import dev.keelson.loop.Loop;
 import dev.keelson.schema.Range;
 import dev.keelson.store.FolderLevel;
@@ -27,6 +25,8 @@ import dev.keelson.store.wal.WalReader;
 import dev.keelson.store.wal.WalRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -386,7 +386,28 @@ final class StoreRecovery {
         wanted.add(segment.indexName());
       }
     }
-    quarantine.discard(
-        disk.list().stream().filter(Segment::isFileName).filter(not(wanted::contains)).toList());
+    var strays = new ArrayList<String>();
+    var superseded = new HashMap<Long, List<Segment>>();
+    for (String name : disk.list()) {
+      if (Segment.isFileName(name) && !wanted.contains(name)) {
+        Segment segment = Segment.named(name);
+        if (segment != null && mayBeSuperseded(segment)) {
+          superseded.computeIfAbsent(segment.log(), _ -> new ArrayList<>()).add(segment);
+        } else {
+          strays.add(name);
+        }
+      }
+    }
+    logs.forEach((id, log) -> log.setSuperseded(superseded.getOrDefault(id, List.of())));
+    quarantine.discard(strays);
+  }
+
+  /**
+   * No checkpoint lists the old segments of a log that is still copying its retained data, so all
+   * of that log's files are kept, except those whose serials will be used again.
+   */
+  private boolean mayBeSuperseded(Segment segment) {
+    LogState log = logs.get(segment.log());
+    return log != null && log.retained().isMissing() && segment.serial() < nextSerial;
   }
 }

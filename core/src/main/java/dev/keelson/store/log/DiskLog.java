@@ -14,6 +14,7 @@ import dev.keelson.store.segment.Segment;
 import dev.keelson.store.wal.Wal;
 import dev.keelson.store.wal.WalRecord;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private final StoreContents contents;
   private final LogReader reader;
   private final Scrubber scrubber;
+  private final LogCutter cutter;
   private LogState state;
   private @Nullable Owner owner;
   private Retention retention = Retention.KEEP_ALL;
@@ -38,14 +40,23 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private boolean deleted;
   private boolean lacksRetainedData;
 
+  /** From {@link #setAsideAfter} until the log goes on under a new generation. */
+  private boolean settingAside;
+
   /** All that {@code state} holds is durable. */
   public DiskLog(
-      LogState state, Wal wal, StoreContents contents, LogReader reader, Scrubber scrubber) {
+      LogState state,
+      Wal wal,
+      StoreContents contents,
+      LogReader reader,
+      Scrubber scrubber,
+      LogCutter cutter) {
     this.state = state;
     this.wal = wal;
     this.contents = contents;
     this.reader = reader;
     this.scrubber = scrubber;
+    this.cutter = cutter;
     this.durableIndex = state.lastIndex();
     this.lacksRetainedData = state.retained().isMissing();
   }
@@ -67,7 +78,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
    * because the next checkpoint needs the owner's snapshot to cover the segments.
    */
   public long flushableIndex() {
-    return owner == null ? 0 : Math.min(state.commitIndex(), durableIndex);
+    return owner == null || settingAside ? 0 : Math.min(state.commitIndex(), durableIndex);
   }
 
   /** Takes a new snapshot if entries were committed since the last, and returns its size. */
@@ -179,6 +190,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     requireLive();
     wal.write(new WalRecord.Generation(state.id(), generation));
     state.setGeneration(generation);
+    settingAside = false;
   }
 
   @Override
@@ -351,6 +363,20 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public void setAsideAfter(long index, long recoveryVersion, Consumer<Cut> done) {
+    settingAside = true;
+    compact(null);
+    cutter.setAsideAfter(this, index, recoveryVersion, done);
+  }
+
+  /** See {@link Cut#apply}. {@code segment} is null if the point is beyond all segments. */
+  void cutAt(@Nullable Segment segment, Segment.Point point) {
+    contents.discard(state.rewind(segment, point));
+    state.setSnapshot(Objects.requireNonNull(owner).snapshot());
+    durableIndex = Math.min(durableIndex, state.lastIndex());
+  }
+
+  @Override
   public void delete() {
     if (!deleted) {
       deleted = true;
@@ -368,8 +394,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   private void replaceState(Base base, long startOffset, Snapshot snapshot) {
-    contents.discard(state.allSegments());
+    List<Segment> old = state.allAndSuperseded();
     state = LogState.reset(state, base, startOffset, snapshot);
+    state.setSuperseded(old);
+    contents.discard(state.dropSuperseded());
     lacksRetainedData = state.retained().isMissing();
     durableIndex = 0;
     durableIndexRose = false;

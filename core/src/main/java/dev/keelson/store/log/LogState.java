@@ -51,6 +51,13 @@ public final class LogState {
   private long unflushedBytes;
   private Retained retained = Retained.NONE;
   private long retainedBytes;
+
+  /**
+   * The segments that a reset has taken out of the log. They may be the last copy of their messages
+   * until the retained data has been copied from a peer, so their files stay until then.
+   */
+  private List<Segment> superseded = List.of();
+
   private @Nullable Segment damagedRetained;
   private long copiedMillis = Long.MIN_VALUE;
 
@@ -134,6 +141,25 @@ public final class LogState {
     return retained.segments().isEmpty()
         ? segments
         : Stream.concat(retained.segments().stream(), segments.stream()).toList();
+  }
+
+  public void setSuperseded(List<Segment> value) {
+    superseded = value;
+  }
+
+  /** Every segment whose file is kept for this log. */
+  List<Segment> allAndSuperseded() {
+    return Stream.concat(superseded.stream(), allSegments().stream()).toList();
+  }
+
+  /** Returns the superseded segments and forgets them, unless the retained data is missing. */
+  public List<Segment> dropSuperseded() {
+    if (retained.isMissing()) {
+      return List.of();
+    }
+    List<Segment> dropped = superseded;
+    superseded = List.of();
+    return dropped;
   }
 
   public long startOffset() {
@@ -407,6 +433,23 @@ public final class LogState {
       segments.add(segment.endingAt(point, segment.writtenMillis()));
     }
     endAtSegments();
+  }
+
+  /**
+   * As {@link #cutAt}, but {@code segment} is null for a point in the tail. Returns the segments
+   * that this drops.
+   */
+  List<Segment> rewind(@Nullable Segment segment, Point point) {
+    List<Segment> dropped =
+        segments.stream().filter(other -> other.firstIndex() >= point.index()).toList();
+    baseSearch = null;
+    if (segment == null) {
+      truncateAfter(point.index() - 1);
+      commitIndex = Math.min(commitIndex, lastIndex());
+    } else {
+      cutAt(segment, point);
+    }
+    return dropped;
   }
 
   private void endAtSegments() {

@@ -2,7 +2,7 @@
  * One partition's log, and the set of all logs ({@code StoreContents}). {@code DiskLog} applies
  * each change to its {@code LogState} and appends it to the write-ahead log. {@code LogReader}
  * serves reads from memory or from segments, and {@code Scrubber} finds and repairs damage in
- * segments.
+ * segments. {@code LogCutter} sets aside what a recovery has given up.
  *
  * <p>All state here belongs to the loop, and one log's state may also be changed in its partition's
  * lane. Disk threads are given only immutable segments and copies.

@@ -2,7 +2,9 @@ package dev.keelson.store.segment;
 
 import dev.keelson.store.disk.Checksum;
 import java.nio.ByteBuffer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of one log's committed entries, each laid out as checksum, length and {@link EntryBody}.
@@ -20,6 +22,8 @@ public record Segment(
   public static final int RECORD_HEADER_BYTES = 8;
 
   private static final Pattern NAME = Pattern.compile("stream-?[0-9]+-[0-9]+\\.(segment|index)");
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("stream(\\d{1,18})-(\\d{1,18})\\.segment");
 
   /**
    * The place just before an entry.
@@ -42,6 +46,20 @@ public record Segment(
 
   public static boolean isFileName(String name) {
     return NAME.matcher(name).matches();
+  }
+
+  /** For a file that no checkpoint describes, and that may therefore hold any offsets. */
+  static Segment ofUnknownExtent(long log, long serial) {
+    return new Segment(
+        log, serial, new Point(0, 0, 0, 0), new Point(0, 0, Long.MAX_VALUE, 0), 0, 0);
+  }
+
+  /** The segment in a file of this name, of unknown extent; null if the name is not a segment's. */
+  public static @Nullable Segment named(String name) {
+    Matcher parts = SEGMENT_NAME.matcher(name);
+    return parts.matches()
+        ? ofUnknownExtent(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)))
+        : null;
   }
 
   public String fileName() {

@@ -199,6 +199,13 @@ public final class SegmentFiles {
     return from;
   }
 
+  /** The point before the entry {@code index}, or before damage that hides that point. */
+  public Point pointBefore(Segment segment, long index) throws IOException {
+    try (SegmentScanner scanner = scanTo(segment, index)) {
+      return scanner.at();
+    }
+  }
+
   public void delete(Segment segment) throws IOException {
     disk.delete(segment.fileName());
     disk.delete(segment.indexName());

@@ -34,6 +34,9 @@ public final class WatchedLog implements StoredLog {
   private WrittenEntry last;
   private WrittenEntry durable;
 
+  /** Whether the log is being cut, and so is read for entries that a recovery has given up. */
+  private boolean isGivenUp;
+
   /** All that {@code log} holds so far must be durable. */
   WatchedLog(StoredLog log, Store store, SimNode node, Runnable onDelete) {
     this.log = log;
@@ -105,12 +108,16 @@ public final class WatchedLog implements StoredLog {
   @Override
   public void truncateAfter(long index) {
     node.trace(() -> history + " truncates after " + index);
+    forgetAfter(index);
+    log.truncateAfter(index);
+    node.reached(Moment.TRUNCATION, log.id());
+  }
+
+  private void forgetAfter(long index) {
     durable = durable().upTo(index);
     history.fsynced(member(), durable);
     last = last.upTo(index);
     unsynced.removeIf(write -> write.entry.index > index);
-    log.truncateAfter(index);
-    node.reached(Moment.TRUNCATION, log.id());
   }
 
   @Override
@@ -135,6 +142,49 @@ public final class WatchedLog implements StoredLog {
     unsynced.clear();
     unsynced.add(new Unsynced(store.appendedPosition(), start));
     node.reached(Moment.INSTALL, log.id());
+  }
+
+  @Override
+  public void setAsideAfter(long index, long recoveryVersion, Consumer<Cut> done) {
+    node.trace(() -> history + " sets aside what follows " + index);
+    log.setAsideAfter(index, recoveryVersion, cut -> done.accept(new WatchedCut(cut)));
+    isGivenUp = true;
+  }
+
+  private final class WatchedCut implements Cut {
+    private final Cut cut;
+
+    WatchedCut(Cut cut) {
+      this.cut = cut;
+    }
+
+    @Override
+    public long index() {
+      return cut.index();
+    }
+
+    @Override
+    public long offset() {
+      return cut.offset();
+    }
+
+    @Override
+    public boolean isStale() {
+      return cut.isStale();
+    }
+
+    @Override
+    public void apply(Runnable whenDurable) {
+      node.trace(() -> history + " is cut after " + index());
+      forgetAfter(index());
+      cut.apply(whenDurable);
+      if (log.lastIndex() != last.index
+          || log.endOffset() != last.endOffset
+          || offset() != last.endOffset) {
+        throw RECOVERY_YIELDS_A_PREFIX.broken(
+            "%s cuts %s beside %s".formatted(node, history, last));
+      }
+    }
   }
 
   @Override
@@ -205,7 +255,11 @@ public final class WatchedLog implements StoredLog {
           if (entry.term() == 0) {
             offset = history.compaction.checkBatch(offset, Payload.batch(entry.payload()));
           } else {
-            requireSound(entry, history.committedAt(entry.index()));
+            requireSound(
+                entry,
+                isGivenUp
+                    ? history.find(entry.index(), entry.term())
+                    : history.committedAt(entry.index()));
           }
         }
       }
@@ -233,6 +287,7 @@ public final class WatchedLog implements StoredLog {
   @Override
   public void setGeneration(long generation) {
     log.setGeneration(generation);
+    isGivenUp = false;
     history.fsynced(member(), durable());
     node.trace(() -> history + " is kept as " + MemberIds.describe(List.of(member())));
   }

@@ -1,0 +1,187 @@
+package dev.keelson.store.log;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.segment.Bodies;
+import dev.keelson.store.segment.EntryBody;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.Segment.Point;
+import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.segment.SetAsideFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets the end of a log aside, so that it can be cut off: see {@link StoredLog#setAsideAfter}.
+ * Segments get a second name, which takes no space and leaves the log whole until a checkpoint
+ * without them is durable. So after a crash the work is simply done again.
+ */
+public final class LogCutter {
+  private static final Logger LOG = LoggerFactory.getLogger(LogCutter.class);
+  private static final long RETRY_NANOS = Nanos.millis(100);
+
+  private final Loop loop;
+  private final Disk disk;
+  private final SegmentFiles files;
+  private final int chunkBytes;
+  private final DiskWorkers.Worker worker;
+  private final StoreContents contents;
+  private final FreeSpace space;
+  private final Consumer<Runnable> checkpoint;
+
+  /**
+   * @param worker the thread that deletes segments
+   * @param checkpoint runs its argument once a checkpoint of the store as it is now is durable
+   */
+  public LogCutter(
+      Loop loop,
+      Disk disk,
+      StoreSettings settings,
+      DiskWorkers.Worker worker,
+      StoreContents contents,
+      FreeSpace space,
+      Consumer<Runnable> checkpoint) {
+    this.loop = loop;
+    this.disk = disk;
+    this.files = new SegmentFiles(disk, settings);
+    this.chunkBytes = settings.chunkBytes();
+    this.worker = worker;
+    this.contents = contents;
+    this.space = space;
+    this.checkpoint = checkpoint;
+  }
+
+  /** No new flush of the log may begin meanwhile. One that is under way is waited for. */
+  void setAsideAfter(DiskLog log, long index, long recoveryVersion, Consumer<StoredLog.Cut> done) {
+    if (log.isDeleted()) {
+      return;
+    }
+    LogState state = log.state();
+    if (!state.seal() || !space.claim(state.unflushedBytes() + 2 * FreeSpace.BLOCK_BYTES)) {
+      loop.schedule(RETRY_NANOS, () -> setAsideAfter(log, index, recoveryVersion, done));
+      return;
+    }
+    var cut = new Cut(log, index, recoveryVersion);
+    worker.call(
+        cut::setAside,
+        point -> {
+          cut.point = point;
+          if (!log.isDeleted()) {
+            done.accept(cut);
+          }
+        });
+  }
+
+  private final class Cut implements StoredLog.Cut {
+    private final DiskLog log;
+    private final long recoveryVersion;
+    private final List<Segment> segments;
+
+    /** The segment in which the cut falls, if it falls in one. */
+    private final @Nullable Segment divided;
+
+    /** Where the entries that are only in memory are written, and those entries. */
+    private final Segment unflushed;
+
+    private final List<ByteBuffer> bodies = new ArrayList<>();
+
+    /** The place of the cut. In a segment, only its index is known before the disk is read. */
+    private Point point;
+
+    Cut(DiskLog log, long index, long recoveryVersion) {
+      LogState state = log.state();
+      this.log = log;
+      this.recoveryVersion = recoveryVersion;
+      segments = state.allAndSuperseded();
+      divided = index < log.baseIndex() ? null : state.segmentAt(index + 1);
+      long first = Math.max(index, state.flushedIndex()) + 1;
+      long offset = first > log.lastIndex() ? log.endOffset() : state.tail().offset(first);
+      var start = new Point(0, first, offset, Long.MIN_VALUE);
+      unflushed = new Segment(log.id(), contents.takeSegmentSerial(), start, start, 0, 0);
+      for (long at = first; at <= log.lastIndex() && offset < log.endOffset(); at++) {
+        bodies.add(
+            EntryBody.encode(Objects.requireNonNull(log.cached(at)), state.tail().offset(at)));
+      }
+      point = new Point(0, index + 1, index < log.baseIndex() ? 0 : offset, Long.MIN_VALUE);
+    }
+
+    /** Runs on the disk thread, and returns the place of the cut. */
+    Point setAside() throws IOException {
+      Point at = divided == null ? point : files.pointBefore(divided, point.index());
+      var names = new ArrayList<String>();
+      for (Segment segment : segments) {
+        if (segment.end().offset() > Math.max(at.offset(), segment.firstOffset())) {
+          String name = nameFor(segment, at);
+          disk.delete(name);
+          try {
+            disk.link(segment.fileName(), name);
+            names.add(name);
+          } catch (NoSuchFileException _) {
+            // Damage or retention has left nothing of this segment to keep.
+          }
+        }
+      }
+      if (!bodies.isEmpty()) {
+        files.append(unflushed, Bodies.of(bodies), ByteBuffer.allocate(chunkBytes), 0);
+        names.add(nameFor(unflushed, at));
+        disk.rename(unflushed.fileName(), names.getLast());
+        disk.delete(unflushed.indexName());
+      }
+      for (String name : names) {
+        disk.syncTogether(List.of(name));
+      }
+      if (!names.isEmpty()) {
+        disk.syncFolder();
+        LOG.warn(
+            "A recovery has given up this node's messages of partition {} from offset {} on. They"
+                + " are set aside as {}/stream{}-*.set-aside-{}-*, and may be the only copy. Read"
+                + " them with `keelson recover --read`, and then delete the files.",
+            unflushed.log(),
+            at.offset(),
+            disk,
+            unflushed.log(),
+            recoveryVersion);
+      }
+      return at;
+    }
+
+    private String nameFor(Segment segment, Point at) {
+      long fromOffset = Math.max(at.offset(), segment.firstOffset());
+      return new SetAsideFile(segment.log(), segment.serial(), recoveryVersion, fromOffset).name();
+    }
+
+    @Override
+    public long index() {
+      return point.index() - 1;
+    }
+
+    @Override
+    public long offset() {
+      return point.offset();
+    }
+
+    @Override
+    public boolean isStale() {
+      return log.isDeleted() || !log.state().allAndSuperseded().equals(segments);
+    }
+
+    @Override
+    public void apply(Runnable whenDurable) {
+      log.cutAt(divided, point);
+      checkpoint.accept(whenDurable);
+    }
+  }
+}
