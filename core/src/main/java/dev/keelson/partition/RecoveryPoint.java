@@ -8,8 +8,8 @@ import dev.keelson.store.StoredLog;
  *
  * <p>A recovery gives every slot a new generation, and so every replica a new member id in Raft.
  * Messages carry the sender's id and the receiver's, so no replica from before the recovery can
- * talk to one from after it. Each node decides for itself, by {@link #keptIndex}, whether its old
- * log may be kept under the new id.
+ * talk to one from after it. Each node decides for itself, by {@link #keptIndex}, how much of its
+ * old log is kept under the new id. The rest is set aside.
  *
  * @param version the metadata version of the recovery. Logs of lower generations are from before.
  * @param previousVersion the version of the previous recovery. Logs of lower generations missed
@@ -41,22 +41,30 @@ public record RecoveryPoint(
   }
 
   /**
-   * How much of a log from before the recovery is certain to be in the survivor's too. Applied
-   * entries cannot be taken back, so the result is {@link #NOTHING} unless the survivor certainly
-   * has all that this replica has applied.
+   * How much of a log from before the recovery is certain to be in the survivor's too. The result
+   * is {@link #NOTHING} if the log cannot be cut there, as when compaction has passed that place.
    *
    * @param stateIndex the last entry that the replica has applied
    */
   public long keptIndex(StoredLog log, long stateIndex, boolean isSurvivor) {
-    long end = Math.min(log.lastIndex(), lastIndex);
     if (log.generation() < previousVersion || log.lacksRetainedData()) {
       return NOTHING;
     } else if (isSurvivor && stateIndex <= log.lastIndex()) {
       return log.lastIndex();
-    } else if (stateIndex <= end && log.termAt(end) == lastTerm) {
-      return end; // One leader wrote the last entry of both logs (the log matching property).
     }
-    return stateIndex <= commitIndex ? log.commitIndex() : NOTHING;
+    long end = Math.min(log.lastIndex(), lastIndex);
+    // If one leader wrote that entry of both logs, they agree up to it (the log matching property).
+    boolean matches = end >= log.baseIndex() && log.termAt(end) == lastTerm;
+    long kept = matches ? end : Math.min(log.commitIndex(), commitIndex);
+    return kept < log.baseIndex() || (kept == 0 && stateIndex > 0) ? NOTHING : kept;
+  }
+
+  /**
+   * Whether a replica that keeps its log up to {@code keptIndex} has applied entries that the
+   * survivor may lack. A state can be ahead of its own log and still be the survivor's.
+   */
+  public boolean undoes(long stateIndex, long keptIndex) {
+    return stateIndex > Math.max(keptIndex, commitIndex);
   }
 
   /**

@@ -6,6 +6,8 @@ import dev.keelson.peer.health.Sickness;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** How the cluster layer tells a node which replicas to hold, and learns how they are doing. */
@@ -55,18 +57,26 @@ public interface ReplicaManager {
   /**
    * Creates or updates a replica. This node must have one of the assignment's slots, wanted or
    * leaving. The call does nothing while this node still has a replica from an earlier slot: call
-   * again once that replica has been deleted.
+   * again once that replica has been deleted, or {@link #onSetAside} has named it.
    */
   void assign(Assignment assignment);
 
   /**
    * Deletes the replicas whose slots had been taken away by {@code version}, and returns their
    * partitions. That metadata must be durable here first, or a restart could bring a slot back with
-   * an empty log.
+   * an empty log. A replica stays until all that a recovery has given up of it is set aside.
    *
    * @param generations by partition, of the slots that this node has at that version
+   * @param recoveries gives each partition's last recovery
    */
-  List<Long> deleteUnassigned(long version, Map<Long, Long> generations);
+  List<Long> deleteUnassigned(
+      long version, Map<Long, Long> generations, LongFunction<RecoveryPoint> recoveries);
+
+  /**
+   * Sets who is told of a partition whose replica could be neither assigned nor deleted while it
+   * set entries aside, and now may be.
+   */
+  void onSetAside(LongConsumer listener);
 
   ReplicaRecovery recovery();
 

@@ -82,14 +82,17 @@ public final class Raft {
   }
 
   /**
-   * Drops uncommitted entries that the next leader may not have. Only for a replica that has no
-   * leader.
+   * Takes note that a recovery is cutting the log after {@code index}, committed or not. Only for a
+   * replica that has no leader. The next leader's log says who the members are.
    */
-  public void discardAfter(long index) {
+  public void rewindTo(long index) {
     check(leader() == NOBODY, "only a leader's entries replace those of its follower");
-    if (index < log.lastIndex()) {
-      truncateAfter(index);
+    memberships.truncateAfter(index);
+    Membership committed = memberships.committed();
+    if (committed.index() > index) {
+      memberships.reset(committed.at(index, committed.version()));
     }
+    host.changed();
   }
 
   /** Holds no election in this term or below. */

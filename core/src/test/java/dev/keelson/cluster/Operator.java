@@ -8,11 +8,16 @@ import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.raft.Entry;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.store.segment.SetAsideFile;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -96,6 +101,25 @@ public record Operator(Simulation cluster) {
       }
     }
     return true;
+  }
+
+  /** The messages in a node's set-aside files, in the order of their offsets. */
+  public static List<String> setAsideOn(SimNode node) {
+    var entries = new ArrayList<Entry>();
+    node.disk()
+        .contents()
+        .forEach(
+            (name, contents) -> {
+              SetAsideFile file = SetAsideFile.named(name);
+              if (file != null) {
+                file.read(contents, entries::add);
+              }
+            });
+    return entries.stream()
+        .map(entry -> Payload.batch(entry.payload()))
+        .sorted(Comparator.comparingLong(SimBatches::offsetOf))
+        .flatMap(batch -> SimBatches.texts(batch).stream())
+        .toList();
   }
 
   public static RecoveryPlan.Partition partOf(RecoveryPlan plan, String stream) {

@@ -7,10 +7,13 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.CleanupPolicy;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.store.Store;
 import java.util.HashMap;
@@ -35,6 +38,9 @@ final class ReplicaReconciler {
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
 
+  /** A deletion visits every replica, and thousands may finish setting entries aside together. */
+  private static final long DELETION_GAP_NANOS = Nanos.millis(100);
+
   private final int self;
   private final MetadataCheckpoint checkpoint;
   private final ReplicaManager replicaManager;
@@ -53,6 +59,9 @@ final class ReplicaReconciler {
 
   private long savedVersion;
 
+  /** The generation of each slot that this node has at {@link #savedVersion}. */
+  private Map<Long, Long> savedGenerations = Map.of();
+
   ReplicaReconciler(
       int self,
       Loop loop,
@@ -67,6 +76,13 @@ final class ReplicaReconciler {
     this.coReplicasChanged = coReplicasChanged;
     reporter = new ControllerReporter(loop, client, this::nextDeletionReport);
     checkpoint = new MetadataCheckpoint(loop, store, cache, this::deletionAsOfNow);
+    var deletion = new CoalescedTask(loop, DELETION_GAP_NANOS, this::deleteUnassigned);
+    replicaManager.onSetAside(
+        partitionId -> {
+          logNameOf(partitionId);
+          takeNewSlot(partitionId);
+          deletion.ask();
+        });
     cache.onChange(
         changed -> {
           if (changed.partitionIds().stream().anyMatch(this::returnsOldSlot)) {
@@ -110,10 +126,7 @@ final class ReplicaReconciler {
   }
 
   private void refresh(long partitionId) {
-    Placement placement = cache.metadata().placement(partitionId);
-    if (placement != null) {
-      replicaManager.recovery().fence(partitionId, placement.recovery().version());
-    }
+    replicaManager.recovery().fence(partitionId, recoveryOf(partitionId).version());
     WantedReplica replica = wantedReplicaOf(partitionId);
     WantedReplica before = wanted.get(partitionId);
     if (Objects.equals(replica, before)) {
@@ -180,13 +193,37 @@ final class ReplicaReconciler {
     return () -> {
       long before = savedVersion;
       savedVersion = version;
-      replicaManager.deleteUnassigned(version, generations).forEach(this::takeNewSlot);
+      savedGenerations = generations;
+      deleteUnassigned();
       WantedReplica controller = wanted.get(Cluster.CONTROLLER_PARTITION);
       if (controller != null && before < controller.assignment().recovery().version()) {
         assign(controller.assignment());
       }
       reporter.reportSoon();
     };
+  }
+
+  /** The store names its files after the partition's id, which an operator does not know. */
+  private void logNameOf(long partitionId) {
+    Topic topic = cache.metadata().topicOf(partitionId);
+    if (topic != null) {
+      LOG.info(
+          "partition {} is {}/{}",
+          partitionId,
+          topic.name(),
+          topic.partitionIds().indexOf(partitionId));
+    }
+  }
+
+  private void deleteUnassigned() {
+    replicaManager
+        .deleteUnassigned(savedVersion, savedGenerations, this::recoveryOf)
+        .forEach(this::takeNewSlot);
+  }
+
+  private RecoveryPoint recoveryOf(long partitionId) {
+    Placement placement = cache.metadata().placement(partitionId);
+    return placement == null ? RecoveryPoint.NONE : placement.recovery();
   }
 
   /**
@@ -200,8 +237,8 @@ final class ReplicaReconciler {
   }
 
   /**
-   * Called when a partition's old replica has been deleted. If this node has since been given a new
-   * slot in that partition, the new replica can now be created.
+   * Called when a partition's old replica has been deleted, or has set entries aside. If this node
+   * has since been given a new slot in that partition, the slot can now be filled.
    */
   private void takeNewSlot(long partitionId) {
     WantedReplica replica = wanted.get(partitionId);

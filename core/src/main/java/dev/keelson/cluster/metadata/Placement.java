@@ -80,7 +80,7 @@ public record Placement(
    */
   public List<Integer> replicasBeforeMove() {
     return allSlots().stream()
-        .filter(slot -> slot.generation() < version)
+        .filter(slot -> slot.generation() < version || slot.generation() == recovery.version())
         .map(ReplicaSlot::node)
         .toList();
   }

@@ -1,5 +1,7 @@
 package dev.keelson.cluster.metadata;
 
+import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
+
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.schema.Decoder;
@@ -25,14 +27,20 @@ public record RecoveryOrder(
 
   /**
    * The recovered placement, as committed at {@code version}. Logs from before {@code
-   * previousVersion} will be deleted, whatever they hold.
+   * previousVersion} will be set aside whole.
+   *
+   * <p>The nodes that lose their places get leaving slots, as in any move. So one that returns
+   * keeps its copy until the new replicas all vote. The controller has no use for old logs.
    */
   public Placement placementAt(long version, long previousVersion) {
     return new Placement(
         partitionId,
         version,
         nodes.stream().map(node -> new ReplicaSlot(node, version)).toList(),
-        List.of(),
+        expectedSlots.stream()
+            .filter(slot -> partitionId != CONTROLLER_PARTITION && !nodes.contains(slot.node()))
+            .map(slot -> new ReplicaSlot(slot.node(), version))
+            .toList(),
         initialVoters.stream()
             .map(
                 voter ->

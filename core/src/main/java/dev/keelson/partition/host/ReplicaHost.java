@@ -10,6 +10,7 @@ import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaRecovery;
@@ -43,6 +44,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +68,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final List<Replica> all = new ArrayList<>();
   private final List<Consumer<NodeEvent>> eventListeners = new ArrayList<>();
   private final List<Consumer<LeaderHandle>> leadershipListeners = new ArrayList<>();
+  private LongConsumer onSetAside = _ -> {};
   private boolean cutOff;
 
   /** Brings back the replicas that the store has recovered. They need no controller to work. */
@@ -261,7 +265,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       links.onReplicaCreated();
     }
     if (replica.log().generation() < assignment.recovery().version()) {
-      replica.keepThroughRecovery(assignment, generation);
+      replica.keepThroughRecovery(assignment, generation, () -> onSetAside.accept(partitionId));
     }
     if (replica.log().generation() == generation) {
       hosted.assign(assignment);
@@ -269,16 +273,27 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public List<Long> deleteUnassigned(long version, Map<Long, Long> generations) {
+  public List<Long> deleteUnassigned(
+      long version, Map<Long, Long> generations, LongFunction<RecoveryPoint> recoveries) {
     List<Long> deleted =
         hosted.delete(
             replica -> {
+              long partitionId = replica.partitionId();
               long generation = replica.log().generation();
               return generation <= version
-                  && generation != generations.getOrDefault(replica.partitionId(), -1L);
+                  && generation != generations.getOrDefault(partitionId, -1L)
+                  && replica.mayBeDeleted(
+                      recoveries.apply(partitionId),
+                      recoveries.apply(CONTROLLER_PARTITION),
+                      () -> onSetAside.accept(partitionId));
             });
     all.removeIf(Replica::isDeleted);
     return deleted;
+  }
+
+  @Override
+  public void onSetAside(LongConsumer listener) {
+    onSetAside = listener;
   }
 
   @Override

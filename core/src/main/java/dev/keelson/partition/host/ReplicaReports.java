@@ -3,6 +3,7 @@ package dev.keelson.partition.host;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaStatus;
@@ -103,10 +104,16 @@ final class ReplicaReports {
 
   /**
    * Whether a majority of the voters have lost their disks. An empty log cannot tell: it knows only
-   * the initial voters, which may have been replaced long ago.
+   * the initial voters, which may have been replaced long ago. Nor can a replica that a recovery
+   * has replaced, which hears from no leader.
    */
   private static boolean needsRecovery(Replica replica) {
+    Assignment assignment = replica.assignment();
+    int self = nodeOf(replica.member());
     return replica.leaderNode() < 0
+        && assignment != null
+        && (replica.raft().isVoter()
+            || assignment.slots().stream().anyMatch(slot -> slot.node() == self))
         && replica.log().lastIndex() > 0
         && !replica.raft().membership().isMajority(voter -> !replica.hasLostItsDisk(voter));
   }

@@ -103,6 +103,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** Whether an operator has recovered the partition since this replica got its member id. */
   private boolean fenced;
 
+  private final GivenUpEntries givenUp;
+
   /** {@code isNew} if the log has just been created, and was not found on the disk. */
   public Replica(
       Loop loop,
@@ -118,6 +120,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     this.partitionId = log.id();
     this.log = log;
     this.namedInThisRun = isNew;
+    this.givenUp = new GivenUpEntries(this);
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
@@ -181,6 +184,19 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return nodes;
   }
 
+  /**
+   * The other nodes within reach that may have a copy of the partition. After a recovery, that
+   * includes replicas which are not members of the Raft group.
+   */
+  public List<Integer> reachableCopies() {
+    List<ReplicaSlot> leaving = assignment == null ? List.of() : assignment.leaving();
+    return IntStream.concat(Arrays.stream(nodes()), leaving.stream().mapToInt(ReplicaSlot::node))
+        .distinct()
+        .filter(node -> node != links.self() && links.isUp(node))
+        .boxed()
+        .toList();
+  }
+
   public boolean isController() {
     return partitionId == ReplicaManager.CONTROLLER_PARTITION;
   }
@@ -214,7 +230,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     }
   }
 
-  /** Takes no further part under the present member id. The log is then either kept or deleted. */
+  /** Takes no further part under the present member id. See {@link #keepThroughRecovery}. */
   public void fence() {
     fenced = true;
     raft.stepDown();
@@ -225,18 +241,38 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return fenced;
   }
 
-  /** Moves a log from before a recovery to its new slot, if it agrees with the survivor's log. */
-  public void keepThroughRecovery(Assignment next, long generation) {
+  /**
+   * Moves a log from before a recovery to its new slot, with all that it shares with the survivor's
+   * log. If there is more, this only begins to set that aside, and must be called again when {@code
+   * retry} runs.
+   */
+  public void keepThroughRecovery(Assignment next, long generation, Runnable retry) {
     long newName = new ReplicaSlot(links.self(), generation).member(links.incarnation());
-    long kept =
-        next.recovery().keptIndex(log, stateIndex(), next.initialVoters().contains(newName));
-    if (kept != RecoveryPoint.NOTHING) {
+    RecoveryPoint point = next.recovery();
+    long kept = point.keptIndex(log, stateIndex(), next.initialVoters().contains(newName));
+    if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
-      raft.discardAfter(kept); // First, so that no crash leaves those entries under the new id.
       log.setGeneration(generation);
       namedInThisRun = true;
       fenced = false;
     }
+  }
+
+  /**
+   * Whether a replica that has lost its slot holds nothing that a recovery has given up. If it
+   * does, this begins to set that aside, and {@code retry} runs afterwards.
+   *
+   * @param own the partition's last recovery
+   * @param controllers the controller's last recovery. It may have undone the very change that
+   *     created this replica, whose messages are then nowhere else.
+   */
+  public boolean mayBeDeleted(RecoveryPoint own, RecoveryPoint controllers, Runnable retry) {
+    if (log.generation() < own.version()) {
+      return givenUp.areSetAside(own, own.keptIndex(log, stateIndex(), false), retry);
+    }
+    long heardVersion = assignment == null ? log.generation() : assignment.version();
+    return heardVersion >= controllers.version()
+        || givenUp.areSetAside(controllers, RecoveryPoint.NOTHING, retry);
   }
 
   /** Whether a recovery has left too few voters so far for a message to be called saved. */
@@ -558,6 +594,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void onDamage(long index) {
-    listener.onDamage(index);
+    if (!fenced) { // Its peers may have other entries at that index.
+      listener.onDamage(index);
+    }
   }
 }

@@ -2,7 +2,6 @@ package dev.keelson.partition.replication;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -99,12 +98,7 @@ public final class DamageRepair {
     if (index <= replica.log().baseIndex()) {
       rebuild(replica, index);
     } else {
-      List<Integer> peers =
-          replica.raft().membership().members().stream()
-              .map(ReplicaSlot::nodeOf)
-              .filter(links::isUp)
-              .toList();
-      ask(replica, index, index, peers);
+      ask(replica, index, index, replica.reachableCopies());
     }
   }
 
@@ -201,7 +195,9 @@ public final class DamageRepair {
    */
   private void serve(long partitionId, long wanted, Consumer<ByteBuffer> reply) {
     Replica replica = replicas.apply(partitionId);
-    if (replica == null || replica.isFenced()) {
+    // A log from before a recovery may differ from the caller's, even if it has yet to hear of
+    // that.
+    if (replica == null || replica.isFenced() || !replica.mayCommit()) {
       reply.accept(ByteBuffer.allocate(0));
       return;
     }

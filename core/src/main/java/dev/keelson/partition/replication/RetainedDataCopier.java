@@ -18,7 +18,6 @@ import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -136,7 +135,7 @@ final class RetainedDataCopier {
       copy.rebuild.abandon();
       copy.done.accept(-1);
     } else if (history == UNKNOWN_HISTORY
-        || !peersOf(replica).contains(copy.source)
+        || !replica.reachableCopies().contains(copy.source)
         || hasBetterSource(copy)) {
       tryAnotherPeer(copy);
     } else {
@@ -176,7 +175,7 @@ final class RetainedDataCopier {
   }
 
   private void tryAnotherPeer(Copy copy) {
-    List<Integer> peers = peersOf(copy.replica);
+    List<Integer> peers = copy.replica.reachableCopies();
     if (!peers.isEmpty()) {
       copy.source = peers.get((peers.indexOf(copy.source) + 1) % peers.size());
     }
@@ -188,17 +187,9 @@ final class RetainedDataCopier {
     loop.schedule(allHaveFailed ? RETRY_NANOS : 0, () -> enqueue(copy));
   }
 
-  private List<Integer> peersOf(Replica replica) {
-    return Arrays.stream(replica.nodes())
-        .distinct()
-        .filter(node -> node != links.self() && links.isUp(node))
-        .boxed()
-        .toList();
-  }
-
   /** Whether the source's disk has stalled, while another peer's has not. */
   private boolean hasBetterSource(Copy copy) {
-    List<Integer> peers = peersOf(copy.replica);
+    List<Integer> peers = copy.replica.reachableCopies();
     return copy.failures < peers.size()
         && hasStalledDisk(copy.source)
         && !peers.stream().allMatch(this::hasStalledDisk);

@@ -48,6 +48,14 @@ public final class LeaderEpochs {
     epochs.add(epoch);
   }
 
+  /** Forgets the epochs that have no message below {@code offset}. */
+  void rewind(long offset) {
+    epochs.removeIf(epoch -> epoch.startOffset >= offset);
+    if (epochs.isEmpty()) {
+      epochs.add(new Epoch(0, -1, 0));
+    }
+  }
+
   public EpochEnd endOf(int number, long endOffset) {
     if (number > last().number) {
       return new EpochEnd(-1, -1);

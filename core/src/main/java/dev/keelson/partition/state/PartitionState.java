@@ -4,11 +4,14 @@ import static dev.keelson.partition.state.ProducerStates.SEQUENCE_MASK;
 
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
+import dev.keelson.partition.state.ProducerStates.BatchStart;
 import dev.keelson.partition.state.ProducerStates.Producer;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -195,6 +198,32 @@ public final class PartitionState {
     forgettingIndex = 0;
     logEpoch = epochs.last();
     kept.forEach(this::add);
+  }
+
+  /**
+   * Takes back applied entries, which only a recovery asks for. It must first see them, in order.
+   */
+  public final class Undo {
+    private final Map<Long, BatchStart> firstByProducer = new HashMap<>();
+
+    public void see(Entry entry) {
+      ByteBuffer payload = entry.payload();
+      if (entry.kind() == Entry.Kind.DATA && producers.get(Payload.producerKey(payload)) != null) {
+        firstByProducer.putIfAbsent(
+            Payload.producerKey(payload),
+            new BatchStart(Payload.producerEpoch(payload), Payload.sequence(payload)));
+      }
+    }
+
+    /** Goes back to the entry {@code index}, whose messages end at {@code offset}. */
+    public void rewindTo(long index, long offset) {
+      appliedIndex = index;
+      endOffset = offset;
+      startOffset = Math.min(startOffset, offset);
+      epochs.rewind(offset);
+      producers.rewind(offset, firstByProducer);
+      truncateAfter(index);
+    }
   }
 
   public void commit(long index) {

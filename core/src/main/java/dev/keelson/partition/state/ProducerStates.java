@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,8 @@ final class ProducerStates {
     }
   }
 
+  record BatchStart(short epoch, int sequence) {}
+
   /** Null until there is a producer: an empty map is a tenth of what an idle replica takes up. */
   private @Nullable Long2ObjectHashMap<Producer> byKey;
 
@@ -92,6 +95,32 @@ final class ProducerStates {
     if (count() > REMEMBERED + FORGOTTEN_AT_ONCE) {
       keepNewest(REMEMBERED);
     }
+  }
+
+  /**
+   * Takes back the batches from {@code offset} on. A producer that is left with no remembered batch
+   * goes on from where its first such batch began. It is forgotten if that was its beginning, or is
+   * not known.
+   */
+  void rewind(long offset, Map<Long, BatchStart> firstTakenBack) {
+    Long2ObjectHashMap<Producer> all = byKey == null ? new Long2ObjectHashMap<>() : byKey;
+    byKey = null;
+    all.forEachLong(
+        (key, producer) -> {
+          while (producer.batches.length > 0 && producer.lastOffset() >= offset) {
+            producer.nextSequence = producer.batches[0];
+            producer.batches = Arrays.copyOfRange(producer.batches, 2, producer.batches.length);
+          }
+          BatchStart first = firstTakenBack.get(key);
+          if (producer.batches.length == 0 && first != null && first.sequence > 0) {
+            producer.epoch = first.epoch;
+            producer.nextSequence = first.sequence;
+            producer.add(first.sequence, offset - 1); // An empty batch, which only gives an age.
+          }
+          if (producer.batches.length > 0) {
+            put(key, producer);
+          }
+        });
   }
 
   int count() {

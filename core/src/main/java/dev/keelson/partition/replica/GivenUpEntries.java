@@ -1,0 +1,97 @@
+package dev.keelson.partition.replica;
+
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.state.PartitionState;
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Cut;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+
+/**
+ * The entries of one replica that a recovery has given up. They may have been acknowledged, and be
+ * nowhere else, so they are set aside in files. Then the log is cut before them, and the state is
+ * taken back to match. The replica is fenced meanwhile and keeps its old generation, so after a
+ * crash it starts over.
+ */
+final class GivenUpEntries {
+  private static final int READ_BYTES = 1 << 20;
+
+  private final Replica replica;
+  private boolean underWay;
+  private boolean wholeLogIsSetAside;
+
+  GivenUpEntries(Replica replica) {
+    this.replica = replica;
+  }
+
+  /**
+   * Whether all that follows {@code keptIndex} has been dealt with. If not, this begins to, and
+   * {@code retry} runs when it is worth asking again.
+   */
+  boolean areSetAside(RecoveryPoint point, long keptIndex, Runnable retry) {
+    StoredLog log = replica.log();
+    if (underWay) {
+      return false;
+    } else if (keptIndex == RecoveryPoint.NOTHING
+        // The controller's messages are changes to the metadata, of no use to an operator.
+        ? wholeLogIsSetAside || replica.isController() || log.startOffset() == log.endOffset()
+        : keptIndex == log.lastIndex() && !point.undoes(replica.stateIndex(), keptIndex)) {
+      return true;
+    }
+    underWay = true;
+    replica.fence();
+    Runnable done =
+        () -> {
+          underWay = false;
+          retry.run();
+        };
+    log.setAsideAfter(
+        keptIndex,
+        point.version(),
+        cut -> {
+          if (keptIndex == RecoveryPoint.NOTHING) {
+            wholeLogIsSetAside = !cut.isStale();
+            done.run();
+          } else {
+            readFrom(cut.index() + 1, replica.state().new Undo(), cut, done);
+          }
+        });
+    return false;
+  }
+
+  /** Shows {@code undo} the committed entries that are to go, as far as they can be read. */
+  private void readFrom(long index, PartitionState.Undo undo, Cut cut, Runnable done) {
+    if (index > replica.log().commitIndex()) {
+      apply(undo, cut, done);
+      return;
+    }
+    replica
+        .log()
+        .readFromIndex(
+            index,
+            READ_BYTES,
+            Priority.BACKGROUND,
+            read -> {
+              if (read instanceof Read.Entries found && !found.entries().isEmpty()) {
+                found.entries().forEach(undo::see);
+                readFrom(index + found.entries().size(), undo, cut, done);
+              } else {
+                apply(undo, cut, done);
+              }
+            });
+  }
+
+  private void apply(PartitionState.Undo undo, Cut cut, Runnable done) {
+    if (cut.isStale()) {
+      done.run();
+      return;
+    }
+    if (replica.stateIndex() > cut.index()) {
+      undo.rewindTo(cut.index(), cut.offset());
+    } else {
+      replica.state().truncateAfter(cut.index());
+    }
+    replica.raft().rewindTo(cut.index());
+    cut.apply(done);
+  }
+}

@@ -1,0 +1,342 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.cluster.Operator.partOf;
+import static dev.keelson.cluster.Operator.setAsideOn;
+import static dev.keelson.cluster.metadata.SettingEdit.set;
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.sim.clients.PublishAssert.assertThat;
+import static dev.keelson.sim.clients.SimBatches.keyed;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.RecoveryPlan.Loss;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Outcome;
+import dev.keelson.peer.identity.RecoveryFence;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.Publish.Sequence;
+import dev.keelson.store.disk.SimDisk.Kind;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replicas that return after a recovery, and may hold the last good copy of saved messages. */
+class LastCopyTest {
+  private static final List<String> SHARED = texts("shared", 100);
+  private static final List<String> AHEAD = texts("ahead", 30);
+  private static final long PRODUCER = 7;
+
+  private Simulation cluster;
+  private Operator operator;
+  private SimNode survivor;
+  private List<SimNode> others;
+  private int sequence;
+
+  LastCopyTest() {
+    start(3, TopicSettings.DEFAULT);
+  }
+
+  @Test
+  void replicasThatAreAheadRepairTheSurvivorAndSetTheRestAside() {
+    loseTheOthersWhileTheyAreAhead();
+    damage(survivor);
+    operator.recover(survivor);
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(SHARED);
+    others.forEach(node -> assertThat(setAsideOn(node)).isEqualTo(AHEAD));
+    assertThat(setAsideOn(survivor)).isEmpty();
+  }
+
+  @Test
+  void replicasThatAreAheadOutliveTheSurvivor() {
+    loseTheOthersWhileTheyAreAhead();
+    operator.recover(survivor);
+    cluster.runFor(seconds(1));
+
+    loseTheSurvivorAsTheOthersReturn();
+    assertThat(partOf(operator.recover(others.getFirst()), "scans").loss()).isEqualTo(Loss.UNKNOWN);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(SHARED);
+    others.forEach(node -> assertThat(setAsideOn(node)).isEqualTo(AHEAD));
+  }
+
+  @Test
+  void replicasThatSparesHaveReplacedRepairTheSurvivorBeforeTheyGo() {
+    start(5, TopicSettings.DEFAULT);
+    loseTheOthersWhileTheyAreAhead();
+    damage(survivor);
+    operator.recover(survivor);
+    cluster.runFor(seconds(5));
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(SHARED);
+    others.forEach(node -> assertThat(setAsideOn(node)).isEqualTo(AHEAD));
+  }
+
+  @Test
+  void aReplicaThatReturnsAfterItsReplacementVotesKeepsOnlyWhatWasGivenUp() {
+    start(5, TopicSettings.DEFAULT);
+    loseTheOthersWhileTheyAreAhead();
+    operator.recover(survivor);
+    cluster.runFor(seconds(10));
+
+    others.forEach(SimNode::start);
+    cluster.runFor(seconds(2));
+
+    assertThat(others).allMatch(node -> node.log(cluster.partitionOf("scans")) == null);
+    others.forEach(node -> assertThat(setAsideOn(node)).isEqualTo(AHEAD));
+  }
+
+  @Test
+  void aPowerCutAtAnyMomentOfTheCutLosesNothing() {
+    loseTheOthersWhileTheyAreAhead();
+    operator.recover(survivor);
+    SimNode returning = others.getFirst();
+    long partitionId = cluster.partitionOf("scans");
+    long oldGeneration = requireNonNull(survivor.log(partitionId)).generation() - 1;
+
+    returning.start();
+    for (long nanos = 0;
+        requireNonNull(returning.log(partitionId)).generation() <= oldGeneration; ) {
+      cluster.runFor(nanos += millis(1));
+      returning.cutPower();
+      returning.start();
+    }
+
+    assertThat(requireNonNull(returning.log(partitionId)).endOffset()).isEqualTo(SHARED.size());
+    assertThat(setAsideOn(returning).stream().distinct()).isEqualTo(AHEAD);
+  }
+
+  /** A partition remembers only a producer's last 8 batches. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30})
+  void aReplicaThatWasCutTakesAgainWhatItHadGivenUp(int givenUp) {
+    save(SHARED);
+    survivor.crash();
+    save(AHEAD.subList(0, givenUp));
+    loseTheOthers();
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    survivor.crash();
+
+    sequence = SHARED.size() - 1;
+    assertThat(send("a retry"))
+        .hasOutcome(new Outcome.Duplicate(givenUp < 8 ? SHARED.size() - 1 : -1));
+    assertThat(send("again")).isSavedAt(SHARED.size());
+  }
+
+  @Test
+  void aStreamThatTheRecoveredControllerNeverKnewIsSetAside() {
+    survivor.host().isolate();
+    cluster.runFor(seconds(3));
+    cluster.submit(others.getFirst(), new Command.CreateTopics(List.of(NewTopic.named("lost"))));
+    operator.save("lost", "parcel 1");
+    cluster.runFor(seconds(2));
+    others.forEach(SimNode::cutPower);
+    survivor.host().rejoin();
+    operator.recover(survivor);
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    others.forEach(node -> assertThat(setAsideOn(node)).containsExactly("parcel 1"));
+
+    operator.save("scans", "deleted on purpose");
+    var id = requireNonNull(cluster.metadata().topic("scans")).id();
+    cluster.submit(new Command.DeleteTopics(List.of(id)));
+    cluster.runFor(seconds(2));
+    others.forEach(node -> assertThat(setAsideOn(node)).containsExactly("parcel 1"));
+  }
+
+  @Test
+  void aReplicaThatHasCompactedBeyondTheRecoveryIsSetAsideWhole() {
+    start(3, compacted());
+    save(keyedTexts(0, 20));
+    survivor.crash();
+    save(keyedTexts(20, 40));
+    awaitCompactionOnTheOthers();
+    loseTheOthers();
+    operator.recover(survivor);
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(keyedTexts(0, 20));
+    others.forEach(node -> assertThat(setAsideOn(node)).isEqualTo(keyedTexts(0, 40)));
+  }
+
+  @Test
+  void oldSegmentsGoOnceTheCompactedDataHasBeenCopied() {
+    List<String> old = rebuildTheSurvivorFromASnapshot();
+    survivor.restart();
+    operator.awaitWhole();
+    cluster.runFor(seconds(2));
+
+    assertThat(segmentsOn(survivor)).isNotEmpty().doesNotContainAnyElementsOf(old);
+  }
+
+  @Test
+  void oldSegmentsAreSetAsideIfTheCompactedDataCanNeverBeCopied() {
+    rebuildTheSurvivorFromASnapshot();
+    others.forEach(SimNode::wipe);
+    cluster.runFor(seconds(2));
+    survivor.restart();
+    others.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+
+    operator.recover(survivor);
+    operator.awaitWhole();
+
+    assertThat(setAsideOn(survivor)).containsAll(keyedTexts(0, 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldMajorityThatWakesAcknowledgesNothing(boolean survivorIsFarAway) {
+    save(SHARED.subList(0, 1));
+    SimNode leader = cluster.leaderOf("scans");
+    survivor = cluster.followersOf("scans").getFirst();
+    others = cluster.nodes().stream().filter(node -> !node.equals(survivor)).toList();
+    survivor.host().isolate();
+    save(AHEAD.subList(0, 1));
+    others.forEach(SimNode::pause);
+    survivor.host().rejoin();
+    long pausedAtNanos = cluster.nanos();
+    cluster.runFor(millis(400));
+    operator.recover(survivor);
+    assertThat(cluster.nanos() - pausedAtNanos)
+        .isGreaterThan(2 * RecoveryFence.LONGEST_UNNOTICED_PAUSE_NANOS);
+    cluster.runFor(seconds(1));
+
+    survivor.host().setLagNanos(survivorIsFarAway ? millis(60) : 0);
+    Publish retry = cluster.publish(leader, "scans", new Sequence(PRODUCER, 0, 1), "a retry");
+    Publish next = cluster.publish(leader, "scans", new Sequence(PRODUCER, 0, 2), "the next");
+    others.forEach(SimNode::resume);
+    operator.awaitWhole();
+
+    assertThat(retry.outcome()).isNotInstanceOf(Outcome.Duplicate.class);
+    assertThat(next.isSaved()).isFalse();
+  }
+
+  @Test
+  void aMajorityThatWakesGoesOnIfTheThirdNodeIsGone() {
+    save(SHARED.subList(0, 1));
+    survivor.cutPower();
+    cluster.runFor(seconds(2));
+    others.forEach(SimNode::pause);
+    cluster.runFor(seconds(5));
+    others.forEach(SimNode::resume);
+
+    assertThat(send("parcel 2").waitNanos()).isLessThan(millis(1_100));
+    assertThat(cluster.readAll("scans")).hasSize(2);
+  }
+
+  private void start(int nodes, TopicSettings settings) {
+    cluster = Simulation.ofNodes(nodes).withTopics(List.of(new NewTopic("scans", 1, 3, settings)));
+    operator = new Operator(cluster);
+    survivor = cluster.replicasOf("scans").getFirst();
+    others = cluster.replicasOf("scans").subList(1, 3);
+  }
+
+  private void loseTheOthersWhileTheyAreAhead() {
+    save(SHARED);
+    survivor.crash();
+    save(AHEAD);
+    loseTheOthers();
+  }
+
+  private void loseTheOthers() {
+    others.forEach(SimNode::cutPower);
+    survivor.start();
+    cluster.runFor(seconds(2));
+  }
+
+  private void loseTheSurvivorAsTheOthersReturn() {
+    others.forEach(SimNode::start);
+    long version = survivor.metadata().lastRecoveryVersion();
+    cluster.await(
+        "the news", () -> others.stream().allMatch(node -> node.metadata().version() >= version));
+    survivor.wipe();
+    survivor.start();
+    cluster.runFor(seconds(5));
+  }
+
+  /** Returns the segments that it had before. Its copy of the compacted data has only begun. */
+  private List<String> rebuildTheSurvivorFromASnapshot() {
+    start(3, compacted());
+    save(keyedTexts(0, 20));
+    survivor.crash();
+    List<String> old = segmentsOn(survivor);
+    save(keyedTexts(20, 40));
+    awaitCompactionOnTheOthers();
+    survivor.start();
+    cluster.await("a snapshot", () -> baseOffsetOn(survivor) == 40);
+    return old;
+  }
+
+  private void awaitCompactionOnTheOthers() {
+    cluster.await("compaction", () -> others.stream().allMatch(node -> baseOffsetOn(node) == 40));
+    cluster.runFor(seconds(1));
+  }
+
+  private void damage(SimNode node) {
+    node.rot(disk -> segmentsOn(node).forEach(file -> disk.flipBit(file, 50)));
+  }
+
+  private List<String> segmentsOn(SimNode node) {
+    String prefix = "stream" + cluster.partitionOf("scans") + "-";
+    return node.disk().files(Kind.SEGMENT).stream()
+        .filter(file -> file.startsWith(prefix))
+        .toList();
+  }
+
+  private void save(List<String> texts) {
+    texts.forEach(text -> assertThat(send(text).isSaved()).isTrue());
+    cluster.runFor(seconds(2));
+  }
+
+  private Publish send(String text) {
+    Publish publish =
+        cluster.publish(
+            cluster.leaderOf("scans"), "scans", new Sequence(PRODUCER, 0, sequence++), text);
+    cluster.await("an answer", publish::isAnswered);
+    return publish;
+  }
+
+  private long baseOffsetOn(SimNode node) {
+    return requireNonNull(node.log(cluster.partitionOf("scans"))).base().offset();
+  }
+
+  private static TopicSettings compacted() {
+    return TopicSettings.DEFAULT.with(
+        List.of(
+            set(CLEANUP_POLICY, "compact"),
+            set(SEGMENT_MS, 100),
+            set(MIN_CLEANABLE_DIRTY_RATIO, 0)));
+  }
+
+  private static List<String> texts(String name, int count) {
+    return IntStream.range(0, count).mapToObj(i -> name + i + " ".repeat(500)).toList();
+  }
+
+  private static List<String> keyedTexts(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> keyed(i) + " ".repeat(200)).toList();
+  }
+}
