@@ -69,9 +69,19 @@ final class RecoverCommand implements Callable<Integer> {
           "Instead, tell a stopped node that its data folder was rolled back, so that it does not vote with what it has forgotten.")
   @Nullable Path restored;
 
+  @Option(
+      names = "--read",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description =
+          "Instead, print the messages in these *.set-aside-* files, as 'keelson tail' would.")
+  List<Path> setAside = new ArrayList<>();
+
   @Override
   public Integer call() throws Exception {
-    if (restored != null) {
+    if (!setAside.isEmpty()) {
+      return new SetAsidePrinter(api).print(setAside) ? 0 : 1;
+    } else if (restored != null) {
       return markRestored(restored);
     } else if (partition != null && stream == null) {
       throw api.misuse("--partition needs a stream");
@@ -153,8 +163,7 @@ final class RecoverCommand implements Callable<Integer> {
           """
           First make sure that the unreachable nodes are stopped. If they are running and only cut
           off, they can go on acknowledging messages, and those will be lost. When such a node
-          returns, a replica of its own that is ahead of the survivor's is deleted: copy its folder
-          before you start it, if you want to keep that.""");
+          returns, the messages that it has and the survivor lacks are set aside in its data folder.""");
     }
     for (Obstacle why : Obstacle.values()) {
       List<String> names =

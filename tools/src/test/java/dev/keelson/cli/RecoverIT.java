@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,42 @@ class RecoverIT {
     restored.awaitReady();
     assertThat(restored.log().split("copied", -1)).hasSize(copiesNoticed + 1);
     statusOnceItSays("all is well");
+  }
+
+  @Test
+  void whatAReturningReplicaHadBeyondTheSurvivorCanBeRead() throws Exception {
+    keelson("stream create scans").output();
+    piped("publish scans", "parcel 1\n").output();
+    statusOnceItSays("all is well");
+    LocalNode survivor = cluster.node(1);
+    LocalNode ahead = cluster.node(2);
+    survivor.stop();
+    piped("publish scans", "parcel 2\nparcel 3\n").output();
+    ahead.kill();
+    cluster.node(3).kill();
+    survivor.start();
+    while (keelson("recover --confirm " + planId()).exitCode() != 0) {
+      Thread.onSpinWait();
+    }
+    ahead.start();
+    cluster.node(3).start();
+    statusOnceItSays("all is well");
+
+    var command = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "recover", "--read"));
+    try (var files = Files.newDirectoryStream(ahead.dataDirectory(), "*.set-aside-*")) {
+      files.forEach(file -> command.add(file.toString()));
+    }
+    String kept = piped("tail scans --from start", "").output();
+    assertThat(kept + Ran.program(new byte[0], command).output())
+        .isEqualTo("parcel 1\nparcel 2\nparcel 3\n");
+    command.add("--json");
+    assertThat(Ran.program(new byte[0], command).output())
+        .containsPattern("\"offset\":2,.*\"value\":\"parcel 3\"");
+  }
+
+  private String planId() {
+    String shown = keelson("recover").out();
+    return shown.startsWith("Plan") && shown.contains("scans/0") ? shown.split(" ", 3)[1] : "none";
   }
 
   /** Returns the plan that was shown. */

@@ -1,0 +1,98 @@
+package dev.keelson.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.command.CommandFailure;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.store.segment.SetAsideFile;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Prints the messages that a recovery has set aside. It reads files, and needs no running node. */
+final class SetAsidePrinter {
+  private final ApiOptions api;
+  private final PrintStream out =
+      new PrintStream(new BufferedOutputStream(System.out), false, UTF_8);
+
+  SetAsidePrinter(ApiOptions api) {
+    this.api = api;
+  }
+
+  /** Returns false if a file is damaged. Its sound messages are printed all the same. */
+  boolean print(List<Path> paths) throws IOException {
+    Comparator<SetAsideFile> order =
+        Comparator.comparingLong(SetAsideFile::log)
+            .thenComparingLong(SetAsideFile::recoveryVersion)
+            .thenComparingLong(SetAsideFile::fromOffset)
+            .thenComparingLong(SetAsideFile::serial);
+    boolean sound = true;
+    for (Path path : paths.stream().sorted(Comparator.comparing(this::fileAt, order)).toList()) {
+      try (var channel = FileChannel.open(path)) {
+        ByteBuffer contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
+        int damagedBytes =
+            fileAt(path).read(contents, entry -> print(Payload.batch(entry.payload())));
+        out.flush();
+        if (damagedBytes > 0) {
+          api.err().println("keelson: " + damagedBytes + " bytes of " + path + " are damaged.");
+          sound = false;
+        }
+      }
+    }
+    return sound;
+  }
+
+  private void print(ByteBuffer batch) {
+    for (var message : RecordBatches.view(batch)) {
+      byte[] value = Utils.toNullableArray(message.value());
+      if (api.json) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        json.put("offset", message.offset()).put("timestamp", message.timestamp());
+        put(json, "key", Utils.toNullableArray(message.key()));
+        put(json, "value", value);
+        ArrayNode headers = json.putArray("headers");
+        for (Header header : message.headers()) {
+          put(headers.addObject().put("key", header.key()), "value", header.value());
+        }
+        out.print(json);
+      } else if (value != null) {
+        out.writeBytes(value);
+      }
+      out.write('\n');
+    }
+  }
+
+  private static void put(ObjectNode json, String field, byte @Nullable [] bytes) {
+    try {
+      json.put(
+          field,
+          bytes == null ? null : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+    } catch (CharacterCodingException _) {
+      json.put(field + "Base64", bytes);
+    }
+  }
+
+  private SetAsideFile fileAt(Path path) {
+    SetAsideFile file = SetAsideFile.named(String.valueOf(path.getFileName()));
+    if (file == null) {
+      throw new CommandFailure(
+          path
+              + " is not named as a set-aside file is. Give it back the name that its node gave it.");
+    }
+    return file;
+  }
+}
