@@ -23,7 +23,19 @@ final class SeededRun {
       long elections,
       long entries,
       Liveness.Tally probes,
-      boolean excusedAnOverloadedDisk) {}
+      boolean excusedAnOverloadedDisk) {
+    static Summary of(Simulation simulation, int faults, Liveness.Tally probes, boolean excused) {
+      var partitions = simulation.history.partitions();
+      return new Summary(
+          simulation.fingerprint(),
+          simulation.nanos(),
+          faults,
+          partitions.stream().mapToLong(PartitionHistory::elections).sum(),
+          partitions.stream().mapToLong(partition -> partition.lastCommitted().index).sum(),
+          probes,
+          excused);
+    }
+  }
 
   private static final int AUDITS_AT_COMMITS = 6;
   private static final long AUDIT_GAP_NANOS = millis(700);
@@ -64,13 +76,9 @@ final class SeededRun {
       ending.demandConvergence();
       ending.demandQuiet();
     }
-    var partitions = simulation.history.partitions();
-    return new Summary(
-        simulation.fingerprint(),
-        simulation.nanos(),
+    return Summary.of(
+        simulation,
         nemesis.inflicted(),
-        partitions.stream().mapToLong(PartitionHistory::elections).sum(),
-        partitions.stream().mapToLong(partition -> partition.lastCommitted().index).sum(),
         liveness.tally(),
         nemesis.faults.hasExcusedAnOverloadedDisk());
   }

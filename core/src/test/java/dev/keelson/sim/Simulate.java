@@ -12,6 +12,7 @@ import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -41,6 +42,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--max-failures", paramLabel = "N", description = "Stop after so many.")
   long maxFailures = 20;
 
+  @Option(names = "--recoveries", description = "Lose majorities instead, and recover from that.")
+  boolean recoveries;
+
   private final LongSummaryStatistics simulatedNanos = new LongSummaryStatistics();
   private Liveness.Tally probes = Liveness.Tally.NONE;
   private long faults;
@@ -58,12 +62,18 @@ public final class Simulate implements Callable<Integer> {
     return replayed != null ? replay(replayed) : runMany();
   }
 
-  private static int replay(long seed) throws IOException {
+  private SeededRun.Summary run(long seed, @Nullable Consumer<String> trace) {
+    return recoveries
+        ? SeededRun.Summary.of(new RecoveryRun(seed, trace).run(), 0, Liveness.Tally.NONE, false)
+        : SeededRun.run(seed, trace);
+  }
+
+  private int replay(long seed) throws IOException {
     Path file = Files.createDirectories(Path.of("target", "simulate")).resolve(seed + ".trace");
     System.out.println("The trace is in " + file);
     try (var out = new PrintWriter(Files.newBufferedWriter(file))) {
       try {
-        System.out.println("seed " + seed + " passes: " + SeededRun.run(seed, out::println));
+        System.out.println("seed " + seed + " passes: " + run(seed, out::println));
         return 0;
       } catch (RuntimeException | AssertionError failure) {
         failure.printStackTrace(out);
@@ -114,7 +124,7 @@ public final class Simulate implements Callable<Integer> {
   private void work(AtomicLong next) {
     for (long seed = next.getAndIncrement(); goesOn(seed); seed = next.getAndIncrement()) {
       try {
-        passed(SeededRun.run(seed, null));
+        passed(run(seed, null));
       } catch (RuntimeException | AssertionError | StackOverflowError failure) {
         failed(seed, failure);
       }
@@ -143,7 +153,9 @@ public final class Simulate implements Callable<Integer> {
     String what =
         failure instanceof Invariant.Violation ? failure.getMessage() : failure.toString();
     System.out.printf(
-        "FAILED, replay with bin/simulate --seed %d: %s%n",
-        seed, String.valueOf(what).lines().findFirst().orElse(""));
+        "FAILED, replay with bin/simulate%s --seed %d: %s%n",
+        recoveries ? " --recoveries" : "",
+        seed,
+        String.valueOf(what).strip().lines().findFirst().orElse(""));
   }
 }

@@ -1,0 +1,318 @@
+package dev.keelson.sim;
+
+import static dev.keelson.cluster.metadata.SettingEdit.set;
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.Recoveries.Outcome;
+import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.RecoveryPlan;
+import dev.keelson.cluster.RecoveryPlan.Loss;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Outcome.Saved;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.store.disk.SimDisk.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One random run of disasters, each followed by recoveries that crashes interrupt, and by the
+ * return of the old replicas. Some of those were only paused, and a survivor may be damaged or
+ * destroyed as they return. The simulator's invariants catch a fork.
+ */
+public final class RecoveryRun {
+  /** Each of its messages has a key of its own, so compaction removes none. */
+  private static final String COMPACTED = "compacted";
+
+  private static final List<String> STREAMS = List.of("s0", "s1", "s2", "s3", COMPACTED);
+
+  private record Sent(String stream, String text, Publish publish) {}
+
+  private final SplittableRandom random;
+  private final Simulation cluster;
+  private final Operator operator;
+  private final List<Sent> mustSurvive = new ArrayList<>();
+  private int messages;
+
+  public RecoveryRun(long seed, @Nullable Consumer<String> trace) {
+    random = new SplittableRandom(seed);
+    var eagerCompaction =
+        List.of(
+            set(CLEANUP_POLICY, "compact"),
+            set(SEGMENT_MS, 500),
+            set(MIN_CLEANABLE_DIRTY_RATIO, 0));
+    cluster =
+        Simulation.setup(3 + random.nextInt(3))
+            .seed(seed)
+            .trace(trace)
+            .start()
+            .withStreams("s", STREAMS.size() - 1)
+            .withTopics(
+                List.of(
+                    new NewTopic(COMPACTED, 1, 3, TopicSettings.DEFAULT.with(eagerCompaction))));
+    operator = new Operator(cluster);
+    cluster.runFor(seconds(1));
+  }
+
+  /** Throws if an invariant breaks, or a message is lost that no plan gave up. */
+  public Simulation run() {
+    for (int disasters = 1 + random.nextInt(2); disasters > 0; disasters--) {
+      switch (random.nextInt(4)) {
+        case 0 -> pauseAMajority();
+        case 1 -> loseTheSurvivor();
+        default -> loseAMajority();
+      }
+      recoverUnderFaults(); // Those that had no replica within reach before.
+      operator.awaitWhole();
+      check();
+    }
+    return cluster;
+  }
+
+  private void loseAMajority() {
+    List<SimNode> away = disaster();
+    recoverUnderFaults();
+    publishFor(seconds(1));
+    Collections.shuffle(away, random);
+    for (SimNode node : away) {
+      node.start();
+      publishFor(random.nextBoolean() ? 0 : millis(random.nextInt(2_000)));
+    }
+    publishFor(seconds(2)); // By now they have heard of the recovery.
+    for (int faults = random.nextInt(3); faults > 0; faults--) {
+      restartAnyNode();
+      publishFor(millis(random.nextInt(500)));
+    }
+  }
+
+  /** Publishes wait at the paused nodes, which wake with their links and leaderships. */
+  private void pauseAMajority() {
+    publishFor(millis(random.nextInt(1_000)));
+    List<SimNode> paused = shuffled(cluster.replicasOf(anyStream())).subList(0, 2);
+    paused.forEach(SimNode::pause);
+    publishFor(millis(500 + random.nextInt(2_000)));
+    SimNode via = anyRunningNode();
+    recoverUnderFaults();
+    publishFor(seconds(1));
+    via.host().setLagNanos(millis(random.nextInt(2) * (long) random.nextInt(50)));
+    for (SimNode node : paused) {
+      node.resume();
+      publishFor(millis(random.nextInt(2) * (long) random.nextInt(100)));
+    }
+    publishFor(seconds(3));
+    via.host().setLagNanos(0);
+  }
+
+  /**
+   * Two replicas of a stream get ahead of the third, and are given up. As they return, the survivor
+   * loses its disk or has a damaged segment. Their own disks are sound throughout, so every message
+   * that they saved must end up in the stream or set aside.
+   */
+  private void loseTheSurvivor() {
+    String stream = anyStream();
+    List<SimNode> replicas = shuffled(cluster.replicasOf(stream));
+    SimNode survivor = replicas.getFirst();
+    List<SimNode> away = replicas.subList(1, 3);
+    publishFor(seconds(1));
+    cluster.runFor(seconds(1));
+    List<Sent> shared = savedIn(stream);
+    survivor.host().isolate();
+    publishFor(millis(random.nextInt(3_000)));
+    away.forEach(this::kill);
+    List<Sent> saved = savedIn(stream);
+    cluster.network().heal();
+    // A replica that has compacted beyond the recovery is set aside whole, and repairs nothing.
+    boolean isCompacted = stream.equals(COMPACTED);
+    boolean isDestroyed = random.nextBoolean() || isCompacted;
+    if (!isDestroyed) {
+      String prefix = "stream" + cluster.partitionOf(stream) + "-";
+      survivor.rot(
+          disk ->
+              disk.files(Kind.SEGMENT).stream()
+                  .filter(file -> file.startsWith(prefix))
+                  .limit(1)
+                  .forEach(file -> disk.flipBit(file, 20)));
+    }
+    cluster.runFor(seconds(2));
+    recover(0);
+
+    away.forEach(SimNode::start);
+    long version = survivor.metadata().lastRecoveryVersion();
+    cluster.await(
+        "the news", () -> away.stream().allMatch(node -> node.metadata().version() >= version));
+    cluster.runFor(millis(random.nextInt(random.nextBoolean() ? 20 : 500)));
+    if (isDestroyed) {
+      survivor.wipe();
+      survivor.start();
+    }
+    if (random.nextBoolean()) {
+      kill(away.getFirst());
+      away.getFirst().start();
+    }
+    cluster.runFor(seconds(5));
+    recover(0);
+    operator.awaitWhole();
+
+    var found = new HashSet<>(cluster.readAll(stream));
+    if (!isCompacted) {
+      assertThat(found).as("%s, below the recovery", stream).containsAll(textsOf(shared));
+    }
+    away.forEach(node -> found.addAll(Operator.setAsideOn(node)));
+    assertThat(found).as("%s and what is set aside", stream).containsAll(textsOf(saved));
+  }
+
+  private List<Sent> savedIn(String stream) {
+    return mustSurvive.stream()
+        .filter(sent -> sent.stream.equals(stream) && sent.publish.isSaved())
+        .toList();
+  }
+
+  private static List<String> textsOf(List<Sent> sent) {
+    return sent.stream().map(Sent::text).toList();
+  }
+
+  private String anyStream() {
+    return STREAMS.get(random.nextInt(STREAMS.size()));
+  }
+
+  private List<SimNode> shuffled(List<SimNode> nodes) {
+    var copy = new ArrayList<>(nodes);
+    Collections.shuffle(copy, random);
+    return copy;
+  }
+
+  /** Returns the nodes that stay away. The others keep their disks, though perhaps as copies. */
+  private List<SimNode> disaster() {
+    List<SimNode> nodes = shuffled(cluster.nodes());
+    publishFor(millis(random.nextInt(1_000)));
+    if (random.nextBoolean()) {
+      nodes.getLast().host().isolate();
+      publishFor(millis(random.nextInt(2_000)));
+    }
+    var away = new ArrayList<SimNode>();
+    var victims =
+        random.nextInt(4) == 0 ? nodes : nodes.subList(0, 2 + random.nextInt(nodes.size() - 2));
+    for (SimNode node : victims) {
+      kill(node);
+      publishFor(millis(random.nextInt(3) * 20L));
+    }
+    cluster.network().heal();
+    for (SimNode node : victims) {
+      // At least one node stays, with its metadata.
+      switch (node.equals(nodes.getLast()) ? 0 : random.nextInt(4)) {
+        case 0 -> node.restartOnCopyOf(node.disk().backup());
+        case 1 -> {
+          node.wipe();
+          node.start();
+        }
+        default -> away.add(node);
+      }
+    }
+    cluster.runFor(seconds(2));
+    return away;
+  }
+
+  private void recoverUnderFaults() {
+    recover(random.nextInt(4));
+  }
+
+  private void recover(int faults) {
+    int faultsLeft = faults;
+    for (int attempt = 0; attempt < 100; attempt++) {
+      SimNode via = anyRunningNode();
+      if (operator.tryToPlan(via, Scope.ALL) instanceof Recoveries.Done(var plan)) {
+        if (plan.partitions().isEmpty()
+            && plan.skipped().stream().allMatch(s -> s.why() == RecoveryPlan.Obstacle.NO_REPLICA)) {
+          return;
+        }
+        plan.partitions().forEach(this::accept);
+        List<Outcome> outcomes = operator.begin(via, Scope.ALL, plan);
+        List<Outcome> rival =
+            random.nextInt(4) == 0 ? operator.begin(anyRunningNode(), Scope.ALL, plan) : outcomes;
+        if (faultsLeft-- > 0) {
+          // Collecting the nodes' logs comes first, and waits for the nodes that are away.
+          long version = cluster.metadata().version();
+          cluster.runUntil(() -> cluster.metadata().version() > version, seconds(3));
+          cluster.runFor(millis(random.nextInt(random.nextBoolean() ? 10 : 600)));
+          restartAnyNode();
+        }
+        cluster.await("the recovery to end", () -> !outcomes.isEmpty() && !rival.isEmpty());
+      }
+      publishFor(seconds(2));
+    }
+    throw new AssertionError(
+        "the recovery never ended: " + operator.tryToPlan(anyRunningNode(), Scope.ALL));
+  }
+
+  /** The operator gives up only what the plan says may be lost. */
+  private void accept(RecoveryPlan.Partition planned) {
+    if (planned.loss() != Loss.NONE_KNOWN) {
+      mustSurvive.removeIf(
+          sent ->
+              sent.stream.equals(planned.stream())
+                  && !(sent.publish.outcome() instanceof Saved(long offset, _)
+                      && offset < planned.savedOffset()));
+    }
+  }
+
+  private void check() {
+    for (String stream : STREAMS) {
+      operator.save(stream, "the end");
+      List<String> read = cluster.readAll(stream);
+      for (Sent sent : mustSurvive) {
+        if (sent.stream.equals(stream) && sent.publish.outcome() instanceof Saved(long offset, _)) {
+          assertThat(read).as(stream).hasSizeGreaterThan((int) offset);
+          assertThat(read.get((int) offset))
+              .as("offset %d of %s", offset, stream)
+              .isEqualTo(sent.text);
+        }
+      }
+    }
+  }
+
+  private void publishFor(long nanos) {
+    for (long end = cluster.nanos() + nanos; cluster.nanos() < end; cluster.runFor(millis(20))) {
+      String stream = anyStream();
+      String text =
+          (stream.equals(COMPACTED) ? SimBatches.keyed(messages) : "") + "message " + messages++;
+      SimNode via = cluster.node(1 + random.nextInt(cluster.nodes().size()));
+      mustSurvive.add(new Sent(stream, text, cluster.publish(via, stream, text)));
+    }
+  }
+
+  private void restartAnyNode() {
+    SimNode node = anyRunningNode();
+    kill(node);
+    cluster.runFor(millis(random.nextInt(100)));
+    node.start();
+  }
+
+  private void kill(SimNode node) {
+    if (random.nextBoolean()) {
+      node.crash();
+    } else {
+      node.cutPower();
+    }
+  }
+
+  private SimNode anyRunningNode() {
+    List<SimNode> running =
+        cluster.nodes().stream()
+            .filter(node -> node.isRunning() && !node.loop().isPaused())
+            .toList();
+    return running.get(random.nextInt(running.size()));
+  }
+}
