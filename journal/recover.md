@@ -55,9 +55,8 @@ The random runs have no moves of replicas, no retention and no network faults du
 
 - An old majority that runs, and reaches no node that knows of the recovery, can acknowledge messages that are then lost. A power cut
   of every node that knows, within a moment of the recovery, can leave none that does until the controller is back.
-- A returning replica that is ahead of the survivor is deleted, not set aside. Its newest entries are in the shared write-ahead log,
-  so there is no file to rename.
+- A returning replica that was ahead of the survivor was deleted. That [lost data, and was changed](recover-last-copy.md).
 - A replica that was still being filled after a snapshot cannot be the survivor, since its state is ahead of its log.
 - Nodes find each other at the addresses in the metadata. If every address changes at once, no recovery can help.
 
-`mvn test -Dtest=RandomRecoveryTest -Drecovery.seeds=N` runs more seeds.
+`bin/simulate --recoveries --seeds N` runs more seeds.
