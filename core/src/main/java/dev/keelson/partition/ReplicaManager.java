@@ -42,6 +42,13 @@ public interface ReplicaManager {
      * assignment is moving.
      */
     void settled(long partitionId, long version);
+
+    /**
+     * Calls back once this node's replicas have been assigned every change that the controller had
+     * made at the time of the call. That takes an answer from the controller, however long in
+     * coming.
+     */
+    void whenMetadataIsCurrent(Runnable done);
   }
 
   /**

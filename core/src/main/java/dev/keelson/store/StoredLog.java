@@ -140,14 +140,35 @@ public interface StoredLog extends Log {
   void reset(Base base, long startOffset, Snapshot snapshot);
 
   /**
-   * Sets the retention. Whole segments are deleted once they are older than {@code ageMillis},
-   * beyond the newest {@code bytes}, or below {@code startOffset}. -1 means no limit. This works on
-   * a full disk too. Until the first call nothing is deleted.
+   * Sets the retention: whole segments are {@link #due} to go once they are older than {@code
+   * ageMillis}, or beyond the newest {@code bytes}. -1 means no limit.
    */
-  void retain(long ageMillis, long bytes, long startOffset);
+  void retain(long ageMillis, long bytes);
 
   /** Has the log compacted from now on, or with null no longer. Until the first call it is not. */
   void compact(@Nullable Compaction compaction);
+
+  /**
+   * What could go, by this copy's settings, sizes and ages. Nothing goes until it is {@linkplain
+   * #allow allowed}.
+   */
+  CleanupOffsets due();
+
+  /** The offset below which this copy's segments are older than the retention, or 0. */
+  long expiredOffset();
+
+  /**
+   * Has the log delete and compact this far, soon, and no further. Deleting works on a full disk.
+   */
+  void allow(CleanupOffsets offsets);
+
+  CleanupOffsets allowed();
+
+  /**
+   * Whether this copy may hold a value whose tombstone other replicas were allowed to drop. That
+   * takes a crash or a restore which has undone a compaction, and ends with the next one.
+   */
+  boolean mayHoldDeletedValues();
 
   /** Writes a peer's copies of consecutive committed entries over the damaged ones. */
   void repair(List<Entry> entries, Runnable whenWritten);

@@ -79,9 +79,11 @@ class CompactedTopicTest {
     absent.crash();
     send(sequence++, keyed(0));
     cluster.runFor(seconds(40));
-    assertThat(cluster.readAll("parcels")).isEqualTo(all("loaded").subList(1, KEYS));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS).endsWith(keyed(0));
 
     absent.start();
+    cluster.runFor(seconds(10));
+    assertThat(cluster.readAll("parcels")).isEqualTo(all("loaded").subList(1, KEYS));
     makeLeader(absent);
 
     assertThat(cluster.readAll("parcels")).containsSequence(all("loaded").subList(1, KEYS));
@@ -114,6 +116,7 @@ class CompactedTopicTest {
       List<String> files =
           node.disk().files(SimDisk.Kind.SEGMENT).stream()
               .filter(name -> name.startsWith("stream" + cluster.partitionOf("parcels") + "-"))
+              .filter(name -> requireNonNull(node.disk().contents().get(name)).remaining() > 200)
               .toList();
       node.rot(disk -> disk.flipBit(files.get(2 * replicas.indexOf(node)), 200));
     }

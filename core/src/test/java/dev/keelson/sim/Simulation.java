@@ -326,6 +326,7 @@ public final class Simulation {
     SimNode leader = currentLeaderOf(partitionId);
     LeaderHandle leadership = leader == null ? null : leader.leadership(partitionId);
     if (leader != null && leadership != null) {
+      history.of(partitionId).settings.trimAskedFor(offset);
       leader.loop().execute(() -> leadership.trimBefore(offset, _ -> {}));
     }
   }

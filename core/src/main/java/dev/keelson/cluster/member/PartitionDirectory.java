@@ -21,6 +21,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   private final Gossip gossip;
   private final Registration registration;
   private final ControllerReporter reporter;
+  private final MetadataBarrier barrier;
   private final Set<ControllerRequest.SettledMove> unreported = new LinkedHashSet<>();
 
   PartitionDirectory(
@@ -33,6 +34,12 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     this.gossip = gossip;
     this.cluster = cluster;
     reporter = new ControllerReporter(loop, client, this::nextReport);
+    barrier = new MetadataBarrier(loop, client);
+  }
+
+  @Override
+  public void whenMetadataIsCurrent(Runnable done) {
+    barrier.await(done);
   }
 
   @Override

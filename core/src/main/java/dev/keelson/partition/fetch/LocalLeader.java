@@ -51,6 +51,7 @@ public final class LocalLeader implements LeaderHandle {
   private volatile long startOffset;
 
   private volatile long endOffset;
+  private volatile long purgeBelow;
 
   public LocalLeader(
       Loop loop,
@@ -73,6 +74,9 @@ public final class LocalLeader implements LeaderHandle {
     PartitionState state = replica.state();
     if (startOffset != state.startOffset()) {
       startOffset = state.startOffset();
+    }
+    if (purgeBelow != state.cleanup().purgeBelow()) {
+      purgeBelow = state.cleanup().purgeBelow();
     }
     endOffset = state.endOffset();
   }
@@ -122,6 +126,8 @@ public final class LocalLeader implements LeaderHandle {
       readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
     } else if (offset == endOffset()) {
       done.accept(new ReadResult.Batches(List.of(), startOffset(), endOffset()));
+    } else if (offset < purgeBelow && replica.log().mayHoldDeletedValues()) {
+      done.accept(new ReadResult.Unavailable()); // The next leader may not have the tombstones.
     } else {
       var recent = new ArrayList<ByteBuffer>();
       BatchSink sink = (memory, position, length) -> recent.add(memory.slice(position, length));
@@ -139,7 +145,9 @@ public final class LocalLeader implements LeaderHandle {
   @Override
   public long readRecent(long offset, int maxBytes, BatchSink sink) {
     try {
-      return over || offset < startOffset() ? offset : visitCached(offset, maxBytes, sink);
+      return over || offset < Math.max(startOffset(), purgeBelow)
+          ? offset
+          : visitCached(offset, maxBytes, sink);
     } catch (RuntimeException | Error failure) {
       loop.fail(failure); // As Loop.runOrFail does, without a lambda for each read.
       throw failure;

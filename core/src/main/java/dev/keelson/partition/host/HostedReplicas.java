@@ -15,6 +15,8 @@ import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProduceForwarder;
 import dev.keelson.partition.produce.ProduceService;
+import dev.keelson.partition.replica.Cleanup;
+import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
@@ -64,6 +66,11 @@ final class HostedReplicas {
 
   private static final int TICKS_PER_RECONFIGURATION = 8;
   private static final int TICKS_PER_SETTLED_REPORT = 40;
+  private static final int TICKS_PER_CLEANUP_REVIEW = 8;
+
+  /** A shard that has more replicas than this allows takes longer to get round them. */
+  private static final int MAX_CLEANUP_REVIEWS_PER_TICK = 64;
+
   private static final int[] NO_NODES = {};
 
   /**
@@ -74,6 +81,7 @@ final class HostedReplicas {
   private static final long GIVE_UP_AFTER_NANOS = Nanos.millis(60);
 
   private final Shared node;
+  private final Cleanup.Shared forCleanup;
   private final List<Hosted> all = new ArrayList<>();
   private final Long2ObjectHashMap<Hosted> byPartition = new Long2ObjectHashMap<>();
   private final List<Ticker> tickers = new ArrayList<>();
@@ -93,6 +101,7 @@ final class HostedReplicas {
 
   HostedReplicas(Shared node) {
     this.node = node;
+    forCleanup = new Cleanup.Shared(node.loop, node.store, node.links, node.directory, node.quorum);
     replication = new Replication(node.loop, node.store, node.links, node.acks, node.events);
     for (Lane lane : node.loop.lanes().shards()) {
       var produce =
@@ -174,6 +183,13 @@ final class HostedReplicas {
   void receive(int from, RaftCodec.Envelope envelope) {
     shardOf(envelope.partitionId()).lane().post(new Delivery(from, envelope));
     replication.onHeardFrom(from);
+  }
+
+  void receive(int from, CleanupReport report) {
+    Hosted hosted = byPartition.get(report.partitionId());
+    if (hosted != null) {
+      hosted.shard.lane().post(() -> hosted.cleanup.receive(from, report));
+    }
   }
 
   /** A message on its way to its partition's lane. */
@@ -268,6 +284,7 @@ final class HostedReplicas {
     private final ActiveReplicas<Hosted> active =
         new ActiveReplicas<>(replicas, node.loop.lanes().shards().size());
     private boolean underWay;
+    private int cleanupTurn;
 
     Ticker(Shard shard) {
       this.shard = shard;
@@ -288,6 +305,7 @@ final class HostedReplicas {
           }
         }
       }
+      reviewSomeCleanups();
       var others = new ArrayList<Hosted>(0);
       for (int i = 0; i < active.due().size(); i++) {
         Hosted hosted = active.due().get(i);
@@ -309,6 +327,18 @@ final class HostedReplicas {
       }
     }
 
+    /** Messages expire while their partition sleeps, so every replica has its turn at this. */
+    private void reviewSomeCleanups() {
+      int turns =
+          Math.max(
+              TICKS_PER_CLEANUP_REVIEW,
+              Math.ceilDiv(replicas.size(), MAX_CLEANUP_REVIEWS_PER_TICK));
+      cleanupTurn = (cleanupTurn + 1) % turns;
+      for (int i = cleanupTurn; i < replicas.size(); i += turns) {
+        replicas.get(i).cleanup.review();
+      }
+    }
+
     private void end() {
       active.endTick();
       underWay = false;
@@ -323,6 +353,7 @@ final class HostedReplicas {
       implements Replica.Listener, LeaderAppender.Listener {
     private final Replica replica;
     private final LeaderAppender appender;
+    private final Cleanup cleanup;
     private final Shard shard;
     private final Ticker ticker;
     private final ActiveReplicas<Hosted> active;
@@ -351,6 +382,7 @@ final class HostedReplicas {
       active = ticker.active;
       replica = new Replica(node.loop, node.links, node.directory, log, isNew, this);
       appender = new LeaderAppender(node.loop, node.store, node.links.self(), replica, this);
+      cleanup = new Cleanup(forCleanup, shard.lane(), replica);
       followers = shard.sender().followersOf(replica);
     }
 

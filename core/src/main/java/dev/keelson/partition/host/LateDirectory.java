@@ -2,6 +2,7 @@ package dev.keelson.partition.host;
 
 import dev.keelson.partition.ReplicaManager.Directory;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,12 @@ final class LateDirectory implements Directory {
   @Override
   public boolean hasCaughtUpWith(int node) {
     return real != null && real.hasCaughtUpWith(node);
+  }
+
+  @Override
+  public void whenMetadataIsCurrent(Runnable done) {
+    Objects.requireNonNull(real, "only a replica that has been assigned asks")
+        .whenMetadataIsCurrent(done);
   }
 
   @Override

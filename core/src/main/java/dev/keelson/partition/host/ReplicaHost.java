@@ -22,6 +22,7 @@ import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProduceForwarder;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.produce.ProducerEviction;
+import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
@@ -109,6 +110,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     List.copyOf(store.logs()).forEach(log -> open(log, false));
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, hosted::receive);
     links.rpc().handleInLane(Service.RAFT);
+    links.rpc().receive(Service.CLEANUP, CleanupReport::decode, hosted::receive);
     links.onNewIncarnation(() -> all.forEach(replica -> replica.raft().rename(replica.member())));
     links.addListener(
         new Peers.Listener() {

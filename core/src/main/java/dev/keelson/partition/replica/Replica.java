@@ -22,6 +22,7 @@ import dev.keelson.raft.Message;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import dev.keelson.raft.StateMachine;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Snapshot;
@@ -136,6 +137,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
           state.appended(entry);
         });
     state.commit(log.commitIndex());
+    log.allow(state.cleanup());
     log.attach(this);
   }
 
@@ -185,6 +187,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return partitionId == ReplicaManager.CONTROLLER_PARTITION;
   }
 
+  /** The log starts later than the state only if the replica has expired segments by itself. */
   public long startOffset() {
     return Math.max(state.startOffset(), log.startOffset());
   }
@@ -203,7 +206,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && recovery.isHeldBy(log)) {
       raft.forceSoleVoter(recovery.version());
     }
-    retain();
+    log.retain(next.policy().retentionMillis(), next.policy().retentionBytes());
     log.compact(compactionFor(next.policy()));
     copyRetainedDataIfLacking();
   }
@@ -245,13 +248,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && !isController()
         && raft.membership().voters().size()
             < Math.min(assignment.recovery().minVoters(), assignment.slots().size());
-  }
-
-  private void retain() {
-    if (assignment != null) {
-      CleanupPolicy policy = assignment.policy();
-      log.retain(policy.retentionMillis(), policy.retentionBytes(), state.startOffset());
-    }
   }
 
   private StoredLog.@Nullable Compaction compactionFor(CleanupPolicy policy) {
@@ -497,8 +493,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     var base = new StoredLog.Base(install.baseIndex(), install.baseTerm(), in.getLong());
     state = PartitionState.decode(install.stateIndex(), in);
     log.reset(base, in.hasRemaining() ? in.getLong() : base.offset(), snapshot());
+    log.allow(state.cleanup());
     listener.onEntriesLost(0);
-    retain();
     copyRetainedDataIfLacking();
   }
 
@@ -519,10 +515,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void committed(long index) {
-    long start = state.startOffset();
+    CleanupOffsets before = state.cleanup();
     state.commit(index);
-    if (state.startOffset() != start) {
-      retain();
+    if (state.cleanup().exceeds(before)) {
+      log.allow(state.cleanup());
     }
     listener.onCommit();
   }

@@ -1,7 +1,7 @@
 /**
- * One replica, which joins a Raft instance to its stored log, its state and the links to peers; and
- * the wire format of Raft's messages. Appends, commits and routine messages run in the partition's
- * lane, and the rest in the loop's serial code.
+ * One replica, which joins a Raft instance to its stored log, its state and the links to peers; its
+ * part in deciding what may be deleted; and the wire format of Raft's messages. Appends, commits
+ * and routine messages run in the partition's lane, and the rest in the loop's serial code.
  */
 @NullMarked
 package dev.keelson.partition.replica;

@@ -9,6 +9,12 @@ public sealed interface PartitionCommand {
   /** Moves the partition's start offset forward. */
   record Trim(long offset) implements PartitionCommand {}
 
+  /** Lets a record go if a later one below {@code offset} has its key. */
+  record Compact(long offset) implements PartitionCommand {}
+
+  /** Lets the tombstones below {@code offset} go. */
+  record Purge(long offset) implements PartitionCommand {}
+
   /** Forgets all of the partition's producers but the {@code kept} most recent. */
   record ForgetProducers(int kept) implements PartitionCommand {}
 
@@ -17,6 +23,8 @@ public sealed interface PartitionCommand {
     return switch (this) {
       case Trim(long offset) -> out.put((byte) 0).putLong(offset).flip();
       case ForgetProducers(int kept) -> out.put((byte) 1).putLong(kept).flip();
+      case Compact(long offset) -> out.put((byte) 2).putLong(offset).flip();
+      case Purge(long offset) -> out.put((byte) 3).putLong(offset).flip();
     };
   }
 
@@ -29,6 +37,8 @@ public sealed interface PartitionCommand {
     return switch (payload.get(payload.position())) {
       case 0 -> new Trim(argument);
       case 1 -> new ForgetProducers(Math.clamp(argument, 0, Integer.MAX_VALUE));
+      case 2 -> new Compact(argument);
+      case 3 -> new Purge(argument);
       default -> throw new IllegalArgumentException("a command is of an unknown kind");
     };
   }

@@ -6,6 +6,7 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
 import dev.keelson.partition.state.ProducerStates.Producer;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.CleanupOffsets;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionState {
   private static final long OLDEST_RECOGNIZED = 1 << 30;
+
+  /**
+   * Stands where an encoded state has its start offset, and says that the offsets of compaction
+   * come first. They are left out while they are 0, so that feature level 1 can read the state.
+   */
+  private static final long COMPACTED = -1;
 
   /** Where a batch stands in its producer's sequence. */
   public sealed interface SequenceCheck {
@@ -45,7 +52,7 @@ public final class PartitionState {
 
   private record EpochStarted(long index, Epoch epoch) implements Summary {}
 
-  private record Trimmed(long index, long offset) implements Summary {}
+  private record Allowed(long index, CleanupOffsets offsets) implements Summary {}
 
   private record Forgot(long index, int kept) implements Summary {}
 
@@ -81,7 +88,7 @@ public final class PartitionState {
   private final ArrayDeque<Summary> unindexed = new ArrayDeque<>(1);
   private @Nullable Long2ObjectHashMap<Published> newestByProducer;
   private long appliedIndex;
-  private long startOffset;
+  private CleanupOffsets cleanup = CleanupOffsets.NONE;
   private long endOffset;
   private long logEndOffset;
   private long uncommittedBytes;
@@ -96,9 +103,13 @@ public final class PartitionState {
     return appliedIndex;
   }
 
-  /** The offset below which messages were trimmed. Retention may have dropped more. */
+  /** What the committed entries allow to be deleted. */
+  public CleanupOffsets cleanup() {
+    return cleanup;
+  }
+
   public long startOffset() {
-    return startOffset;
+    return cleanup.startOffset();
   }
 
   /** The offset after the last committed message. */
@@ -149,9 +160,14 @@ public final class PartitionState {
     }
   }
 
-  private static Summary summarize(long index, PartitionCommand command) {
+  private Summary summarize(long index, PartitionCommand command) {
     return switch (command) {
-      case PartitionCommand.Trim(long offset) -> new Trimmed(index, offset);
+      case PartitionCommand.Trim(long offset) ->
+          new Allowed(index, new CleanupOffsets(Math.min(offset, logEndOffset), 0, 0));
+      case PartitionCommand.Compact(long offset) ->
+          new Allowed(index, new CleanupOffsets(0, Math.min(offset, logEndOffset), 0));
+      case PartitionCommand.Purge(long offset) ->
+          new Allowed(index, new CleanupOffsets(0, 0, Math.min(offset, logEndOffset)));
       case PartitionCommand.ForgetProducers(int kept) -> new Forgot(index, kept);
     };
   }
@@ -177,7 +193,7 @@ public final class PartitionState {
       }
       case EpochStarted opened -> logEpoch = opened.epoch;
       case Forgot forgot -> forgettingIndex = forgot.index;
-      case Trimmed _ -> {}
+      case Allowed _ -> {}
     }
   }
 
@@ -209,7 +225,7 @@ public final class PartitionState {
         case Published batch -> apply(batch);
         case EpochStarted opened -> epochs.add(opened.epoch);
         case Forgot forgot -> producers.keepNewest(forgot.kept);
-        case Trimmed trim -> startOffset = Math.clamp(trim.offset, startOffset, endOffset);
+        case Allowed allowed -> cleanup = cleanup.max(allowed.offsets);
       }
     }
   }
@@ -314,12 +330,19 @@ public final class PartitionState {
   }
 
   public int encodedBytes() {
-    return 16 + epochs.encodedBytes() + producers.encodedBytes();
+    return (isCompacted() ? 40 : 16) + epochs.encodedBytes() + producers.encodedBytes();
+  }
+
+  private boolean isCompacted() {
+    return cleanup.compactBelow() > 0 || cleanup.purgeBelow() > 0;
   }
 
   /** Writes the state as of the applied index. */
   public ByteBuffer encode(ByteBuffer out) {
-    out.putLong(startOffset).putLong(endOffset);
+    if (isCompacted()) {
+      out.putLong(COMPACTED).putLong(cleanup.compactBelow()).putLong(cleanup.purgeBelow());
+    }
+    out.putLong(cleanup.startOffset()).putLong(endOffset);
     epochs.encode(out);
     producers.encode(out);
     return out;
@@ -328,7 +351,11 @@ public final class PartitionState {
   public static PartitionState decode(long index, ByteBuffer in) {
     var state = new PartitionState();
     state.appliedIndex = index;
-    state.startOffset = in.getLong();
+    long first = in.getLong();
+    long compactBelow = first == COMPACTED ? in.getLong() : 0;
+    long purgeBelow = first == COMPACTED ? in.getLong() : 0;
+    long startOffset = first == COMPACTED ? in.getLong() : first;
+    state.cleanup = new CleanupOffsets(startOffset, compactBelow, purgeBelow);
     state.endOffset = in.getLong();
     state.epochs.decode(in);
     state.producers.decode(in);

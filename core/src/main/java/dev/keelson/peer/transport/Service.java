@@ -20,5 +20,6 @@ public enum Service {
   FIND_BY_TIME,
   LOAD,
   PING,
-  RETAINED_DATA
+  RETAINED_DATA,
+  CLEANUP
 }

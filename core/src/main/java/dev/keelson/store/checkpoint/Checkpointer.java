@@ -287,7 +287,7 @@ public final class Checkpointer {
 
   private boolean hasSegmentsToDrop(DiskLog log) {
     return log.state().hasFoundNewBase()
-        || log.retention().expired(log.state(), contents.serviceMillis()) > 0;
+        || log.retention().droppable(log.state(), contents.serviceMillis()) > 0;
   }
 
   private void takeSnapshots(Queue<DiskLog> left, Runnable then) {
@@ -326,12 +326,12 @@ public final class Checkpointer {
       contents.discard(state.moveToNewBase());
       List<Segment> segments = state.segments();
       long covered = state.snapshot().index();
-      int droppable =
+      int inSnapshot =
           state.retained().segments().size()
               + BinarySearch.last(segments.size(), i -> segments.get(i).lastIndex() <= covered)
               + 1;
-      int expired = log.retention().expired(state, contents.serviceMillis());
-      contents.discard(state.dropOldest(Math.min(expired, droppable)));
+      int droppable = log.retention().droppable(state, contents.serviceMillis());
+      contents.discard(state.dropOldest(Math.min(droppable, inSnapshot)));
       images.add(state.image(wal.memory().view()));
     }
     earlierCutPosition = cutPosition;

@@ -1,9 +1,7 @@
 package dev.keelson.store.compaction;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import dev.keelson.loop.Slices;
-import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoreSettings;
@@ -11,13 +9,12 @@ import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.CompactionTiming;
 import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.LogState;
-import dev.keelson.store.log.Retained;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.segment.Segment;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -25,30 +22,18 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Compacts the logs that are due, one at a time and in turn, and begins rebuilds. */
+/** Compacts logs as far as they are allowed, one at a time and in turn, and begins rebuilds. */
 public final class Cleaner {
-  // Periods, in flush intervals. One interval is 2 s on a real disk.
-
-  /**
-   * A follower that lacks an entry which its leader has compacted must copy all the retained data.
-   * So every replica leaves new segments alone for a moment, in case it is about to lead.
-   */
-  private static final int INTERVALS_FOR_ANY_SEGMENT = 5;
-
-  /** And a leader leaves alone for much longer what one of its followers still lacks. */
-  private static final int INTERVALS_FOR_A_FOLLOWER = 150;
-
-  /** A peer's copy would have to start again if tombstones went while it was being made. */
-  private static final int INTERVALS_FOR_A_COPY = 15;
-
+  /** In flush intervals, of which one is 2 s on a real disk. */
   private static final int INTERVALS_AFTER_FAILURE = 15;
 
-  /** The oldest segments of a log, and the offset below which their tombstones may go. */
-  private record Plan(List<Segment> inputs, long purgeBelowOffset) {}
+  /** The oldest segments of a log, and the offset up to which they are to be compacted. */
+  private record Plan(List<Segment> inputs, long toOffset) {}
 
   private final Loop loop;
   private final StoreSettings settings;
   private final StoreContents contents;
+  private final CompactionTiming timing;
   private final Replacement.Context context;
   private final Consumer<Runnable> checkpoint;
   private final Queue<DiskLog> due = new ArrayDeque<>();
@@ -61,11 +46,13 @@ public final class Cleaner {
       StoreSettings settings,
       DiskWorkers.Worker worker,
       StoreContents contents,
+      CompactionTiming timing,
       FreeSpace space,
       Consumer<Runnable> checkpoint) {
     this.loop = loop;
     this.settings = settings;
     this.contents = contents;
+    this.timing = timing;
     this.checkpoint = checkpoint;
     this.context =
         new Replacement.Context(new CleanerThread(loop, disk, settings, worker), contents, space);
@@ -107,8 +94,7 @@ public final class Cleaner {
           }
           cleanNext();
         };
-    new CleaningPass(context, log, compaction.format(), plan.inputs, plan.purgeBelowOffset, done)
-        .start();
+    new CleaningPass(context, log, compaction.format(), plan.inputs, plan.toOffset, done).start();
   }
 
   /** Null unless the log is due. */
@@ -121,76 +107,23 @@ public final class Cleaner {
         || resting.contains(log.id())) {
       return null;
     }
-    CompactionPolicy policy = compaction.policy();
-    long cleanedOffset = state.marks().cleanedOffset();
-    var inputs = new ArrayList<Segment>();
-    double bytes = 0;
-    double dirtyBytes = 0;
-    boolean isOverdue = false;
-    for (Segment segment : state.allSegments()) {
-      double dirtyShare = dirtyShare(segment, cleanedOffset);
-      if (dirtyShare > 0 && !isReady(log, compaction, segment)) {
-        break;
-      }
-      inputs.add(segment);
-      bytes += (double) segment.bytes();
-      dirtyBytes += dirtyShare * (double) segment.bytes();
-      isOverdue |= dirtyShare > 0 && age(segment.createdMillis()) >= policy.maxLagMillis();
+    long toOffset = state.aimCleaningAt(log.allowed().compactBelow());
+    long agingOffset = state.retained().agingOffset();
+    boolean purges = agingOffset > 0 && agingOffset <= log.allowed().purgeBelow();
+    if (toOffset == state.marks().cleanedOffset() && !purges) {
+      return null;
     }
-    long purgeBelowOffset = expiredTombstonesEnd(state, policy);
-    if (dirtyBytes > 0 && (isOverdue || dirtyBytes >= policy.minDirtyRatio() * bytes)) {
-      return new Plan(inputs, purgeBelowOffset);
+    List<Segment> inputs =
+        state.allSegments().stream().filter(segment -> segment.firstOffset() < toOffset).toList();
+    // Each replica's segments end at other offsets, so the last input may still be open here.
+    if (inputs.isEmpty()
+        || inputs.getLast().end().offset() < toOffset
+        || (state.isLast(inputs.getLast()) && !state.seal())) {
+      return null;
     }
-    // Taking new segments too would start more tombstones aging, and so make pass after pass due.
-    inputs.removeIf(segment -> segment.firstOffset() >= cleanedOffset);
-    return purgeBelowOffset > 0 && !inputs.isEmpty() && isAllOf(inputs, cleanedOffset)
-        ? new Plan(inputs, purgeBelowOffset)
+    return log.mayHoldDeletedValues() || timing.mayLeaveRaftLog(state, compaction, inputs.getLast())
+        ? new Plan(inputs, toOffset)
         : null;
-  }
-
-  private static boolean isAllOf(List<Segment> inputs, long cleanedOffset) {
-    return inputs.getLast().end().offset() >= cleanedOffset;
-  }
-
-  private static double dirtyShare(Segment segment, long cleanedOffset) {
-    long endOffset = segment.end().offset();
-    return segment.firstOffset() >= cleanedOffset
-        ? 1
-        : Math.max(0, endOffset - cleanedOffset) / (double) (endOffset - segment.firstOffset());
-  }
-
-  private boolean isReady(DiskLog log, StoredLog.Compaction compaction, Segment segment) {
-    LogState state = log.state();
-    long ageMillis = age(segment.writtenMillis());
-    if (ageMillis < compaction.policy().minLagMillis()) {
-      return false;
-    } else if (state.isRetained(segment)) {
-      return true;
-    }
-    boolean isReplicated = segment.lastIndex() <= compaction.replicatedIndex().getAsLong();
-    return ageMillis >= millis(isReplicated ? INTERVALS_FOR_ANY_SEGMENT : INTERVALS_FOR_A_FOLLOWER)
-        && (segment.lastIndex() < state.flushedIndex() || (isFull(log, segment) && state.seal()));
-  }
-
-  private boolean isFull(DiskLog log, Segment last) {
-    return !contents.isAppendable(last)
-        || log.retention().roomIn(last, settings.segmentBytes(), contents.serviceMillis()) <= 0;
-  }
-
-  private long expiredTombstonesEnd(LogState state, CompactionPolicy policy) {
-    Retained retained = state.retained();
-    return age(retained.agingSinceMillis()) >= policy.tombstoneMillis()
-            && state.copiedMillis() <= contents.serviceMillis() - millis(INTERVALS_FOR_A_COPY)
-        ? retained.agingOffset()
-        : 0;
-  }
-
-  private long age(long sinceMillis) {
-    return contents.serviceMillis() - sinceMillis;
-  }
-
-  private long millis(int intervals) {
-    return Nanos.toMillis(intervals * settings.flushIntervalNanos());
   }
 
   /** See {@link dev.keelson.store.Store#rebuild}. */

@@ -57,6 +57,7 @@ final class CleaningPass {
 
   /**
    * @param inputs the log's oldest segments, none of which will grow
+   * @param toOffset where mapping ends: in the last input, and not below the cleaned offset
    * @param done is told whether the pass got to its end
    */
   CleaningPass(
@@ -64,7 +65,7 @@ final class CleaningPass {
       DiskLog log,
       RecordFormat format,
       List<Segment> inputs,
-      long purgeBelowOffset,
+      long toOffset,
       Consumer<Boolean> done) {
     this.context = context;
     this.log = log;
@@ -72,8 +73,8 @@ final class CleaningPass {
     this.format = format;
     this.inputs = inputs;
     this.mapFromOffset = state.marks().cleanedOffset();
-    this.mapToOffset = Math.max(mapFromOffset, inputs.getLast().end().offset());
-    this.purgeBelowOffset = Math.min(purgeBelowOffset, mapFromOffset);
+    this.mapToOffset = toOffset;
+    this.purgeBelowOffset = Math.min(log.allowed().purgeBelow(), mapFromOffset);
     this.rebuildsAtStart = state.rebuilds();
     this.done = done;
   }
@@ -212,7 +213,7 @@ final class CleaningPass {
             isLast ? mapToOffset : mapFromOffset,
             Math.max(before.marks().purgedOffset(), purgedOffset));
     // Tombstones age as one group. The next group begins once the last has gone.
-    boolean beginsAging = isLast && (purgeBelowOffset > 0 || before.agingOffset() == 0);
+    boolean beginsAging = isLast && purgeBelowOffset >= before.agingOffset();
     var retained =
         new Retained(
             output.segments(),

@@ -17,6 +17,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskQueue;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.CompactionTiming;
 import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.LogReader;
 import dev.keelson.store.log.LogState;
@@ -47,6 +48,7 @@ public final class DiskStore implements Store {
   private final SegmentFlusher flusher;
   private final Scrubber scrubber;
   private final LogReader reader;
+  private final CompactionTiming timing;
   private final Cleaner cleaner;
   private final boolean hasNewIncarnation;
   private final long mountId;
@@ -79,8 +81,10 @@ public final class DiskStore implements Store {
     SegmentFiles files = new SegmentFiles(disk, settings);
     this.scrubber = new Scrubber(loop, settings, workers.maintenance, files, contents);
     this.reader = new LogReader(loop, workers, files, wal.memory(), scrubber);
+    this.timing = new CompactionTiming(settings, contents);
     this.cleaner =
-        new Cleaner(loop, disk, settings, workers.cleaner, contents, space, flusher::checkpointNow);
+        new Cleaner(
+            loop, disk, settings, workers.cleaner, contents, timing, space, flusher::checkpointNow);
   }
 
   /** Opens a folder at any feature level that this build supports. */
@@ -181,7 +185,7 @@ public final class DiskStore implements Store {
   }
 
   private DiskLog add(LogState state) {
-    DiskLog log = new DiskLog(state, wal, contents, reader, scrubber);
+    DiskLog log = new DiskLog(state, wal, contents, reader, scrubber, timing);
     contents.addLog(log);
     return log;
   }

@@ -2,6 +2,7 @@ package dev.keelson.store.log;
 
 import dev.keelson.loop.Lane;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Base;
@@ -23,7 +24,9 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private final StoreContents contents;
   private final LogReader reader;
   private final Scrubber scrubber;
+  private final CompactionTiming timing;
   private LogState state;
+  private CleanupOffsets allowed = CleanupOffsets.NONE;
   private @Nullable Owner owner;
   private Retention retention = Retention.KEEP_ALL;
   private @Nullable Compaction compaction;
@@ -40,12 +43,18 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   /** All that {@code state} holds is durable. */
   public DiskLog(
-      LogState state, Wal wal, StoreContents contents, LogReader reader, Scrubber scrubber) {
+      LogState state,
+      Wal wal,
+      StoreContents contents,
+      LogReader reader,
+      Scrubber scrubber,
+      CompactionTiming timing) {
     this.state = state;
     this.wal = wal;
     this.contents = contents;
     this.reader = reader;
     this.scrubber = scrubber;
+    this.timing = timing;
     this.durableIndex = state.lastIndex();
     this.lacksRetainedData = state.retained().isMissing();
   }
@@ -304,8 +313,6 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public void readPiece(long offset, int maxBytes, Consumer<Rebuild.Piece> done) {
-    Lane.requireSerial();
-    state.setCopiedMillis(contents.serviceMillis());
     reader.piece(this, offset, maxBytes, done);
   }
 
@@ -324,8 +331,40 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
-  public void retain(long ageMillis, long bytes, long startOffset) {
-    retention = new Retention(ageMillis, bytes, startOffset, retention.compaction());
+  public void retain(long ageMillis, long bytes) {
+    retention = new Retention(ageMillis, bytes, allowed.startOffset(), retention.compaction());
+  }
+
+  @Override
+  public CleanupOffsets due() {
+    long startOffset = retention.dueOffset(state, contents.serviceMillis());
+    return compaction == null || lacksRetainedData || state.isRebuilding()
+        ? new CleanupOffsets(startOffset, 0, 0)
+        : new CleanupOffsets(
+            startOffset,
+            timing.dueOffset(this, compaction),
+            timing.purgeableOffset(state.retained(), compaction.policy()));
+  }
+
+  @Override
+  public long expiredOffset() {
+    return retention.byAgeAlone().dueOffset(state, contents.serviceMillis());
+  }
+
+  @Override
+  public void allow(CleanupOffsets offsets) {
+    allowed = offsets;
+    retain(retention.ageMillis(), retention.bytes());
+  }
+
+  @Override
+  public CleanupOffsets allowed() {
+    return allowed;
+  }
+
+  @Override
+  public boolean mayHoldDeletedValues() {
+    return compaction != null && state.marks().cleanedOffset() < allowed.purgeBelow();
   }
 
   @Override
@@ -370,6 +409,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private void replaceState(Base base, long startOffset, Snapshot snapshot) {
     contents.discard(state.allSegments());
     state = LogState.reset(state, base, startOffset, snapshot);
+    allow(CleanupOffsets.NONE);
     lacksRetainedData = state.retained().isMissing();
     durableIndex = 0;
     durableIndexRose = false;

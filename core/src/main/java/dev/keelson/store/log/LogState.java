@@ -52,7 +52,7 @@ public final class LogState {
   private Retained retained = Retained.NONE;
   private long retainedBytes;
   private @Nullable Segment damagedRetained;
-  private long copiedMillis = Long.MIN_VALUE;
+  private long cleaningToOffset;
 
   /** Counts each beginning and each end of a rebuild, so it is odd while one is under way. */
   private int rebuilds;
@@ -169,13 +169,20 @@ public final class LogState {
     damagedRetained = segment;
   }
 
-  /** When a peer last read this log for a rebuild. */
-  public long copiedMillis() {
-    return copiedMillis;
+  /**
+   * The offset that compaction is to reach next. It stays until it has been reached, so that a
+   * cleaner which must wait for the newest segment is not kept waiting by ever newer ones.
+   */
+  public long aimCleaningAt(long allowedOffset) {
+    if (cleaningToOffset <= marks().cleanedOffset() || cleaningToOffset > allowedOffset) {
+      cleaningToOffset = allowedOffset;
+    }
+    return Math.max(cleaningToOffset, marks().cleanedOffset());
   }
 
-  void setCopiedMillis(long nowMillis) {
-    copiedMillis = nowMillis;
+  /** Whether the segment is the newest of the Raft log, which alone may still grow. */
+  public boolean isLast(Segment segment) {
+    return !segments.isEmpty() && segments.getLast().serial() == segment.serial();
   }
 
   public boolean isRebuilding() {
@@ -324,7 +331,7 @@ public final class LogState {
    */
   public void flushed(Segment segment) {
     long added = segment.bytes();
-    if (!segments.isEmpty() && segments.getLast().serial() == segment.serial()) {
+    if (isLast(segment)) {
       added -= segments.removeLast().bytes();
     } else {
       sealed = false;

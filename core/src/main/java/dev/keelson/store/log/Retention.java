@@ -5,10 +5,13 @@ import dev.keelson.store.segment.Segment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a log must keep; see {@link StoredLog#retain}. -1 means no limit. */
+/**
+ * What a log must keep; see {@link StoredLog#retain} and {@link StoredLog#allow}. -1 means no
+ * limit.
+ */
 public record Retention(
     long ageMillis, long bytes, long startOffset, @Nullable CompactionPolicy compaction) {
-  static final Retention KEEP_ALL = new Retention(-1, -1, -1, null);
+  static final Retention KEEP_ALL = new Retention(-1, -1, 0, null);
 
   /**
    * Only whole segments are deleted, so a segment is kept to a quarter of the age or size limit.
@@ -18,21 +21,46 @@ public record Retention(
   /** An open segment is never compacted, so a compacted log's are kept this many times smaller. */
   private static final int COMPACTED_SEGMENTS_PER_SEGMENT = 8;
 
-  /** How many of the oldest segments may go. */
-  public int expired(LogState log, long nowMillis) {
+  /** The end of the oldest segments that are beyond the limit on age or on size, or 0. */
+  long dueOffset(LogState log, long nowMillis) {
     long keptBytes = log.sizeBytes();
-    int count = 0;
-    for (Segment segment : log.retained().isMissing() ? List.<Segment>of() : log.allSegments()) {
+    long offset = 0;
+    for (Segment segment : oldestFirst(log)) {
       keptBytes -= segment.bytes();
-      boolean tooOld = ageMillis >= 0 && nowMillis - segment.writtenMillis() > ageMillis;
-      boolean tooMuch = bytes >= 0 && keptBytes >= bytes;
-      boolean trimmed = startOffset > 0 && segment.end().offset() <= startOffset;
-      if (!tooOld && !tooMuch && !trimmed) {
+      if (!isTooOld(segment, nowMillis) && (bytes < 0 || keptBytes < bytes)) {
+        break;
+      }
+      offset = segment.end().offset();
+    }
+    return offset;
+  }
+
+  Retention byAgeAlone() {
+    return new Retention(ageMillis, -1, startOffset, compaction);
+  }
+
+  /**
+   * How many of the oldest segments may go. A partition that has never had a message has segments
+   * too, from its elections. They go by age, since no offset can name them.
+   */
+  public int droppable(LogState log, long nowMillis) {
+    int count = 0;
+    for (Segment segment : oldestFirst(log)) {
+      if (segment.end().offset() > startOffset
+          || (startOffset == 0 && !isTooOld(segment, nowMillis))) {
         break;
       }
       count++;
     }
     return count;
+  }
+
+  private static List<Segment> oldestFirst(LogState log) {
+    return log.retained().isMissing() ? List.of() : log.allSegments();
+  }
+
+  private boolean isTooOld(Segment segment, long nowMillis) {
+    return ageMillis >= 0 && nowMillis - segment.writtenMillis() > ageMillis;
   }
 
   /** How much more {@code segment} should take before another is begun; 0 or less for none. */

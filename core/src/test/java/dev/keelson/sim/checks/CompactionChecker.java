@@ -74,6 +74,23 @@ public final class CompactionChecker {
     return offsets == null || offsets.isEmpty() ? -1 : offsets.last();
   }
 
+  /**
+   * A consumer has come to {@code offset}, and found no record there.
+   *
+   * @param askedNanosByKey the keys in its table, and when it asked for the value that each has
+   */
+  public void checkSkipped(long offset, Map<String, Long> askedNanosByKey, long nowNanos) {
+    Message missed = publishedAt(offset);
+    String key = missed == null || !missed.isTombstone() ? null : missed.key();
+    Long askedNanos = key == null || lastOffsetOf(key) != offset ? null : askedNanosByKey.get(key);
+    if (askedNanos != null
+        && nowNanos - askedNanos < partition.settings.deleteRetentionNanosSince(askedNanos)) {
+      throw Invariant.CONSUMER_SEES_DELETION.broken(
+          "a consumer of %s keeps %s: it read a value %d ms ago, and no tombstone at %d"
+              .formatted(partition, key, (nowNanos - askedNanos) / 1_000_000, offset));
+    }
+  }
+
   /** Checks the batch that a read from {@code fromOffset} gave, and returns the offset after it. */
   long checkBatch(long fromOffset, ByteBuffer batch) {
     long endOffset = RecordBatches.offsetAfter(batch);

@@ -54,10 +54,22 @@ public enum Invariant {
   GAP_FREE_PREFIX,
   /** Nothing is out of range unless it is beyond the end, trimmed, or let go by retention. */
   NOTHING_VANISHES,
+  /**
+   * No replica is allowed to delete a message, unless a client has trimmed it or it was beyond the
+   * limits of some settings while those were still the controller's.
+   */
+  EXPIRY_GOES_BY_CURRENT_SETTINGS,
+  /** Every leader starts the partition at the offset that its log has committed. */
+  LEADERS_AGREE_ON_THE_START,
   /** Compaction removes only tombstones, and records that a later one of their key has replaced. */
   LATEST_VALUE_SURVIVES,
   /** No replica holds a value without the tombstone that deleted it. */
   DELETED_KEY_STAYS_DELETED,
+  /**
+   * A consumer that has read a value gets the tombstone that deletes it, if it comes that far
+   * within {@code delete.retention.ms}, whoever leads by then.
+   */
+  CONSUMER_SEES_DELETION,
   CONFIRMED_END_IS_CURRENT,
   /** An epoch has one leader, and epochs never fall along a partition. */
   EPOCHS_NEVER_FALL,

@@ -40,6 +40,7 @@ public final class PartitionHistory {
   public final long partitionId;
   public final ResponseChecker answers = new ResponseChecker(this);
   public final CompactionChecker compaction = new CompactionChecker(this);
+  public final SettingsHistory settings;
   private final RunHistory history;
   private final List<WrittenEntry> byIndex = new ArrayList<>();
   private final List<WrittenEntry> committed = new ArrayList<>();
@@ -68,6 +69,7 @@ public final class PartitionHistory {
   PartitionHistory(long partitionId, RunHistory history) {
     this.partitionId = partitionId;
     this.history = history;
+    settings = new SettingsHistory(this, history);
     byIndex.add(new WrittenEntry());
     committed.add(byIndex.getFirst());
   }
@@ -162,7 +164,8 @@ public final class PartitionHistory {
       written.rival = byIndex.set((int) written.index, written);
     }
     written.isAfterNameWasFreed = nameIsFree;
-    answers.written(written, entry.payload());
+    written.writtenNanos = node.simulation.nanos();
+    answers.written(written);
     WrittenEntry previous = written.previous();
     boolean opensTerm = previous.term != written.term;
     if (opensTerm ? !termsLed.add(written.term) : previous.author != written.author) {

@@ -13,8 +13,6 @@ import static dev.keelson.sim.checks.Invariant.SEQUENCE_ADVICE_IS_TRUE;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
-import dev.keelson.partition.state.PartitionCommand;
-import dev.keelson.raft.Entry;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.Publish.Sequence;
@@ -54,12 +52,13 @@ public final class ResponseChecker {
   }
 
   /** A leader has written a new entry. */
-  void written(WrittenEntry written, ByteBuffer payload) {
+  void written(WrittenEntry written) {
     longestLogBytes = Math.max(longestLogBytes, written.endBytes);
-    if (written.kind == Entry.Kind.COMMAND
-        && PartitionCommand.decode(payload) instanceof PartitionCommand.Trim trim) {
-      trimmedBelow = Math.max(trimmedBelow, trim.offset());
-    }
+    trimmedBelow = Math.max(trimmedBelow, written.startOffset);
+  }
+
+  long longestLogBytes() {
+    return longestLogBytes;
   }
 
   /** From now on, retention may drop all but the newest {@code bytes}. */
@@ -298,6 +297,7 @@ public final class ResponseChecker {
               .formatted(leader, node, leadership.epoch(), partition));
     }
     checkEpoch(term, leadership.epoch());
+    partition.settings.checkStart(leadership.startOffset(), node);
   }
 
   /** A consumer that has read up to some offset must be told exactly where that epoch ended. */

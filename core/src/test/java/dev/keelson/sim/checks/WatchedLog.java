@@ -10,6 +10,7 @@ import dev.keelson.raft.Entry;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
@@ -325,14 +326,41 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
-  public void retain(long ageMillis, long bytes, long startOffset) {
+  public void retain(long ageMillis, long bytes) {
     // Wall clocks jump, so nothing can be demanded of a partition that is kept by age.
     if (ageMillis >= 0 && ageMillis < Simulation.MAX_CLOCK_ERROR_MILLIS) {
       history.answers.mayKeepOnly(0);
     } else if (bytes >= 0) {
       history.answers.mayKeepOnly(bytes);
     }
-    log.retain(ageMillis, bytes, startOffset);
+    log.retain(ageMillis, bytes);
+  }
+
+  @Override
+  public CleanupOffsets due() {
+    return log.due();
+  }
+
+  @Override
+  public long expiredOffset() {
+    return log.expiredOffset();
+  }
+
+  @Override
+  public void allow(CleanupOffsets offsets) {
+    node.trace(() -> history + " is allowed " + offsets);
+    history.settings.checkExpiry(offsets.startOffset(), node);
+    log.allow(offsets);
+  }
+
+  @Override
+  public CleanupOffsets allowed() {
+    return log.allowed();
+  }
+
+  @Override
+  public boolean mayHoldDeletedValues() {
+    return log.mayHoldDeletedValues();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.sim.checks;
 
+import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
 import dev.keelson.sim.clients.Publish;
@@ -25,6 +26,12 @@ public final class WrittenEntry {
 
   /** The offset after this entry's records. */
   public final long endOffset;
+
+  /** Where the partition starts, once this entry has committed. */
+  final long startOffset;
+
+  /** The simulated time at which its leader wrote it. */
+  long writtenNanos;
 
   /** The process that wrote it. */
   final long author;
@@ -64,6 +71,7 @@ public final class WrittenEntry {
     endBytes = 0;
     timeMillis = 0;
     endOffset = 0;
+    startOffset = 0;
     author = 0;
     membership = null;
     previous = null;
@@ -81,6 +89,11 @@ public final class WrittenEntry {
     endBytes = previous.endBytes + MAX_HEADER_BYTES + entry.payload().remaining();
     timeMillis = entry.timeMillis();
     endOffset = previous.endOffset + records;
+    startOffset =
+        kind == Entry.Kind.COMMAND
+                && PartitionCommand.decode(entry.payload()) instanceof PartitionCommand.Trim trim
+            ? Math.clamp(trim.offset(), previous.startOffset, endOffset)
+            : previous.startOffset;
     checksum = checksum(entry.payload().duplicate());
     membership =
         kind == Entry.Kind.MEMBERSHIP

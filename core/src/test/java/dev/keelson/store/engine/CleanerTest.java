@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.entry;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.StoredLog;
@@ -17,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +46,21 @@ class CleanerTest {
         .containsExactly(entry(1L, "b=1"), entry(3L, "no key"), entry(5L, "c="), entry(6L, "a=3"));
     assertThat(keyed.log().startOffset()).isZero();
     assertThat(keyed.log().baseIndex()).isEqualTo(4);
+  }
+
+  @Test
+  void goesExactlyAsFarAsItIsAllowedEvenWithinAnOpenSegment() {
+    var never = new CompactionPolicy(FOR_EVER, FOR_EVER, FOR_EVER, 1, FOR_EVER, FOR_EVER);
+    keyed.log().compact(new StoredLog.Compaction(never, BatchFilter.INSTANCE, () -> FOR_EVER));
+    Stream.of("a=1", "b=1", "a=", "b=2").forEach(keyed::save);
+
+    keyed.log().allow(new CleanupOffsets(0, 3, 0));
+    rig.runMillis(3_000);
+    assertThat(keyed.read().values()).containsExactly("b=1", "a=", "b=2");
+
+    keyed.log().allow(new CleanupOffsets(0, 3, 3));
+    rig.runMillis(3_000);
+    assertThat(keyed.read().values()).containsExactly("b=1", "b=2");
   }
 
   @Test
@@ -96,7 +113,8 @@ class CleanerTest {
 
   @Test
   void leaderLeavesWhatAFollowerLacksForAWhile() {
-    keyed.log().compact(new StoredLog.Compaction(eager(FOR_EVER), BatchFilter.INSTANCE, () -> 0));
+    rig.allowWhatIsDue(keyed.log())
+        .compact(new StoredLog.Compaction(eager(FOR_EVER), BatchFilter.INSTANCE, () -> 0));
     keyed.save("a=1", "a=2");
     rig.runMillis(29_000);
     assertThat(keyed.log().baseIndex()).isZero();
@@ -161,7 +179,7 @@ class CleanerTest {
   @Test
   void retentionByAgeDeletesRetainedDataWhileNewRecordsKeepComing() {
     keyed.compact(eager(FOR_EVER));
-    keyed.log().retain(20_000, -1, 0);
+    keyed.log().retain(20_000, -1);
     keyed.save("old=1");
     for (int second = 0; second < 28; second++) {
       keyed.save("new=" + second);

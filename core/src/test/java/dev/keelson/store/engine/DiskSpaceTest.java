@@ -4,6 +4,7 @@ import static dev.keelson.store.engine.StoreRig.entries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Read;
@@ -17,12 +18,16 @@ class DiskSpaceTest {
   @Test
   void retentionDropsOldSegmentsAndAtLastAllOfThem() {
     StoredLog log = rig.logInSegments();
-    log.retain(-1, 20_000, -1);
+    log.retain(-1, 20_000);
+    rig.runMillis(1_000);
+    assertThat(log.startOffset()).as("the start while nothing is allowed").isZero();
+
+    rig.allowWhatIsDue(log);
     rig.runMillis(1_000);
     assertThat(log.sizeBytes()).isBetween(20_000L, 30_000L);
     assertThat(rig.read(log, 1, 0)).isEqualTo(new Read.Gone());
 
-    log.retain(60_000, -1, -1);
+    log.retain(60_000, -1);
     rig.runMillis(61_000);
     assertThat(rig.disk.files(Kind.SEGMENT)).isEmpty();
     rig.cutPowerAndStart();
@@ -31,13 +36,13 @@ class DiskSpaceTest {
 
   @Test
   void ageIsTimeInServiceWhateverTheClockSaysAndAddsUpOverRestarts() {
-    rig.logInSegments().retain(60_000, -1, -1);
+    rig.allowWhatIsDue(rig.logInSegments()).retain(60_000, -1);
     rig.loop.jumpWallClock(3_600_000);
     rig.runMillis(40_000);
     rig.close();
     rig.scheduler.runFor(Nanos.seconds(3_600));
     rig.start();
-    rig.owned(rig.log(1)).retain(60_000, -1, -1);
+    rig.allowWhatIsDue(rig.owned(rig.log(1))).retain(60_000, -1);
 
     rig.runMillis(10_000);
     assertThat(rig.readAll(rig.log(1))).isEqualTo(entries(1, 300));
@@ -55,7 +60,7 @@ class DiskSpaceTest {
     rig.runMillis(1_000);
     assertThat(rig.store.isFull()).isTrue();
 
-    log.retain(-1, -1, log.endOffset());
+    log.allow(new CleanupOffsets(log.endOffset(), 0, 0));
     rig.runUntil(() -> !rig.store.isFull());
     assertThat(rig.failures).isEmpty();
   }

@@ -43,7 +43,8 @@ record KeyedLog(StoreRig rig, long id) {
   }
 
   void compact(CompactionPolicy policy) {
-    log().compact(new StoredLog.Compaction(policy, BatchFilter.INSTANCE, () -> Long.MAX_VALUE));
+    rig.allowWhatIsDue(log())
+        .compact(new StoredLog.Compaction(policy, BatchFilter.INSTANCE, () -> Long.MAX_VALUE));
   }
 
   /** Saves one batch, whose time is its first offset. */

@@ -3,6 +3,7 @@ package dev.keelson.store.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.raft.Entry;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Owner;
@@ -165,6 +166,7 @@ final class RandomWorkload {
       }
       long index = Math.max(log.commitIndex(), log.lastIndex() - random.nextInt(3));
       log.commit(index);
+      log.allow(log.allowed().max(log.due()));
       boolean droppable = mayDrop;
       change(
           state -> {
@@ -187,9 +189,9 @@ final class RandomWorkload {
       long index = log.commitIndex();
       change(state -> state.log(id).droppableIndex = index);
       switch (random.nextInt(3)) {
-        case 0 -> log.retain(random.nextInt(2_000), -1, -1);
-        case 1 -> log.retain(-1, random.nextInt(30_000), -1);
-        default -> log.retain(-1, -1, random.nextLong(log.endOffset() + 1));
+        case 0 -> log.retain(random.nextInt(2_000), -1);
+        case 1 -> log.retain(-1, random.nextInt(30_000));
+        default -> log.allow(new CleanupOffsets(random.nextLong(log.endOffset() + 1), 0, 0));
       }
     }
 

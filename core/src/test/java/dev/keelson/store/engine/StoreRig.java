@@ -99,6 +99,12 @@ final class StoreRig {
     return log;
   }
 
+  /** Allows the log all that falls due from now on, as the leader of a lone replica would. */
+  StoredLog allowWhatIsDue(StoredLog log) {
+    loop.every(Nanos.millis(50), () -> log.allow(log.allowed().max(log.due())));
+    return log;
+  }
+
   StoredLog newLog(long id) {
     return owned(store.create(id, 7));
   }

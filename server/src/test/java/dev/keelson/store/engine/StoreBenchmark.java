@@ -114,7 +114,8 @@ public final class StoreBenchmark {
       replicas.add(new Replica(store.create(id, 1)));
     }
     replicas.forEach(replica -> replica.log.attach(replica));
-    replicas.forEach(replica -> replica.log.retain(-1, Long.getLong("retainBytes", -1), -1));
+    replicas.forEach(replica -> replica.log.retain(-1, Long.getLong("retainBytes", -1)));
+    loop.every(Nanos.millis(200), () -> replicas.forEach(each -> each.log.allow(each.log.due())));
     store.onSync(_ -> walSyncs++);
     // The loop's clock stands still within a cycle, and recovery has taken a while.
     driver.runUntil(() -> store.durablePosition() == store.appendedPosition());

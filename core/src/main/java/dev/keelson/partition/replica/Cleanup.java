@@ -1,0 +1,282 @@
+package dev.keelson.partition.replica;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.loop.Lane;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.CleanupPolicy;
+import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.peer.node.Links;
+import dev.keelson.peer.transport.Service;
+import dev.keelson.raft.Entry;
+import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
+import dev.keelson.store.CleanupOffsets;
+import dev.keelson.store.Store;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's part in deciding what retention and compaction may delete. The leader proposes that
+ * in the log, and a replica deletes only what has been committed. It runs in the partition's lane.
+ *
+ * <ul>
+ *   <li>The leader first finds what is due, then has the controller confirm that its settings are
+ *       current, and only then proposes. So nothing goes by settings that had been replaced before
+ *       it fell due.
+ *   <li>A message expires once it is too old on any replica, since a new replica takes all its
+ *       messages for young.
+ *   <li>A tombstone goes once every replica has been without the values before it for {@code
+ *       delete.retention.ms}, since a consumer may have read such a value from any of them.
+ * </ul>
+ */
+public final class Cleanup {
+  /** The node-wide parts that every replica's cleanup uses. */
+  public record Shared(
+      Loop loop, Store store, Links links, Directory directory, QuorumHealth quorum) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Cleanup.class);
+
+  /**
+   * A follower reports only what was due this long ago, and so is silent if its leader keeps up.
+   */
+  private static final long REPORT_AFTER_NANOS = Nanos.seconds(1);
+
+  private static final long REPEAT_AFTER_NANOS = Nanos.seconds(5);
+
+  /** Ample for the controller to fail over, and for gossip to bring what any neighbour knows. */
+  private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(3);
+
+  private final Shared node;
+  private final Lane lane;
+  private final Replica replica;
+
+  /** The Raft term that {@link #reports} and {@link #proposedIndex} belong to. */
+  private long term;
+
+  private final Map<Integer, CleanupReport> reports = new HashMap<>();
+  private long proposedIndex;
+
+  private boolean awaitsController;
+  private long askedAtNanos;
+  private long freeBytesWhenAsked;
+  private boolean hasWarned;
+
+  private CleanupOffsets earlierDue = CleanupOffsets.NONE;
+  private long reportAtNanos;
+  private @Nullable CleanupReport lastReport;
+  private long repeatAtNanos;
+
+  private List<Long> members;
+
+  /** When this replica last saw a member leave, or -1. */
+  private long memberLeftAtNanos = -1;
+
+  public Cleanup(Shared node, Lane lane, Replica replica) {
+    this.node = node;
+    this.lane = lane;
+    this.replica = replica;
+    members = replica.raft().membership().members();
+  }
+
+  /** Called a few times a second, even while the replica sleeps. */
+  public void review() {
+    noteTerm();
+    noteMembers();
+    int leader = replica.leaderNode();
+    if (replica.isDeleted() || replica.assignment() == null || leader < 0) {
+      return;
+    }
+    if (replica.raft().isLeader()) {
+      if (replica.log().commitIndex() >= proposedIndex) {
+        decide(withReports(due()));
+      }
+    } else if (node.links.isUp(leader)) {
+      if (node.links.wireVersionWith(leader) >= CleanupReport.WIRE_VERSION) {
+        report(leader);
+      } else {
+        decide(new CleanupOffsets(due().startOffset(), 0, 0));
+      }
+    }
+  }
+
+  private void noteTerm() {
+    if (term != replica.raft().term()) {
+      term = replica.raft().term();
+      reports.clear();
+      proposedIndex = 0;
+    }
+  }
+
+  private void noteMembers() {
+    List<Long> present = replica.raft().membership().members();
+    if (!present.containsAll(members)) {
+      memberLeftAtNanos = node.loop.nanos();
+    }
+    members = present;
+  }
+
+  private CleanupPolicy policy() {
+    Assignment assignment = replica.assignment();
+    return assignment == null ? CleanupPolicy.KEEP_ALL : assignment.policy();
+  }
+
+  /** A member that has left reports no more, and may have served a deleted value until it left. */
+  private CleanupOffsets due() {
+    CleanupOffsets due = replica.log().due();
+    long sinceMillis = Nanos.toMillis(node.loop.nanos() - memberLeftAtNanos);
+    return memberLeftAtNanos >= 0 && sinceMillis < policy().deleteRetentionMillis()
+        ? new CleanupOffsets(due.startOffset(), due.compactBelow(), 0)
+        : due;
+  }
+
+  private CleanupOffsets withReports(CleanupOffsets own) {
+    long startOffset = own.startOffset();
+    long purgeBelow = own.purgeBelow();
+    for (Progress follower : replica.raft().followers()) {
+      CleanupReport report = reports.get(nodeOf(follower.member()));
+      if (report != null && report.goesBy(policy())) {
+        startOffset = Math.max(startOffset, report.startOffset());
+        purgeBelow = Math.min(purgeBelow, report.purgeBelow());
+      } else {
+        purgeBelow = 0;
+      }
+    }
+    return new CleanupOffsets(startOffset, own.compactBelow(), purgeBelow);
+  }
+
+  private void decide(CleanupOffsets due) {
+    if (!due.exceeds(replica.log().allowed())) {
+      return;
+    }
+    if (!awaitsController) {
+      askController(due);
+    } else if (cannotWaitLonger()) {
+      if (!hasWarned) {
+        hasWarned = true;
+        LOG.warn(
+            "partition {} is running out of disk space and the controller does not answer, so"
+                + " retention and compaction go on by the last settings that this node heard of",
+            replica.partitionId());
+      }
+      carryOut(due);
+    }
+  }
+
+  private void askController(CleanupOffsets due) {
+    awaitsController = true;
+    askedAtNanos = node.loop.nanos();
+    freeBytesWhenAsked = node.store.freeBytes();
+    CleanupPolicy decidedBy = policy();
+    long decidedInTerm = term;
+    Runnable confirmed =
+        () -> {
+          awaitsController = false;
+          hasWarned = false;
+          if (policy().equals(decidedBy) && replica.raft().term() == decidedInTerm) {
+            carryOut(due);
+          }
+        };
+    Lane.atNextPause(() -> node.directory.whenMetadataIsCurrent(() -> lane.post(confirmed)));
+  }
+
+  /** To wait costs only disk space, but partitions must stay writable with no controller. */
+  private boolean cannotWaitLonger() {
+    return node.loop.nanos() - askedAtNanos > CONTROLLER_PATIENCE_NANOS
+        && (node.store.freeBytes() < freeBytesWhenAsked / 2 || node.quorum.hasFullDisk(replica));
+  }
+
+  /**
+   * The entries go straight to Raft, so a full disk, which refuses publishes, does not stop them.
+   */
+  private void carryOut(CleanupOffsets due) {
+    Raft raft = replica.raft();
+    CleanupOffsets committed = replica.state().cleanup();
+    if (replica.isDeleted()) {
+      return;
+    }
+    if (raft.isAccepting()) {
+      if (due.startOffset() > committed.startOffset()) {
+        propose(new PartitionCommand.Trim(due.startOffset()));
+      }
+      if (due.compactBelow() > committed.compactBelow()) {
+        propose(new PartitionCommand.Compact(due.compactBelow()));
+      }
+      if (due.purgeBelow() > committed.purgeBelow()) {
+        propose(new PartitionCommand.Purge(due.purgeBelow()));
+      }
+    } else if (!raft.isLeader() && replica.leaderNode() >= 0) {
+      dropBefore(due.startOffset()); // The leader runs a release that leaves this to each replica.
+    }
+  }
+
+  private void propose(PartitionCommand command) {
+    proposedIndex = replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
+  }
+
+  private void dropBefore(long offset) {
+    var start = new CleanupOffsets(Math.min(offset, replica.state().endOffset()), 0, 0);
+    replica.log().allow(replica.log().allowed().max(start));
+  }
+
+  private void report(int leader) {
+    long nowNanos = node.loop.nanos();
+    if (nowNanos < reportAtNanos) {
+      return;
+    }
+    reportAtNanos = nowNanos + REPORT_AFTER_NANOS;
+    boolean isOverdue = earlierDue.exceeds(replica.log().allowed());
+    CleanupOffsets due = due();
+    earlierDue = new CleanupOffsets(due.startOffset(), 0, due.purgeBelow());
+    if (isOverdue) {
+      // This copy's size counts for nothing: it may not have been compacted as far as the leader's.
+      CleanupReport report = reportOf(replica.log().expiredOffset(), due.purgeBelow());
+      if (!report.equals(lastReport) || nowNanos >= repeatAtNanos) {
+        lastReport = report;
+        repeatAtNanos = nowNanos + REPEAT_AFTER_NANOS;
+        send(leader, report);
+      }
+    }
+  }
+
+  /**
+   * The leader's answer lets a follower whose disk is too full to take entries free some of it. The
+   * entry that allows this is committed, but lies beyond those that the follower has no room for.
+   */
+  public void receive(int from, CleanupReport report) {
+    noteTerm();
+    if (replica.isDeleted() || report.term() != term) {
+      return;
+    }
+    if (replica.raft().isLeader()) {
+      reports.put(from, report);
+      CleanupOffsets committed = replica.state().cleanup();
+      send(from, reportOf(committed.startOffset(), committed.purgeBelow()));
+    } else if (from == replica.leaderNode()) {
+      dropBefore(report.startOffset());
+    }
+  }
+
+  private CleanupReport reportOf(long startOffset, long purgeBelow) {
+    return new CleanupReport(
+        replica.partitionId(),
+        term,
+        policy().retentionMillis(),
+        policy().deleteRetentionMillis(),
+        startOffset,
+        purgeBelow);
+  }
+
+  private void send(int to, CleanupReport report) {
+    if (node.links.isUp(to)) {
+      report.encode(node.links.rpc().compose(to, Service.CLEANUP, CleanupReport.ENCODED_BYTES));
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package dev.keelson.partition;
+
+import static dev.keelson.cluster.metadata.SettingEdit.set;
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.sim.clients.SimBatches.keyed;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.checks.WatchedLog;
+import dev.keelson.store.disk.SimDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No replica deletes by its own clock or its own copy of the settings. */
+class CleanupThroughTheLogTest {
+  private static final int KEYS = 100;
+  private static final String PADDING = " ".repeat(200);
+  private static final String VALUE = keyed("gone") + "value";
+  private static final String TOMBSTONE = keyed("gone");
+
+  /** Nodes 1 to 3 hold the controller, and nodes 4 to 6 the partition, with node 4 as leader. */
+  private Simulation cluster = Simulation.ofNodes(6);
+
+  @Test
+  void nodeThatIsCutOffWhileTheStreamIsMadeCompactedExpiresNothing() {
+    create(set(RETENTION_MS, 10_000));
+    writeKeys();
+    cluster.cutOff(List.of(cluster.node(4)));
+    alter(set(CLEANUP_POLICY, "compact"));
+    cluster.runFor(seconds(20));
+
+    cluster.network().heal();
+    awaitLeader(4);
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void leaderThatKeepsItsMajorityButMissesTheChangeExpiresNothing() {
+    create(set(RETENTION_MS, 10_000));
+    writeKeys();
+    cluster.cutOff(cluster.replicasOf("parcels"));
+    alter(set(RETENTION_MS, -1));
+    cluster.runFor(seconds(60));
+
+    cluster.network().heal();
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void withNoControllerRetentionGoesOnBeforeTheDisksFill() {
+    create(set(RETENTION_MS, 1_000));
+    cluster.replicasOf("parcels").forEach(node -> node.disk().setCapacityBytes(8 << 20));
+    cluster.cutOff(cluster.replicasOf("parcels"));
+    var producer = cluster.producer("parcels").sendSteadily(200, 2_000);
+
+    cluster.runFor(seconds(40));
+
+    assertThat(producer.errors()).isZero();
+    assertThat(producer.timings()).hasSizeGreaterThan(7_000);
+    assertThat(cluster.electionsOf("parcels")).isOne();
+  }
+
+  @Test
+  void firstOffsetIsTheSameWhoeverLeads() {
+    create(set(RETENTION_BYTES, 12_000));
+    save("the first" + PADDING);
+    cluster.runFor(seconds(1));
+    cluster.node(4).restart(); // Its segments now end elsewhere than the others'.
+    awaitLeader(4);
+    writeKeys();
+    cluster.runFor(seconds(5));
+    List<String> kept = cluster.readAll("parcels");
+    assertThat(kept).hasSizeLessThan(KEYS);
+
+    cluster.node(4).crash();
+
+    assertThat(cluster.readAll("parcels")).isEqualTo(kept);
+  }
+
+  @Test
+  void leaderWithANewDiskDoesNotMakeOldMessagesYoungAgain() {
+    create(set(RETENTION_MS, 60_000));
+    writeKeys();
+    cluster.runFor(seconds(30));
+    cluster.node(4).wipe();
+    cluster.node(4).start();
+    awaitLeader(4);
+
+    cluster.runFor(seconds(66) - cluster.nanos());
+
+    assertThat(cluster.readAll("parcels")).isEmpty();
+  }
+
+  @Test
+  void followerThatCannotTakeMoreEntriesStillLearnsWhereThePartitionStarts() {
+    create(set(RETENTION_MS, 20_000));
+    SimNode stuck = cluster.node(6);
+    writeKeys();
+    cluster.runFor(seconds(10));
+    writeKeys();
+    cluster.runFor(seconds(1));
+    stuck.disk().freeze();
+    var producer = cluster.producer("parcels").sendSteadily(500, 2_000);
+    cluster.runFor(seconds(14));
+    producer.stop();
+
+    assertThat(logOn(6).commitIndex()).isLessThan(logOn(4).commitIndex() - 1_000);
+    assertThat(logOn(6).allowed().startOffset()).isEqualTo(KEYS);
+  }
+
+  @Test
+  void followersOfALeaderFromAnEarlierReleaseExpireByThemselves() {
+    Release present = Release.ofThisBuild("new");
+    var earlier = new Release("old", new Range(1, 1), present.featureLevels());
+    cluster = Simulation.setup(6).releases(id -> id == 4 ? earlier : present).start();
+    create(set(RETENTION_MS, 5_000));
+    writeKeys();
+    cluster.runFor(seconds(2));
+    logOn(4).retain(-1, -1); // Such a leader proposes nothing.
+
+    cluster.runFor(seconds(10));
+
+    assertThat(logOn(5).startOffset()).isEqualTo(KEYS);
+  }
+
+  @Test
+  void tombstoneOutlivesTheValueOnAReplicaThatWasDown() {
+    createCompacted();
+    saveValueAndTombstone();
+    cluster.node(4).crash();
+    cluster.runFor(seconds(60));
+    assertThat(cluster.readAll("parcels")).contains(TOMBSTONE).doesNotContain(VALUE);
+
+    cluster.node(4).start();
+    cluster.await("it to compact", () -> logOn(4).base().offset() > KEYS);
+    cluster.runFor(seconds(9));
+    assertThat(cluster.readAll("parcels")).contains(TOMBSTONE);
+
+    cluster.runFor(seconds(5));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void tombstoneOutlivesTheValueOnAReplicaThatHasLeft() {
+    createCompacted();
+    saveValueAndTombstone();
+    cluster.node(4).crash();
+    cluster.runFor(seconds(60));
+
+    var move = new Command.Reassignment(cluster.partitionOf("parcels"), List.of(5, 6));
+    cluster.submit(new Command.Reassign(List.of(move)));
+    cluster.runFor(seconds(9));
+    assertThat(cluster.readAll("parcels")).contains(TOMBSTONE);
+
+    cluster.runFor(seconds(5));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void replicaThatIsPutBackToBeforeItCompactedServesNoDeletedValue() {
+    createCompacted();
+    saveValueAndTombstone();
+    SimNode restored = cluster.node(4);
+    SimDisk.Backup uncompacted = restored.disk().backup();
+    cluster.runFor(seconds(20));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+
+    restored.restartOnCopyOf(uncompacted);
+    restored.disk().setSegmentSyncNanos(seconds(30)); // It leads before it has compacted again.
+    awaitLeader(4);
+    assertThat(logOn(4).mayHoldDeletedValues()).isTrue();
+    restored.disk().setSegmentSyncNanos(millis(1));
+
+    assertThat(cluster.readAll("parcels")).hasSizeGreaterThanOrEqualTo(KEYS).doesNotContain(VALUE);
+  }
+
+  private void createCompacted() {
+    create(
+        set(CLEANUP_POLICY, "compact"),
+        set(SEGMENT_MS, 100),
+        set(MIN_CLEANABLE_DIRTY_RATIO, 0),
+        set(DELETE_RETENTION_MS, 10_000));
+  }
+
+  private void saveValueAndTombstone() {
+    save(VALUE);
+    writeKeys();
+    save(TOMBSTONE);
+    cluster.runFor(millis(400));
+  }
+
+  private void create(SettingEdit... edits) {
+    var settings = TopicSettings.DEFAULT.with(List.of(edits));
+    cluster.withTopics(List.of(new NewTopic("parcels", 1, 3, settings, List.of(List.of(4, 5, 6)))));
+    awaitLeader(4);
+  }
+
+  private void alter(SettingEdit edit) {
+    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
+    assertThat(cluster.submit(new Command.AlterSettings(id, List.of(edit))))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.DONE)));
+  }
+
+  private void writeKeys() {
+    for (int key = 0; key < KEYS; key++) {
+      save(keyed(key) + PADDING);
+    }
+  }
+
+  private void save(String text) {
+    cluster.await("the publish", cluster.publish("parcels", text)::isSaved);
+  }
+
+  private void awaitLeader(int id) {
+    cluster.await("node " + id + " to lead", () -> cluster.leaderOf("parcels").id() == id);
+  }
+
+  private WatchedLog logOn(int id) {
+    return requireNonNull(cluster.node(id).log(cluster.partitionOf("parcels")));
+  }
+}
