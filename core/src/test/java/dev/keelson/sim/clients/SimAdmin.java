@@ -41,6 +41,7 @@ public final class SimAdmin {
   public static final int MAX_NODES = 8;
 
   private static final long CHORE_GAP_NANOS = millis(900);
+  private static final long RETENTION_GAP_NANOS = millis(2_500);
   private static final int MAX_TOPICS = 6;
 
   private final Simulation simulation;
@@ -72,6 +73,7 @@ public final class SimAdmin {
       createTopic(anyNode());
     }
     doChoreLater();
+    changeRetentionLater();
   }
 
   public void stop() {
@@ -105,6 +107,24 @@ public final class SimAdmin {
               doChore(via);
             }
             doChoreLater();
+          }
+        });
+  }
+
+  /** Shortens a topic's retention by age, or makes it endless again. */
+  private void changeRetentionLater() {
+    simulation.after(
+        dice.gap(RETENTION_GAP_NANOS),
+        () -> {
+          if (!stopped) {
+            SimNode via = anyNode();
+            if (via.isRunning() && !via.metadata().topics().isEmpty()) {
+              Topic topic = dice.pick(List.copyOf(via.metadata().topics()));
+              boolean shortens = topic.settings().retentionMillis() < 0 && dice.chance(0.5);
+              long millis = shortens ? dice.scaled(500, 10_000) : -1;
+              submit(via, new Command.AlterSettings(topic.id(), millis, null, null), _ -> {});
+            }
+            changeRetentionLater();
           }
         });
   }
@@ -180,7 +200,7 @@ public final class SimAdmin {
         SettingEdit.set(
             TopicSetting.CLEANUP_POLICY, dice.chance(0.7) ? "compact" : "compact,delete"),
         SettingEdit.set(
-            TopicSetting.DELETE_RETENTION_MS, dice.chance(0.7) ? 0 : dice.scaled(100, 5_000)),
+            TopicSetting.DELETE_RETENTION_MS, dice.chance(0.5) ? 0 : dice.scaled(100, 5_000)),
         SettingEdit.set(
             TopicSetting.MIN_COMPACTION_LAG_MS, dice.chance(0.8) ? 0 : dice.scaled(100, 3_000)),
         SettingEdit.set(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO, dice.pick(List.of(0.0, 0.1, 0.5))),
@@ -251,6 +271,13 @@ public final class SimAdmin {
     for (Topic topic : metadata.topics()) {
       if (neverCreated.contains(topic.name())) {
         throw METADATA_AGREES.broken(topic.name() + " was refused, but exists");
+      }
+      for (long partitionId : topic.partitionIds()) {
+        simulation
+            .history
+            .of(partitionId)
+            .settings
+            .seen(metadata.version(), topic.settings().cleanupPolicy(), simulation.nanos());
       }
       if (createdBy.putIfAbsent(topic.name(), metadata.version()) == null) {
         topic

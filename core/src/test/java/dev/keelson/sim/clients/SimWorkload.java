@@ -32,6 +32,7 @@ public final class SimWorkload {
   private final RunSettings settings;
   private final Dice dice;
   private final List<Clients> clients = new ArrayList<>();
+  private final List<TableConsumer> tables = new ArrayList<>();
   private final Map<LeaderHandle, Publish> lastAppended = new HashMap<>();
   private boolean stopped;
 
@@ -64,12 +65,16 @@ public final class SimWorkload {
               .pace((int) dice.scaled(200, 64 << 10), dice.scaled(millis(2), millis(60)))
               .start());
     }
+    for (int i = settings.compacts() ? 3 : 0; i > 0; i--) {
+      tables.add(new TableConsumer(simulation, partitionId, route(partitionId)));
+    }
     clients.add(new Clients(partitionId, producers, readers, dice.chance(0.3)));
   }
 
   /** Makes no more messages. Producers go on retrying, and readers reading. */
   public void stop() {
     stopped = true;
+    tables.forEach(TableConsumer::stop);
   }
 
   public List<Clients> clients() {
