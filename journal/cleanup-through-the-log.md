@@ -56,3 +56,12 @@ Each row below is a run of `bin/simulate --seeds 600` with one part of the fix t
 | each replica compacts and purges by itself, as before | 15 and 472 | `CONSUMER_SEES_DELETION` |
 
 On real processes, the node that was cut off now serves 100 of 100 keys, and the consumer ends without the deleted key, after a kill and after a graceful stop.
+
+## What it costs
+
+A leader writes at most one `Trim` for each segment that expires. This was counted in the simulator, with a real disk's store settings: three nodes, 2,000 partitions,
+a retention of 4 s, and 4,000 messages of 1 KB a second. All partitions together wrote about 1,000 such entries a second, one each for every flush, and none from 10 s after the load
+had ended. A node held 32 to 63 MB, against 34 to 56 MB before the change.
+
+On real processes there is only a rough comparison, on a machine so busy that neither build kept up with the 240 MB/s offered to 2,000 partitions. With a retention of 4 s,
+a node's segments peaked at 4.2 GB, against 4.3 GB before, and both builds then deleted them all. The cost in latency and CPU at such a rate has not been measured.
