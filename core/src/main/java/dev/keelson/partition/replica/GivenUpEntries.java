@@ -91,6 +91,8 @@ final class GivenUpEntries {
     } else {
       replica.state().truncateAfter(cut.index());
     }
+    // New messages will take the offsets that were given up, and must not go by the old decisions.
+    replica.log().allow(replica.state().cleanup());
     replica.raft().rewindTo(cut.index());
     cut.apply(done);
   }

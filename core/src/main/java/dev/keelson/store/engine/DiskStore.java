@@ -17,6 +17,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskQueue;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.CompactionTiming;
 import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.LogCutter;
 import dev.keelson.store.log.LogReader;
@@ -48,6 +49,7 @@ public final class DiskStore implements Store {
   private final SegmentFlusher flusher;
   private final Scrubber scrubber;
   private final LogReader reader;
+  private final CompactionTiming timing;
   private final Cleaner cleaner;
   private final LogCutter cutter;
   private final boolean hasNewIncarnation;
@@ -81,8 +83,10 @@ public final class DiskStore implements Store {
     SegmentFiles files = new SegmentFiles(disk, settings);
     this.scrubber = new Scrubber(loop, settings, workers.maintenance, files, contents);
     this.reader = new LogReader(loop, workers, files, wal.memory(), scrubber);
+    this.timing = new CompactionTiming(settings, contents);
     this.cleaner =
-        new Cleaner(loop, disk, settings, workers.cleaner, contents, space, flusher::checkpointNow);
+        new Cleaner(
+            loop, disk, settings, workers.cleaner, contents, timing, space, flusher::checkpointNow);
     this.cutter =
         new LogCutter(
             loop, disk, settings, workers.maintenance, contents, space, flusher::checkpointNow);
@@ -186,7 +190,7 @@ public final class DiskStore implements Store {
   }
 
   private DiskLog add(LogState state) {
-    DiskLog log = new DiskLog(state, wal, contents, reader, scrubber, cutter);
+    DiskLog log = new DiskLog(state, wal, contents, reader, scrubber, cutter, timing);
     contents.addLog(log);
     return log;
   }
