@@ -144,6 +144,28 @@ class LastCopyTest {
   }
 
   @Test
+  void aTrimThatWasGivenUpDeletesNoneOfTheMessagesThatTakeItsOffsets() {
+    save(SHARED);
+    survivor.crash();
+    save(AHEAD);
+    cluster.trimBefore(cluster.partitionOf("scans"), SHARED.size() + 1);
+    cluster.runFor(seconds(1));
+    loseTheOthers();
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    for (SimNode node : others) {
+      assertThat(requireNonNull(node.log(cluster.partitionOf("scans"))).allowed().startOffset())
+          .isLessThanOrEqualTo(SHARED.size());
+    }
+    survivor.crash();
+    sequence = SHARED.size();
+    save(List.of("new"));
+    assertThat(cluster.readAll("scans")).endsWith("new");
+  }
+
+  @Test
   void aStreamThatTheRecoveredControllerNeverKnewIsSetAside() {
     survivor.host().isolate();
     cluster.runFor(seconds(3));
