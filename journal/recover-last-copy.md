@@ -22,7 +22,7 @@ The alternatives were weighed on paper, and not built:
 | | | A replay of the log. | It reads everything, and still lacks the producers from before the log's start. |
 
 The undone state is not the survivor's to the bit. A producer's next sequence number is right, but a retry may be told "duplicate" without its offset. A producer that
-began a new epoch beyond the cut is forgotten, and so is one that had more than 8 batches there which damage hides. Messages that were trimmed beyond the cut stay trimmed on that replica.
+began a new epoch beyond the cut is forgotten, and so is one that had more than 8 batches there which damage hides.
 
 ## Its relatives
 
@@ -51,6 +51,8 @@ The price is that a node which wakes while one of its peers is dead commits a se
 
 - **That a kept log can tell what a second recovery loses.** It still names the voters from before the first. So the plan said "none known" when the sole voter had been destroyed with
   messages of its own. The fifth random seed found that. The plan now uses the last recovery's voters for such a log.
+- **That a trim beyond the cut can stay.** Consumer groups copy their records to the end of their partition, and then trim the old ones. The cut took the copies
+  and left the trim, so that replica would lead without the groups' offsets. A replica that has applied such a trim is now set aside whole.
 
 ## What the tests catch
 
@@ -69,5 +71,5 @@ On real processes, three runs each: with a damaged survivor, and with one whose 
 
 ## Limits
 
-- A replica that has compacted beyond the recovery's point, or has missed two recoveries, is set aside whole. Nothing is deleted, but only an operator can put its messages back.
+- A replica that has compacted or trimmed beyond the recovery's point, or has missed two recoveries, is set aside whole. Nothing is deleted, but only an operator can put its messages back.
 - Nothing but the log tells the operator that files were set aside.

@@ -18,10 +18,18 @@ final class GivenUpEntries {
 
   private final Replica replica;
   private boolean underWay;
+  private boolean cannotBeUndone;
   private boolean wholeLogIsSetAside;
 
   GivenUpEntries(Replica replica) {
     this.replica = replica;
+  }
+
+  /** As {@link RecoveryPoint#keptIndex}, unless the state has proved impossible to take back. */
+  long keptIndex(RecoveryPoint point, boolean isSurvivor) {
+    return cannotBeUndone
+        ? RecoveryPoint.NOTHING
+        : point.keptIndex(replica.log(), replica.stateIndex(), isSurvivor);
   }
 
   /**
@@ -82,11 +90,13 @@ final class GivenUpEntries {
   }
 
   private void apply(PartitionState.Undo undo, Cut cut, Runnable done) {
-    if (cut.isStale()) {
+    boolean undoes = replica.stateIndex() > cut.index();
+    cannotBeUndone = undoes && !undo.isPossible();
+    if (cut.isStale() || cannotBeUndone) {
       done.run();
       return;
     }
-    if (replica.stateIndex() > cut.index()) {
+    if (undoes) {
       undo.rewindTo(cut.index(), cut.offset());
     } else {
       replica.state().truncateAfter(cut.index());

@@ -249,7 +249,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public void keepThroughRecovery(Assignment next, long generation, Runnable retry) {
     long newName = new ReplicaSlot(links.self(), generation).member(links.incarnation());
     RecoveryPoint point = next.recovery();
-    long kept = point.keptIndex(log, stateIndex(), next.initialVoters().contains(newName));
+    long kept = givenUp.keptIndex(point, next.initialVoters().contains(newName));
     if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
       log.setGeneration(generation);
@@ -268,7 +268,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    */
   public boolean mayBeDeleted(RecoveryPoint own, RecoveryPoint controllers, Runnable retry) {
     if (log.generation() < own.version()) {
-      return givenUp.areSetAside(own, own.keptIndex(log, stateIndex(), false), retry);
+      return givenUp.areSetAside(own, givenUp.keptIndex(own, false), retry);
     }
     long heardVersion = assignment == null ? log.generation() : assignment.version();
     return heardVersion >= controllers.version()

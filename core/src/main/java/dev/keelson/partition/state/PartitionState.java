@@ -205,9 +205,15 @@ public final class PartitionState {
    */
   public final class Undo {
     private final Map<Long, BatchStart> firstByProducer = new HashMap<>();
+    private long seenIndex;
+    private boolean sawDeletion;
 
     public void see(Entry entry) {
       ByteBuffer payload = entry.payload();
+      seenIndex = entry.index();
+      sawDeletion |=
+          entry.kind() == Entry.Kind.COMMAND
+              && !(PartitionCommand.decode(payload) instanceof PartitionCommand.ForgetProducers);
       if (entry.kind() == Entry.Kind.DATA && producers.get(Payload.producerKey(payload)) != null) {
         firstByProducer.putIfAbsent(
             Payload.producerKey(payload),
@@ -215,11 +221,18 @@ public final class PartitionState {
       }
     }
 
+    /**
+     * False if one of the entries was a trim, or if damage may hide a trim. Its messages may be
+     * gone, and this replica would lead without them.
+     */
+    public boolean isPossible() {
+      return !sawDeletion && (seenIndex >= appliedIndex || startOffset == 0);
+    }
+
     /** Goes back to the entry {@code index}, whose messages end at {@code offset}. */
     public void rewindTo(long index, long offset) {
       appliedIndex = index;
       endOffset = offset;
-      startOffset = Math.min(startOffset, offset);
       epochs.rewind(offset);
       producers.rewind(offset, firstByProducer);
       truncateAfter(index);

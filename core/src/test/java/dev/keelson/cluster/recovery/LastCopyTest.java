@@ -143,6 +143,39 @@ class LastCopyTest {
     assertThat(send("again")).isSavedAt(SHARED.size());
   }
 
+  /** Groups trim once they have copied their records, and the copies may be given up too. */
+  @Test
+  void aTrimThatWasGivenUpTakesNothingAway() {
+    save(SHARED);
+    survivor.crash();
+    save(AHEAD);
+    cluster.trimBefore(cluster.partitionOf("scans"), 50);
+    cluster.runFor(millis(200));
+    loseTheOthers();
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    survivor.crash();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(SHARED);
+    others.forEach(node -> assertThat(setAsideOn(node)).containsAll(AHEAD));
+  }
+
+  @Test
+  void aTrimThatTheSurvivorSharesLetsAReplicaBeCut() {
+    save(SHARED);
+    cluster.trimBefore(cluster.partitionOf("scans"), 50);
+    cluster.runFor(seconds(2));
+    survivor.crash();
+    save(AHEAD);
+    loseTheOthers();
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    others.forEach(node -> assertThat(setAsideOn(node)).isEqualTo(AHEAD));
+  }
+
   @Test
   void aStreamThatTheRecoveredControllerNeverKnewIsSetAside() {
     survivor.host().isolate();
