@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** For more seeds, or the trace of one, use {@code bin/simulate --recoveries}. */
 class RandomRecoveryTest {
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, 25);
+    return LongStream.rangeClosed(1, 50);
   }
 
   @ParameterizedTest(name = "seed {0}")
