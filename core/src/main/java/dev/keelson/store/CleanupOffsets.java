@@ -1,7 +1,7 @@
 package dev.keelson.store;
 
 /**
- * How far retention and compaction may go in a partition. Only a recovery lowers an offset.
+ * How far retention and compaction may go in a partition. Each offset only ever rises.
  *
  * @param startOffset the records below it may go
  * @param compactBelow a record may go if a later one below this offset has its key
@@ -16,14 +16,6 @@ public record CleanupOffsets(long startOffset, long compactBelow, long purgeBelo
         Math.max(startOffset, other.startOffset),
         Math.max(compactBelow, other.compactBelow),
         Math.max(purgeBelow, other.purgeBelow));
-  }
-
-  /** Allows nothing at {@code offset} or beyond. */
-  public CleanupOffsets atMost(long offset) {
-    return new CleanupOffsets(
-        Math.min(startOffset, offset),
-        Math.min(compactBelow, offset),
-        Math.min(purgeBelow, offset));
   }
 
   /** Whether this allows anything that {@code other} does not. */

@@ -176,11 +176,14 @@ public final class Cleanup {
     freeBytesWhenAsked = node.store.freeBytes();
     CleanupPolicy decidedBy = policy();
     long decidedInTerm = term;
+    long decidedAs = replica.member(); // After a recovery, the same term may have another log.
     Runnable confirmed =
         () -> {
           awaitsController = false;
           hasWarned = false;
-          if (policy().equals(decidedBy) && replica.raft().term() == decidedInTerm) {
+          if (policy().equals(decidedBy)
+              && replica.raft().term() == decidedInTerm
+              && replica.member() == decidedAs) {
             carryOut(due);
           }
         };

@@ -221,9 +221,15 @@ public final class PartitionState {
    */
   public final class Undo {
     private final Map<Long, BatchStart> firstByProducer = new HashMap<>();
+    private long seenIndex;
+    private boolean sawDeletion;
 
     public void see(Entry entry) {
       ByteBuffer payload = entry.payload();
+      seenIndex = entry.index();
+      sawDeletion |=
+          entry.kind() == Entry.Kind.COMMAND
+              && !(PartitionCommand.decode(payload) instanceof PartitionCommand.ForgetProducers);
       if (entry.kind() == Entry.Kind.DATA && producers.get(Payload.producerKey(payload)) != null) {
         firstByProducer.putIfAbsent(
             Payload.producerKey(payload),
@@ -231,11 +237,18 @@ public final class PartitionState {
       }
     }
 
+    /**
+     * False if one of the entries allowed a deletion, or if damage may hide such an entry. Messages
+     * may be gone, and this replica would lead without them.
+     */
+    public boolean isPossible() {
+      return !sawDeletion && (seenIndex >= appliedIndex || cleanup.equals(CleanupOffsets.NONE));
+    }
+
     /** Goes back to the entry {@code index}, whose messages end at {@code offset}. */
     public void rewindTo(long index, long offset) {
       appliedIndex = index;
       endOffset = offset;
-      cleanup = cleanup.atMost(offset);
       epochs.rewind(offset);
       producers.rewind(offset, firstByProducer);
       truncateAfter(index);

@@ -143,26 +143,37 @@ class LastCopyTest {
     assertThat(send("again")).isSavedAt(SHARED.size());
   }
 
+  /** Groups trim once they have copied their records, and the copies may be given up too. */
   @Test
-  void aTrimThatWasGivenUpDeletesNoneOfTheMessagesThatTakeItsOffsets() {
+  void aTrimThatWasGivenUpTakesNothingAway() {
     save(SHARED);
     survivor.crash();
     save(AHEAD);
-    cluster.trimBefore(cluster.partitionOf("scans"), SHARED.size() + 1);
-    cluster.runFor(seconds(1));
+    cluster.trimBefore(cluster.partitionOf("scans"), 50);
+    cluster.runFor(millis(200));
+    loseTheOthers();
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    survivor.crash();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(SHARED);
+    others.forEach(node -> assertThat(setAsideOn(node)).containsAll(AHEAD));
+  }
+
+  @Test
+  void aTrimThatTheSurvivorSharesLetsAReplicaBeCut() {
+    save(SHARED);
+    cluster.trimBefore(cluster.partitionOf("scans"), 50);
+    cluster.runFor(seconds(2));
+    survivor.crash();
+    save(AHEAD);
     loseTheOthers();
     operator.recover(survivor);
     others.forEach(SimNode::start);
     operator.awaitWhole();
 
-    for (SimNode node : others) {
-      assertThat(requireNonNull(node.log(cluster.partitionOf("scans"))).allowed().startOffset())
-          .isLessThanOrEqualTo(SHARED.size());
-    }
-    survivor.crash();
-    sequence = SHARED.size();
-    save(List.of("new"));
-    assertThat(cluster.readAll("scans")).endsWith("new");
+    others.forEach(node -> assertThat(setAsideOn(node)).isEqualTo(AHEAD));
   }
 
   @Test
