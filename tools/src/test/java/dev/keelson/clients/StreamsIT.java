@@ -116,20 +116,24 @@ class StreamsIT {
     topics.publish("scans", scans);
   }
 
-  /** Each replica compacts in its own time, and a consumer sees only the leader's. */
+  /**
+   * Each replica compacts in its own time, and a consumer sees only the leader's. They end with the
+   * same records, but not with the same few entries that hold none, such as those of elections. A
+   * partition that has yet to be compacted is larger by 1,400 bytes or more.
+   */
   private boolean replicasAgreeInSize() throws Exception {
     var nodes = topics.admin.describeLogDirs(List.of(1, 2, 3)).allDescriptions().get().values();
-    return nodes.stream()
-            .map(
+    var sizes =
+        nodes.stream()
+            .mapToLong(
                 folders ->
                     folders.values().stream()
                         .flatMap(folder -> folder.replicaInfos().entrySet().stream())
                         .filter(replica -> replica.getKey().topic().equals(CHANGELOG))
                         .mapToLong(replica -> replica.getValue().size())
                         .sum())
-            .distinct()
-            .count()
-        == 1;
+            .summaryStatistics();
+    return sizes.getMax() - sizes.getMin() < 1_000;
   }
 
   private LocalNode leaderOfChangelog() throws Exception {
