@@ -63,6 +63,7 @@ class ArchitectureTest {
       record
       partition.host partition.fetch partition.leadership partition.produce
         partition.replication partition.replica partition.state partition
+      record.decode
       peer.node peer.identity peer.transport peer.fault peer peer.health
       store.engine store.compaction store.checkpoint store.log store.wal store.segment store.disk store
       raft
@@ -120,6 +121,13 @@ class ArchitectureTest {
       "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode)\\(.*"
           + "|java\\.time\\.\\w+\\.(now|system\\w*)\\(.*"
           + "|java\\.lang\\.Math\\.random\\(\\)|java\\.util\\.UUID\\.randomUUID\\(\\)";
+
+  /** Whatever unpacks a batch or parses its records, in kafka-clients or in a codec's library. */
+  private static final String OTHER_DECODERS =
+      "org\\.apache\\.kafka\\.common\\.(record|compress)\\..*\\.(records|iterator|forEach|spliterator"
+          + "|\\w+Iterator(?<!batchIterator)|recordInputStream|wrapForInput|read\\w*From|filterTo)\\(.*"
+          + "|java\\.util\\.zip\\.(Inflater|GZIPInput).*"
+          + "|(net\\.jpountz|org\\.xerial|com\\.github\\.luben)\\..*";
 
   private static final JavaClasses CODE =
       new ClassFileImporter()
@@ -227,6 +235,20 @@ class ArchitectureTest {
     }
 
     assertThat(locking).containsExactlyInAnyOrderElementsOf(LOCKED_OFF_THE_LOOPS);
+  }
+
+  /** The benchmark is a client, and reads as clients do. {@code boot} unpacks the jars. */
+  @Test
+  void onlyTheBoundedDecoderReadsRecords() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(packages("record.decode", "bench", "boot"))
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it decodes records",
+                access -> access.getTarget().getFullName().matches(OTHER_DECODERS)))
+        .check(CODE);
   }
 
   private static Map<JavaClass, Set<JavaClass>> usesByTopLevelClass() {

@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,13 @@ public interface ReplicaManager {
      * assignment is moving.
      */
     void settled(long partitionId, long version);
+
+    /**
+     * Calls back, on the caller's loop, once this node's replicas have been assigned every change
+     * that the controller had made at the time of the call. That takes an answer from the
+     * controller, however long in coming.
+     */
+    void whenMetadataIsCurrent(Runnable done);
   }
 
   /**
@@ -88,18 +97,30 @@ public interface ReplicaManager {
   /**
    * Creates or updates a replica. This node must have one of the assignment's slots, wanted or
    * leaving. The call does nothing while this node still has a replica from an earlier slot: call
-   * again once that replica has been deleted.
+   * again once that replica has been deleted, or {@link #onSetAside} has named it.
    */
   void assign(Assignment assignment);
 
   /**
    * Deletes the replicas whose slots had been taken away by {@code version}, and then gives {@code
    * done} their partitions. That metadata must be durable here first, or a restart could bring a
-   * slot back with an empty log.
+   * slot back with an empty log. A replica stays until all that a recovery has given up of it is
+   * set aside.
    *
    * @param generations by partition, of the slots that this node has at that version
+   * @param recoveries gives each partition's last recovery, on any shard
    */
-  void deleteUnassigned(long version, Map<Long, Long> generations, Consumer<List<Long>> done);
+  void deleteUnassigned(
+      long version,
+      Map<Long, Long> generations,
+      LongFunction<RecoveryPoint> recoveries,
+      Consumer<List<Long>> done);
+
+  /**
+   * Sets who is told of a partition whose replica could be neither assigned nor deleted while it
+   * set entries aside, and now may be.
+   */
+  void onSetAside(LongConsumer listener);
 
   ReplicaRecovery recovery();
 

@@ -64,6 +64,25 @@ public interface StoredLog extends Log {
     void visit(long offset, long lastIndex, Predicate<Entry> visitor);
   }
 
+  /** A place where the log may be cut, because all that follows has been set aside. */
+  interface Cut {
+    /** The last entry that stays. It is lower than was asked for if damage hides that place. */
+    long index();
+
+    /** The offset after that entry. */
+    long offset();
+
+    /** Whether the log has changed since, so that it must be set aside again. */
+    boolean isStale();
+
+    /**
+     * Drops the later entries, committed or not, and takes the owner's snapshot, which must not
+     * reflect them any more. The write-ahead log does not record this, so the owner must not write
+     * to the log before {@code whenDurable} runs. Until then a crash undoes the cut.
+     */
+    void apply(Runnable whenDurable);
+  }
+
   /** The answer to a read from disk. */
   sealed interface Read {
     /** Consecutive entries, which the caller may keep. Empty if a search found nothing. */
@@ -162,14 +181,35 @@ public interface StoredLog extends Log {
   void reset(Base base, long startOffset, Snapshot snapshot);
 
   /**
-   * Sets the retention. Whole segments are deleted once they are older than {@code ageMillis},
-   * beyond the newest {@code bytes}, or below {@code startOffset}. -1 means no limit. This works on
-   * a full disk too. Until the first call nothing is deleted.
+   * Sets the retention: whole segments are {@link #due} to go once they are older than {@code
+   * ageMillis}, or beyond the newest {@code bytes}. -1 means no limit.
    */
-  void retain(long ageMillis, long bytes, long startOffset);
+  void retain(long ageMillis, long bytes);
 
   /** Has the log compacted from now on, or with null no longer. Until the first call it is not. */
   void compact(@Nullable Compaction compaction);
+
+  /**
+   * What could go, by this copy's settings, sizes and ages. Nothing goes until it is {@linkplain
+   * #allow allowed}.
+   */
+  CleanupOffsets due();
+
+  /** The offset below which this copy's segments are older than the retention, or 0. */
+  long expiredOffset();
+
+  /**
+   * Has the log delete and compact this far, soon, and no further. Deleting works on a full disk.
+   */
+  void allow(CleanupOffsets offsets);
+
+  CleanupOffsets allowed();
+
+  /**
+   * Whether this copy may hold a value whose tombstone other replicas were allowed to drop. That
+   * takes a crash or a restore which has undone a compaction, and ends with the next one.
+   */
+  boolean mayHoldDeletedValues();
 
   /** Writes a peer's copies of consecutive committed entries over the damaged ones. */
   void repair(List<Entry> entries, Runnable whenWritten);
@@ -181,6 +221,16 @@ public interface StoredLog extends Log {
    * the next entry that it needs, or 0 if it needs no more.
    */
   long startAt(Base peersBase, List<Entry> entries);
+
+  /**
+   * Durably puts the messages after {@code index} into files that only an operator deletes. An
+   * index below the base stands for the whole log, with its retained data, and that cut must not be
+   * applied. The owner must have stopped writing to the log, and hears nothing if it deletes the
+   * log meanwhile.
+   *
+   * @param recoveryVersion goes into the names of the files
+   */
+  void setAsideAfter(long index, long recoveryVersion, Consumer<Cut> done);
 
   /** Removes the log and its files. The owner hears nothing more. */
   void delete();

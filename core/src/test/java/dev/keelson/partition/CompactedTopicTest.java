@@ -5,6 +5,7 @@ import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.clients.PublishAssert.assertThat;
 import static dev.keelson.sim.clients.SimBatches.keyed;
@@ -79,14 +80,55 @@ class CompactedTopicTest {
     absent.crash();
     send(sequence++, keyed(0));
     cluster.runFor(seconds(40));
-    assertThat(cluster.readAll("parcels")).isEqualTo(all("loaded").subList(1, KEYS));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS).endsWith(keyed(0));
 
     absent.start();
+    cluster.runFor(seconds(10));
+    assertThat(cluster.readAll("parcels")).isEqualTo(all("loaded").subList(1, KEYS));
     makeLeader(absent);
 
     assertThat(cluster.readAll("parcels")).containsSequence(all("loaded").subList(1, KEYS));
     assertThat(cluster.readAll("parcels")).doesNotContain(all("loaded").getFirst());
     assertThat(send(3, "again")).hasOutcome(new Outcome.Duplicate(-1));
+  }
+
+  @Test
+  void rebuildThatACommitNeedsPassesOverAPeerWhoseDiskHasFrozen() {
+    SimNode absent = pauseAFollowerThatIsBehindTheRetainedData();
+    SimNode leader = cluster.leaderOf("parcels");
+    absent.resume();
+    awaitSnapshotOn(absent);
+
+    leader.disk().freeze();
+
+    assertThatAPublishIsSavedWithin(seconds(1));
+  }
+
+  @Test
+  void rebuildThatACommitNeedsDoesNotAskAPeerWhoseHeartbeatsShowAFrozenDisk() {
+    SimNode absent = pauseAFollowerThatIsBehindTheRetainedData();
+    cluster.leaderOf("parcels").disk().freeze();
+    cluster.publish("parcels", keyed(1) + "waits for the frozen disk");
+    cluster.runFor(millis(500));
+
+    absent.resume();
+    awaitSnapshotOn(absent);
+
+    assertThatAPublishIsSavedWithin(millis(300));
+  }
+
+  @Test
+  void rebuildThatACommitNeedsGoesOnAsSoonAsItsOwnDiskThaws() {
+    SimNode absent = pauseAFollowerThatIsBehindTheRetainedData();
+    absent.resume();
+    awaitSnapshotOn(absent);
+    absent.disk().freeze();
+    cluster.runFor(seconds(5));
+
+    absent.disk().thaw();
+    cluster.leaderOf("parcels").disk().freeze();
+
+    assertThatAPublishIsSavedWithin(seconds(1));
   }
 
   @Test
@@ -114,6 +156,7 @@ class CompactedTopicTest {
       List<String> files =
           node.disk().files(SimDisk.Kind.SEGMENT).stream()
               .filter(name -> name.startsWith("stream" + cluster.partitionOf("parcels") + "-"))
+              .filter(name -> requireNonNull(node.disk().contents().get(name)).remaining() > 200)
               .toList();
       node.rot(disk -> disk.flipBit(files.get(2 * replicas.indexOf(node)), 200));
     }
@@ -158,6 +201,26 @@ class CompactedTopicTest {
     makeLeader(wiped);
 
     assertThat(cluster.readAll("parcels")).containsAll(all("loaded")).containsAll(all("delivered"));
+  }
+
+  private SimNode pauseAFollowerThatIsBehindTheRetainedData() {
+    SimNode absent = cluster.followersOf("parcels").getFirst();
+    absent.host().isolate();
+    writeAll("loaded");
+    cluster.runFor(seconds(40));
+    absent.pause();
+    absent.host().rejoin();
+    return absent;
+  }
+
+  private void awaitSnapshotOn(SimNode node) {
+    assertThat(cluster.runUntil(logOn(node)::lacksRetainedData, seconds(5))).isTrue();
+  }
+
+  private void assertThatAPublishIsSavedWithin(long nanos) {
+    Publish publish = send(sequence, keyed(0) + "new");
+    assertThat(publish).isSaved();
+    assertThat(publish.waitNanos()).isLessThan(nanos);
   }
 
   /** Leaves the node as the only one that can be elected, and then has the leader fail. */

@@ -50,8 +50,10 @@ import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.Poller;
 import io.netty.channel.Channel;
+import java.util.AbstractCollection;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashMultiCollection;
 
 /** Speaks Kafka's protocol on the connections that it is given. It belongs to the control loop. */
 public final class KafkaListener implements ApiRegistry {
@@ -97,7 +99,10 @@ public final class KafkaListener implements ApiRegistry {
       Executor background,
       Executor compression,
       List<Poller> pollers) {
-
+    if (ImplicitLinkedHashMultiCollection.class.getSuperclass() != AbstractCollection.class) {
+      throw new IllegalStateException(
+          "keelson-core.jar must come before kafka-clients on the class path. Use bin/keelson.");
+    }
     this.partitions = partitions;
     this.cluster = cluster;
 
@@ -106,7 +111,7 @@ public final class KafkaListener implements ApiRegistry {
     partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
     var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
-    this.dispatcher = new Dispatcher();
+    this.dispatcher = new Dispatcher(loop, cluster);
     var versions = new ApiVersionsApi(dispatcher::signatures, routing::isThisNode);
     dispatcher.register(versions);
     this.connections =

@@ -98,7 +98,7 @@ final class Listeners {
                 core.replicaCount(),
                 core.replicaManager().producers(),
                 groups.stateBytes() + store.heapBytes()));
-    GroupApis.register(kafka, groups, core.cluster());
+    GroupApis.register(kafka, loop, groups, core.cluster());
 
     if (accounts == null) {
       kafka.register(new DescribeNoUsersApi());

@@ -37,6 +37,15 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
   /** What the engine holds for each byte of such records, as an estimate. */
   private static final int CONTROL_EXPANSION = 8;
 
+  /**
+   * A record costs about the same however little is in it. So when one read has more than this
+   * many, they must on average hold {@link #MIN_DATA_BYTES}, which is a third of the shortest
+   * publish.
+   */
+  static final int MAX_TINY_RECORDS = 256;
+
+  private static final int MIN_DATA_BYTES = 32;
+
   private static final int HEADER_BYTES = 5;
   private static final int LENGTH_OFFSET = 3;
 
@@ -111,6 +120,7 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
     // Data is shorter than its record, so it never overwrites a record that is still to come.
     ByteBuffer data = bytes.nioBuffer(0, end).slice();
     int at = 0;
+    int records = 0;
     try {
       while (!inputEnded && end - at >= HEADER_BYTES) {
         int recordBytes = HEADER_BYTES + bytes.getUnsignedShort(at + LENGTH_OFFSET);
@@ -123,6 +133,9 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
         bytes.getBytes(at, record.array(), record.arrayOffset(), recordBytes);
         unwrap(record, data);
         at += recordBytes;
+        if (++records > MAX_TINY_RECORDS && data.position() < records * MIN_DATA_BYTES) {
+          throw new SSLException("too many records with almost no data");
+        }
       }
     } catch (SSLException | RuntimeException e) {
       inputEnded = true;

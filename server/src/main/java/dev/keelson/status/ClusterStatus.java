@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
@@ -35,6 +36,8 @@ public record ClusterStatus(
     @Nullable Integer controller,
     FeatureStatus features,
     PartitionCounts partitions,
+    ExposedStreams exposedToNodeLoss,
+    Room room,
     Traffic traffic,
     List<NodeView> nodes,
     List<Event> events) {
@@ -105,6 +108,8 @@ public record ClusterStatus(
       List<NodeSummary> members,
       List<Placement> placements,
       RackAudit racks,
+      ExposedStreams exposed,
+      Room room,
       List<NodeReport> reports) {
     int partitions = placements.size();
     var heard = new TreeMap<Integer, NodeStatus>();
@@ -161,6 +166,8 @@ public record ClusterStatus(
             withoutRoom(placements, nodes),
             awaitedDisks,
             racks,
+            exposed,
+            room,
             controller != null,
             reports.stream()
                 .map(NodeReport::divergence)
@@ -177,6 +184,8 @@ public record ClusterStatus(
         controller,
         features,
         counts,
+        exposed,
+        room,
         Traffic.of(
             sum(heard, status -> status.traffic().messagesPerSecond()),
             sum(heard, status -> status.traffic().bytesPerSecond()),

@@ -3,6 +3,7 @@ package dev.keelson.status;
 import static dev.keelson.status.Words.count;
 
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
@@ -24,6 +25,7 @@ final class Diagnosis {
   private static final double SLOW_MILLIS = 250;
 
   private static final int MAX_DIVERGENCES = 3;
+  private static final int ROOM_NOTICE_PERCENT = 60;
   private static final Duration URGENT_EXPIRY = Duration.ofDays(7);
 
   private final List<NodeView> nodes;
@@ -38,6 +40,8 @@ final class Diagnosis {
       int partitionsWithoutRoom,
       List<Integer> awaitedDisks,
       RackAudit racks,
+      ExposedStreams exposed,
+      Room room,
       boolean hasController,
       List<String> divergences,
       boolean majorityIsLost,
@@ -85,6 +89,9 @@ final class Diagnosis {
     findSlowDisks();
     findSickNodes();
     findCertificates();
+    findExposedStreams(exposed);
+    findLittleRoom(room.metadataPercent(), "the metadata's room");
+    findLittleRoom(room.replicasPercent(), "the nodes' room for replicas");
     findNodes(
         Health.HEALTHY,
         node -> !node.up() && node.replicas() == 0,
@@ -150,6 +157,28 @@ final class Diagnosis {
           node -> node.rack().isEmpty(),
           "has no rack, and is taken to share none",
           "have no rack, and are taken to share none");
+    }
+  }
+
+  /** The cluster stays healthy, since whoever made such a stream may have meant it. */
+  private void findExposedStreams(ExposedStreams exposed) {
+    if (exposed.total() > 0) {
+      find(
+          Health.HEALTHY,
+          "%s %s would not survive the loss of a node, with fewer than three replicas"
+              .formatted(
+                  exposed.total() == 1 ? "stream" : "streams",
+                  Words.list(exposed.names(), exposed.total(), "and")));
+    }
+  }
+
+  /** The cluster stays healthy, or any user who may create streams could hold up an upgrade. */
+  private void findLittleRoom(int usedPercent, String what) {
+    if (usedPercent >= ROOM_NOTICE_PERCENT) {
+      find(
+          Health.HEALTHY,
+          "%d%% of %s is in use, and from %d%% only administrators can add streams"
+              .formatted(usedPercent, what, Room.ORDINARY_USERS_PERCENT));
     }
   }
 

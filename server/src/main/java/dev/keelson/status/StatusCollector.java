@@ -5,6 +5,7 @@ import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.gossip.ClusterQuery;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
@@ -106,9 +107,10 @@ public final class StatusCollector {
           var askedNode =
               new ClusterStatus.AskedNode(cluster.self(), monitor.whyOutOfTouch(), faults);
           List<NodeSummary> members = members();
-          copyMetadata();
+          List<Topic> allTopics = topics();
           List<Placement> all = placements;
           FeatureStatus features = FeatureStatus.of(cluster.metadata());
+          Room room = monitor.room();
           var racks = new Racks(cluster.metadata().nodes());
           done.accept(
               () ->
@@ -120,6 +122,8 @@ public final class StatusCollector {
                           .filter(p -> p.partitionId() != Cluster.CONTROLLER_PARTITION)
                           .toList(),
                       RackAudit.of(racks, all),
+                      ExposedStreams.of(allTopics, all),
+                      room,
                       ClusterQuery.split(answers).stream().map(NodeReport::decode).toList()));
         });
   }

@@ -106,7 +106,7 @@ class GroupApisTest {
             Runnable::run,
             Runnable::run,
             List.of());
-    GroupApis.register(listener, rig.groupsOn(node), core.cluster());
+    GroupApis.register(listener, node.loop(), rig.groupsOn(node), core.cluster());
     listener.authorizeWith(
         new KafkaAuthorizer() {
           @Override

@@ -116,7 +116,7 @@ class KafkaHangUpTest {
             loop,
             loop,
             List.of());
-    GroupApis.register(listener, SimGroups.on(node, heap), core.cluster());
+    GroupApis.register(listener, loop, SimGroups.on(node, heap), core.cluster());
     listeners.put(node, listener);
   }
 

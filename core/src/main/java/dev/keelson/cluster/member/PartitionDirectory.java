@@ -22,6 +22,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   private final Gossip gossip;
   private final Registration registration;
   private final ControllerReporter reporter;
+  private final MetadataBarrier barrier;
   private final Set<ControllerRequest.SettledMove> unreported = new LinkedHashSet<>();
 
   PartitionDirectory(
@@ -35,6 +36,14 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     this.gossip = gossip;
     this.cluster = cluster;
     reporter = new ControllerReporter(loop, client, this::nextReport);
+    barrier = new MetadataBarrier(loop, client);
+  }
+
+  @Override
+  public void whenMetadataIsCurrent(Runnable done) {
+    // The answer reaches the caller's shard after the assignments that were sent to it before.
+    Loop caller = loop.loops().current();
+    loop.execute(() -> barrier.await(() -> caller.execute(done)));
   }
 
   @Override

@@ -127,6 +127,11 @@ public final class Metadata {
     return Collections.unmodifiableCollection(topicsInOrder.values());
   }
 
+  /** The shards may walk this view. It may or may not show a change that is made meanwhile. */
+  public Collection<Topic> topicsInAnyOrder() {
+    return Collections.unmodifiableCollection(topicsByName.values());
+  }
+
   public @Nullable Topic topic(String name) {
     return topicsByName.get(name);
   }

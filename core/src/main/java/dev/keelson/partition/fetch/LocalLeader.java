@@ -53,6 +53,7 @@ public final class LocalLeader implements LeaderHandle {
   private volatile long startOffset;
   private volatile long commitIndex;
   private volatile long endOffset;
+  private volatile long purgeBelow;
 
   public LocalLeader(
       Loop loop,
@@ -77,6 +78,9 @@ public final class LocalLeader implements LeaderHandle {
     PartitionState state = replica.state();
     if (startOffset != state.startOffset()) {
       startOffset = state.startOffset();
+    }
+    if (purgeBelow != state.cleanup().purgeBelow()) {
+      purgeBelow = state.cleanup().purgeBelow();
     }
     commitIndex = replica.log().commitIndex(); // First, so that it covers any end that is read.
     endOffset = state.endOffset();
@@ -133,18 +137,26 @@ public final class LocalLeader implements LeaderHandle {
       if (readRecent(offset, maxBytes, sink) > offset) {
         done.accept(new ReadResult.Batches(batches, startOffset(), endOffset()));
       } else {
-        fromDisk(
-            maxBytes,
-            (bytes, then) -> replica.log().readFromOffset(offset, bytes, Priority.BACKGROUND, then),
-            done);
+        fromDisk(maxBytes, (bytes, then) -> readLog(offset, bytes, then), done);
       }
+    }
+  }
+
+  /** Runs on the partition's shard. */
+  private void readLog(long offset, int maxBytes, Consumer<Read> done) {
+    if (offset < purgeBelow && replica.log().mayHoldDeletedValues()) {
+      done.accept(new Read.Gone()); // The next leader may not have the tombstones.
+    } else {
+      replica.log().readFromOffset(offset, maxBytes, Priority.BACKGROUND, done);
     }
   }
 
   @Override
   public long readRecent(long offset, int maxBytes, BatchSink sink) {
     try {
-      return over || offset < startOffset() ? offset : visitCached(offset, maxBytes, sink);
+      return over || offset < Math.max(startOffset(), purgeBelow)
+          ? offset
+          : visitCached(offset, maxBytes, sink);
     } catch (RuntimeException | Error failure) {
       loop.fail(failure); // As Loop.runOrFail does, without a lambda for each read.
       throw failure;

@@ -11,6 +11,7 @@ import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaRecovery;
@@ -36,6 +37,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final ProducerEviction eviction;
   private final List<Consumer<NodeEvent>> eventListeners = new ArrayList<>();
   private final List<Consumer<LeaderHandle>> leadershipListeners = new ArrayList<>();
+  private LongConsumer onSetAside = _ -> {};
 
   private volatile boolean inMinority;
 
@@ -93,7 +97,8 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
             (before, after) -> control.execute(() -> wantedLinks.replace(before, after)),
             event -> control.execute(() -> eventListeners.forEach(each -> each.accept(event))),
             leadership -> control.execute(() -> announce(leadership)),
-            () -> control.execute(links::onReplicaCreated));
+            () -> control.execute(links::onReplicaCreated),
+            partitionId -> onSetAside.accept(partitionId));
     shards =
         loops.shards().stream()
             .map(loop -> new Shard(loop, links.of(loop), budgets.of(loop), shared))
@@ -266,10 +271,18 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   @Override
   public void deleteUnassigned(
-      long version, Map<Long, Long> generations, Consumer<List<Long>> done) {
+      long version,
+      Map<Long, Long> generations,
+      LongFunction<RecoveryPoint> recoveries,
+      Consumer<List<Long>> done) {
     this.<List<Long>>askShards(
-        (shard, reply) -> reply.accept(shard.deleteUnassigned(version, generations)),
+        (shard, reply) -> reply.accept(shard.deleteUnassigned(version, generations, recoveries)),
         deleted -> done.accept(deleted.stream().flatMap(List::stream).toList()));
+  }
+
+  @Override
+  public void onSetAside(LongConsumer listener) {
+    onSetAside = listener;
   }
 
   @Override

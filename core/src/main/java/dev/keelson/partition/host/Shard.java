@@ -6,6 +6,7 @@ import dev.keelson.loop.Slices;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaStatus;
@@ -17,6 +18,8 @@ import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.produce.RememberedProducers;
+import dev.keelson.partition.replica.Cleanup;
+import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
@@ -40,6 +43,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +54,11 @@ import org.jspecify.annotations.Nullable;
  * hand-offs, catch-up and repair. Only that shard's loop may call.
  */
 final class Shard {
-  /** What the shards share. Any loop may use these, and the callbacks go to the control loop. */
+  /**
+   * What the shards share. Any loop may use these, and the callbacks go to the control loop.
+   *
+   * @param onSetAside the exception: only the control loop may call it
+   */
   record Shared(
       Store store,
       Directory directory,
@@ -59,10 +68,16 @@ final class Shard {
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
       Consumer<LeaderHandle> onLeadership,
-      Runnable onReplicaCreated) {}
+      Runnable onReplicaCreated,
+      LongConsumer onSetAside) {}
 
   private static final int TICKS_PER_RECONFIGURATION = 8;
   private static final int TICKS_PER_SETTLED_REPORT = 40;
+  private static final int TICKS_PER_CLEANUP_REVIEW = 8;
+
+  /** A shard that has more replicas than this allows takes longer to get round them. */
+  private static final int MAX_CLEANUP_REVIEWS_PER_TICK = 64;
+
   private static final int[] NO_NODES = {};
 
   /**
@@ -88,6 +103,7 @@ final class Shard {
   private final LeaderBalancer balancer;
   private final DamageRepair repairs;
   private final CommitConflicts conflicts;
+  private final Cleanup.Shared forCleanup;
   private final List<Replica> toBalance = new ArrayList<>();
   private final AtomicLong publishedBytes = new AtomicLong();
 
@@ -98,6 +114,7 @@ final class Shard {
   private final Long2LongHashMap linkChangeByNode = new Long2LongHashMap(0);
 
   private long latestLinkChange;
+  private int cleanupTurn;
   private boolean anyFull;
   private boolean anyReceived;
 
@@ -114,7 +131,9 @@ final class Shard {
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
     repairs = new DamageRepair(loop, node.store, links, this::replica, node.events);
     conflicts = new CommitConflicts(loop, node.events);
+    forCleanup = new Cleanup.Shared(loop, node.store, links, node.directory, quorum);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
+    links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);
     links.onNewIncarnation(
         () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
     links.onTick(this::tick);
@@ -193,7 +212,7 @@ final class Shard {
     }
     Replica replica = hosted.replica;
     if (replica.log().generation() < assignment.recovery().version()) {
-      replica.keepThroughRecovery(assignment, generation);
+      replica.keepThroughRecovery(assignment, generation, hosted::reportSetAside);
     }
     if (replica.log().generation() == generation) {
       replica.assign(assignment);
@@ -202,12 +221,15 @@ final class Shard {
   }
 
   /** See {@link ReplicaManager#deleteUnassigned}. */
-  List<Long> deleteUnassigned(long version, Map<Long, Long> generations) {
+  List<Long> deleteUnassigned(
+      long version, Map<Long, Long> generations, LongFunction<RecoveryPoint> recoveries) {
     var deleted = new ArrayList<Long>();
     for (Hosted hosted : List.copyOf(all)) {
       long partitionId = hosted.replica.partitionId();
       long generation = hosted.replica.log().generation();
-      if (generation <= version && generation != generations.getOrDefault(partitionId, -1L)) {
+      if (generation <= version
+          && generation != generations.getOrDefault(partitionId, -1L)
+          && hosted.mayBeDeleted(recoveries)) {
         byPartition.remove(partitionId);
         hosted.delete();
         produce.onReplicaDeleted(partitionId);
@@ -258,6 +280,13 @@ final class Shard {
     replication.onHeardFrom(from);
   }
 
+  private void receive(int from, CleanupReport report) {
+    Hosted hosted = byPartition.get(report.partitionId());
+    if (hosted != null) {
+      hosted.cleanup.receive(from, report);
+    }
+  }
+
   /**
    * Tells the replicas that a link has come up or gone down. Telling tens of thousands at once
    * would hold up publishes for too long. So most hear of the change on their next turn, or before
@@ -291,6 +320,7 @@ final class Shard {
     if (anyFull || !links.health().fitness().canLead()) {
       all.stream().filter(hosted -> hosted.replica.raft().isLeader()).forEach(active::wake);
     }
+    reviewSomeCleanups();
     for (int i = 0; i < active.due().size(); i++) {
       active.due().get(i).tick();
     }
@@ -301,6 +331,16 @@ final class Shard {
     active.endTick();
   }
 
+  /** Messages expire while their partition sleeps, so every replica has its turn at this. */
+  private void reviewSomeCleanups() {
+    int turns =
+        Math.max(TICKS_PER_CLEANUP_REVIEW, Math.ceilDiv(all.size(), MAX_CLEANUP_REVIEWS_PER_TICK));
+    cleanupTurn = (cleanupTurn + 1) % turns;
+    for (int i = cleanupTurn; i < all.size(); i += turns) {
+      all.get(i).cleanup.review();
+    }
+  }
+
   /**
    * One replica, with the parts that work on it. They report their activity here, so none of them
    * has to remember to wake it.
@@ -309,6 +349,7 @@ final class Shard {
       implements Replica.Listener, LeaderAppender.Listener {
     private final Replica replica;
     private final LeaderAppender appender;
+    private final Cleanup cleanup;
     private final Replication.Followers followers;
     private final Leaderships.Known known;
     private final Runnable notifyWaiters = this::notifyWaiters;
@@ -317,6 +358,7 @@ final class Shard {
     private Membership linkedFor = Membership.NONE;
     private int[] linkedNodes = NO_NODES;
     private long linkChangeSeen = latestLinkChange;
+    private int unansweredSetAsides;
     private boolean settleDue;
     private boolean notifyDue;
 
@@ -329,6 +371,7 @@ final class Shard {
     Hosted(StoredLog log, boolean isNew) {
       replica = new Replica(loop, links, node.directory, log, isNew, this);
       appender = new LeaderAppender(loop, node.store, links.self(), replica, this);
+      cleanup = new Cleanup(forCleanup, replica);
       followers = replication.followersOf(replica);
       known = node.leaderships.add(log.id());
     }
@@ -421,6 +464,29 @@ final class Shard {
         node.onLinksWanted.accept(linkedNodes, wanted);
       }
       linkedNodes = wanted;
+    }
+
+    /**
+     * The control loop answers with the replica's new slot, if it has one. A deletion that was sent
+     * before that answer would take what the replica has kept, so deletions skip it meanwhile.
+     */
+    void reportSetAside() {
+      unansweredSetAsides++;
+      loop.loops()
+          .control()
+          .execute(
+              () -> {
+                loop.execute(() -> unansweredSetAsides--);
+                node.onSetAside.accept(replica.partitionId());
+              });
+    }
+
+    boolean mayBeDeleted(LongFunction<RecoveryPoint> recoveries) {
+      return unansweredSetAsides == 0
+          && replica.mayBeDeleted(
+              recoveries.apply(replica.partitionId()),
+              recoveries.apply(ReplicaManager.CONTROLLER_PARTITION),
+              this::reportSetAside);
     }
 
     void delete() {

@@ -19,7 +19,6 @@ import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.identity.TermCeiling;
 import dev.keelson.peer.transport.BootstrapRpc;
-import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.peer.transport.LinkManager;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.PeerTable;
@@ -44,7 +43,6 @@ public final class Links implements Peers {
   private static final int TICKS_PER_PROBE = 4;
 
   private final Loop loop;
-  private final Range wireVersions;
   private final PeerTable table;
   private final BootstrapRpc bootstrapRpc;
   private final NodeIdentity identity;
@@ -59,7 +57,7 @@ public final class Links implements Peers {
   /** Must be the first thing to write to the store. Nothing happens until the loop next runs. */
   public Links(Loop loop, Network network, Store store, PeerSettings settings) {
     this.loop = loop;
-    wireVersions = settings.release().wireVersions();
+    Range wireVersions = settings.release().wireVersions();
     table = new PeerTable(loop, settings.node());
     bootstrapRpc = new BootstrapRpc(loop, network, settings.node());
     identity = new NodeIdentity(loop, store, settings, table, bootstrapRpc, new IdentityChanges());
@@ -79,7 +77,10 @@ public final class Links implements Peers {
     stuckShards = new StuckShards(loop.loops());
     loopLinks =
         loop.loops()
-            .each(owner -> new LoopLinks(owner, self(), ceiling(), manager.rpcOf(owner), view()));
+            .each(
+                owner ->
+                    new LoopLinks(
+                        owner, self(), wireVersions, ceiling(), manager.rpcOf(owner), view()));
     identity.start(manager::listen);
     lastTickNanos = loop.nanos();
     loop.every(TICK_NANOS, this::tick);
@@ -94,9 +95,12 @@ public final class Links implements Peers {
     if (stuckShards.any()) {
       manager.closeAll();
     }
+    identity.recoveryFence().tick(nowNanos, table.nodes());
     manager.tick(nowNanos, lateNanos);
+    // A shard's long wait is seen again at each tick, so each counts at most its own length of it.
+    long stalledNanos = Math.max(lateNanos, Math.min(loop.loops().longestWaitNanos(), TICK_NANOS));
     sickNode.observe(
-        TICK_NANOS, lateNanos, manager.pinger().verdicts(), manager.pinger().measured());
+        TICK_NANOS, stalledNanos, manager.pinger().verdicts(), manager.pinger().measured());
     boolean fitnessChanged = health.assess(table.up().stream().map(this::diskOf).toList());
     long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
     identity.restartWait().tick(awakeNanos, table.up(), table.nodes());
@@ -123,8 +127,10 @@ public final class Links implements Peers {
         table.paths(),
         incarnation(),
         identity.votingCeiling(),
+        recoveryFence().openUntilNanos(),
         health.now(),
         sickness(),
+        sickNode.hasRelapsed(),
         restartWait().progress());
   }
 
@@ -174,10 +180,7 @@ public final class Links implements Peers {
 
   @Override
   public int wireVersionWith(int node) {
-    Hello hello = table.helloOf(node);
-    return hello == null
-        ? wireVersions.min()
-        : Math.min(wireVersions.max(), hello.release().wireVersions().max());
+    return of(loop).wireVersionWith(node);
   }
 
   @Override

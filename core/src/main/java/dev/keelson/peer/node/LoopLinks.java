@@ -4,12 +4,15 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.OwnHealth;
+import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.health.Sickness;
+import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.identity.TermCeiling;
 import dev.keelson.peer.transport.HandshakeMessage;
 import dev.keelson.peer.transport.Paths;
 import dev.keelson.peer.transport.PeerRpc;
+import dev.keelson.schema.Range;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,12 +31,15 @@ public final class LoopLinks {
       Paths paths,
       int incarnation,
       long votingCeiling,
+      long fenceOpenUntilNanos,
       OwnHealth health,
       @Nullable Sickness sickness,
+      boolean hasRelapsed,
       RestartWait.Progress restartWait) {}
 
   private final Loop loop;
   private final int self;
+  private final Range wireVersions;
   private final TermCeiling ceiling;
   private final PeerRpc rpc;
   private final List<Peers.Listener> listeners = new ArrayList<>();
@@ -43,9 +49,10 @@ public final class LoopLinks {
   private View view;
   private long highestTerm;
 
-  LoopLinks(Loop loop, int self, TermCeiling ceiling, PeerRpc rpc, View first) {
+  LoopLinks(Loop loop, int self, Range wireVersions, TermCeiling ceiling, PeerRpc rpc, View first) {
     this.loop = loop;
     this.self = self;
+    this.wireVersions = wireVersions;
     this.ceiling = ceiling;
     this.rpc = rpc;
     view = first;
@@ -122,6 +129,24 @@ public final class LoopLinks {
     return view.sickness;
   }
 
+  /** See {@link SickNodeDetector#hasRelapsed}. */
+  public boolean hasRelapsed() {
+    return view.hasRelapsed;
+  }
+
+  /** See {@link RecoveryFence}. After a pause it is shut here before the control loop has run. */
+  public boolean isRecoveryFenceOpen() {
+    return loop.nanos() <= view.fenceOpenUntilNanos;
+  }
+
+  /** See {@link Peers#wireVersionWith}. */
+  public int wireVersionWith(int node) {
+    HandshakeMessage.Hello hello = view.paths.helloOf(node);
+    return hello == null
+        ? wireVersions.min()
+        : Math.min(wireVersions.max(), hello.release().wireVersions().max());
+  }
+
   public RestartWait.Progress restartWait() {
     return view.restartWait;
   }
@@ -155,7 +180,10 @@ public final class LoopLinks {
 
   /** The highest term in which a node, which may be this one, can vote; -1 if it cannot now. */
   public long ceilingOf(int node) {
-    return node == self ? view.votingCeiling : view.paths.ceilingOf(node);
+    if (node == self) {
+      return isRecoveryFenceOpen() ? view.votingCeiling : -1;
+    }
+    return view.paths.ceilingOf(node);
   }
 
   /** The incarnation of a node's disk, which may be this one's; null if its link is down. */

@@ -203,6 +203,9 @@ final class Link {
     data.onCredit(heartbeat.creditLimit());
     progress.onDurablePosition(heartbeat.durablePosition());
     progress.onHighestTerm(heartbeat.highestTerm());
+    if (heartbeat.echoNanos() >= 0) {
+      progress.onRecoveryVersion(heartbeat.lastRecoveryVersion(), heartbeat.echoNanos());
+    }
   }
 
   /** A heartbeat or a frame has come. Any loop may call. */

@@ -34,6 +34,9 @@ public final class LinkManager implements Relays.Dialer {
     /** The highest term that this node knows of, in any partition. */
     long highestTerm();
 
+    /** The metadata version of the latest recovery that this node knows of. */
+    long lastRecoveryVersion();
+
     /** Called before anything is read from a new link. Returns who takes the peer's reports. */
     PeerProgress onLinkUp(Hello hello);
 
@@ -178,9 +181,10 @@ public final class LinkManager implements Relays.Dialer {
   }
 
   /**
-   * After a link has been lost, sends a large message each way on all the others. A fault that
-   * drops large packets may affect those links too, and would go unnoticed while they carry only
-   * small messages. The probe finds it on all links at once, rather than on one after another.
+   * After a link that either end wanted has been lost, sends a large message each way on all the
+   * others. A fault that drops large packets may affect those links too, and would go unnoticed
+   * while they carry only small messages. The probe finds it on all links at once, rather than on
+   * one after another.
    */
   public void probeIfDue() {
     if (!probeDue) {
@@ -245,7 +249,7 @@ public final class LinkManager implements Relays.Dialer {
     if (link != null) {
       table.setLink(peer, null);
       identity.onLinkDown(peer.node());
-      probeDue |= peer.isWanted(loop.nanos());
+      probeDue |= peer.isWanted(loop.nanos()) || link.lastHeartbeat().wanted();
       link.close();
       onLinksChanged.run();
     }
@@ -293,7 +297,8 @@ public final class LinkManager implements Relays.Dialer {
         true,
         Lateness.UNKNOWN,
         -1,
-        -1);
+        -1,
+        identity.lastRecoveryVersion());
   }
 
   private Heartbeat heartbeat(Peer peer, Link link) {
@@ -307,7 +312,8 @@ public final class LinkManager implements Relays.Dialer {
         peer.isWanted(loop.nanos()),
         pinger.judge(peer),
         loop.nanos(),
-        link.echoNanos());
+        link.echoNanos(),
+        identity.lastRecoveryVersion());
   }
 
   /**

@@ -24,7 +24,8 @@ public enum Service {
   FIND_BY_TIME(0),
   LOAD,
   PING,
-  RETAINED_DATA(0);
+  RETAINED_DATA(0),
+  CLEANUP(0);
 
   private final int partitionIdAt;
 

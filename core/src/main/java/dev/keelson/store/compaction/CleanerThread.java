@@ -2,6 +2,7 @@ package dev.keelson.store.compaction;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * may give it work.
  */
 public final class CleanerThread {
+  /**
+   * A step that took longer has met a stall of the disk. That stall is over, and a commit may be
+   * waiting for the replica that is being rebuilt.
+   */
+  private static final long LONGEST_REST_NANOS = Nanos.millis(200);
 
   final StoreSettings settings;
   final SegmentFiles files;
@@ -48,7 +54,10 @@ public final class CleanerThread {
     Loop loop = loops.current();
     worker
         .of(loop)
-        .time(task, (result, tookNanos) -> loop.schedule(tookNanos, () -> done.accept(result)));
+        .time(
+            task,
+            (result, tookNanos) ->
+                loop.schedule(Math.min(tookNanos, LONGEST_REST_NANOS), () -> done.accept(result)));
   }
 
   /** Only inside a step. The map that was made before this one can no longer be used. */

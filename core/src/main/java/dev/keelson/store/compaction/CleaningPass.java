@@ -33,7 +33,7 @@ final class CleaningPass {
   private static final Logger LOG = LoggerFactory.getLogger(CleaningPass.class);
 
   /** What one step read. {@code failure} is set if some batch could not be filtered. */
-  private record Scanned(Checked checked, List<ByteBuffer> kept, @Nullable IOException failure) {}
+  private record Scanned(Checked checked, List<ByteBuffer> kept, @Nullable Throwable failure) {}
 
   private final Replacement.Context context;
   private final DiskLog log;
@@ -57,6 +57,7 @@ final class CleaningPass {
 
   /**
    * @param inputs the log's oldest segments, none of which will grow
+   * @param toOffset where mapping ends: in the last input, and not below the cleaned offset
    * @param done is told whether the pass got to its end
    */
   CleaningPass(
@@ -64,7 +65,7 @@ final class CleaningPass {
       DiskLog log,
       RecordFormat format,
       List<Segment> inputs,
-      long purgeBelowOffset,
+      long toOffset,
       Consumer<Boolean> done) {
     this.context = context;
     this.log = log;
@@ -72,8 +73,8 @@ final class CleaningPass {
     this.format = format;
     this.inputs = inputs;
     this.mapFromOffset = state.marks().cleanedOffset();
-    this.mapToOffset = Math.max(mapFromOffset, inputs.getLast().end().offset());
-    this.purgeBelowOffset = Math.min(purgeBelowOffset, mapFromOffset);
+    this.mapToOffset = toOffset;
+    this.purgeBelowOffset = Math.min(log.allowed().purgeBelow(), mapFromOffset);
     this.rebuildsAtStart = state.rebuilds();
     this.done = done;
   }
@@ -212,7 +213,7 @@ final class CleaningPass {
             isLast ? mapToOffset : mapFromOffset,
             Math.max(before.marks().purgedOffset(), purgedOffset));
     // Tombstones age as one group. The next group begins once the last has gone.
-    boolean beginsAging = isLast && (purgeBelowOffset > 0 || before.agingOffset() == 0);
+    boolean beginsAging = isLast && purgeBelowOffset >= before.agingOffset();
     var retained =
         new Retained(
             output.segments(),
@@ -246,7 +247,10 @@ final class CleaningPass {
                 giveUp();
               } else if (scanned.failure != null) {
                 LOG.warn(
-                    "partition {} cannot be compacted: {}", log.id(), scanned.failure.toString());
+                    "partition {} cannot be compacted, because of the batch that ends before offset {}: {}",
+                    log.id(),
+                    scanned.checked.upTo().offset(),
+                    scanned.failure.toString());
                 giveUp();
               } else {
                 then.accept(scanned);
@@ -255,21 +259,39 @@ final class CleaningPass {
   }
 
   private Scanned read(Segment segment, Point from, RecordFormat.Filter filter) throws IOException {
-    var entries = new ArrayList<Entry>();
     CleanerThread thread = context.thread();
-    Checked checked = thread.files.visit(segment, from, thread.settings.chunkBytes(), entries::add);
-    var kept = new ArrayList<ByteBuffer>();
-    try {
-      for (Entry entry : entries) {
+    var chunk = new Chunk(filter);
+    Checked checked = thread.files.visit(segment, from, thread.settings.chunkBytes(), chunk::add);
+    return new Scanned(checked, chunk.kept, chunk.failure);
+  }
+
+  /** The payloads that one step keeps. They can be far longer than those that it read. */
+  private final class Chunk {
+    final RecordFormat.Filter filter;
+    final List<ByteBuffer> kept = new ArrayList<>();
+    long keptBytes;
+    @Nullable Throwable failure;
+
+    Chunk(RecordFormat.Filter filter) {
+      this.filter = filter;
+    }
+
+    /** Returns whether the step should go on. */
+    boolean add(Entry entry) {
+      try {
         ByteBuffer payload =
             entry.kind() == Entry.Kind.DATA ? format.filter(entry.payload(), filter) : null;
         if (payload != null) {
           kept.add(payload);
+          keptBytes += payload.remaining();
         }
+        return keptBytes < context.thread().settings.chunkBytes();
+      } catch (IOException | RuntimeException | Error unfilterable) {
+        // Every replica has this batch, and would meet it again after each restart. Filtering has
+        // changed nothing outside this pass, so only the pass need end.
+        failure = unfilterable;
+        return false;
       }
-      return new Scanned(checked, kept, null);
-    } catch (IOException unfilterable) {
-      return new Scanned(checked, kept, unfilterable);
     }
   }
 

@@ -19,7 +19,9 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskQueue;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.CompactionTiming;
 import dev.keelson.store.log.DiskLog;
+import dev.keelson.store.log.LogCutter;
 import dev.keelson.store.log.LogReader;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Scrubber;
@@ -49,9 +51,11 @@ public final class DiskStore implements Store {
       Wal.Appender wal,
       LogReader reader,
       Scrubber scrubber,
+      LogCutter cutter,
+      CompactionTiming timing,
       Cleaner cleaner) {
     DiskLog add(LogState state) {
-      var log = new DiskLog(state, wal, contents, reader, scrubber);
+      var log = new DiskLog(state, wal, contents, reader, scrubber, cutter, timing);
       contents.addLog(log);
       return log;
     }
@@ -105,8 +109,13 @@ public final class DiskStore implements Store {
       var reader = new LogReader(shard, own, files, wal.memory(), scrubber);
       Consumer<Runnable> checkpointSoon =
           done -> loop.execute(() -> flusher.checkpointNow(() -> shard.execute(done)));
-      var cleaner = new Cleaner(shard, settings, cleanerThread, logs, space, checkpointSoon);
-      shards.add(new ShardStore(logs, wal.appenderOf(shard), reader, scrubber, cleaner));
+      var timing = new CompactionTiming(settings, logs);
+      var cutter =
+          new LogCutter(shard, disk, settings, own.maintenance, logs, space, checkpointSoon);
+      var cleaner =
+          new Cleaner(shard, settings, cleanerThread, logs, timing, space, checkpointSoon);
+      shards.add(
+          new ShardStore(logs, wal.appenderOf(shard), reader, scrubber, cutter, timing, cleaner));
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.keelson.store.log;
 
-import dev.keelson.group.state.Compaction;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Base;
@@ -16,6 +16,7 @@ import dev.keelson.store.wal.Wal;
 import dev.keelson.store.wal.WalMemory;
 import dev.keelson.store.wal.WalRecord;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -27,7 +28,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private final StoreContents contents;
   private final LogReader reader;
   private final Scrubber scrubber;
+  private final LogCutter cutter;
+  private final CompactionTiming timing;
   private LogState state;
+  private CleanupOffsets allowed = CleanupOffsets.NONE;
   private @Nullable Owner owner;
   private Retention retention = Retention.KEEP_ALL;
   private @Nullable Compaction compaction;
@@ -45,18 +49,25 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   /** For other loops to read. Each {@link LogState} has its own. */
   private AtomicLong sharedStartOffset;
 
+  /** From {@link #setAsideAfter} until the log goes on under a new generation. */
+  private boolean settingAside;
+
   /** All that {@code state} holds is durable. */
   public DiskLog(
       LogState state,
       Wal.Appender wal,
       StoreContents contents,
       LogReader reader,
-      Scrubber scrubber) {
+      Scrubber scrubber,
+      LogCutter cutter,
+      CompactionTiming timing) {
     this.state = state;
     this.wal = wal;
     this.contents = contents;
     this.reader = reader;
     this.scrubber = scrubber;
+    this.cutter = cutter;
+    this.timing = timing;
     this.durableIndex = state.lastIndex();
     sharedStartOffset = new AtomicLong(state.startOffset());
     this.lacksRetainedData = state.retained().isMissing();
@@ -79,7 +90,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
    * because the next checkpoint needs the owner's snapshot to cover the segments.
    */
   public long flushableIndex() {
-    return owner == null ? 0 : Math.min(state.commitIndex(), durableIndex);
+    return owner == null || settingAside ? 0 : Math.min(state.commitIndex(), durableIndex);
   }
 
   /** Takes a new snapshot if entries were committed since the last, and returns its size. */
@@ -92,20 +103,21 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   public boolean hasSegmentsToDrop() {
-    return state.hasFoundNewBase() || retention.expired(state, contents.serviceMillis()) > 0;
+    return state.hasFoundNewBase() || retention.droppable(state, contents.serviceMillis()) > 0;
   }
 
   /** Drops the segments that retention no longer keeps, as far as the snapshot covers them. */
   public void dropExpired() {
+    contents.discard(state.dropSuperseded());
     contents.discard(state.moveToNewBase());
     List<Segment> segments = state.segments();
     long covered = state.snapshot().index();
-    int droppable =
+    int inSnapshot =
         state.retained().segments().size()
             + BinarySearch.last(segments.size(), i -> segments.get(i).lastIndex() <= covered)
             + 1;
-    int expired = retention.expired(state, contents.serviceMillis());
-    contents.discard(state.dropOldest(Math.min(expired, droppable)));
+    int droppable = retention.droppable(state, contents.serviceMillis());
+    contents.discard(state.dropOldest(Math.min(droppable, inSnapshot)));
     sharedStartOffset.set(state.startOffset());
   }
 
@@ -209,6 +221,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     requireLive();
     wal.write(new WalRecord.Generation(state.id(), generation));
     state.setGeneration(generation);
+    settingAside = false;
   }
 
   @Override
@@ -351,7 +364,6 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public void readPiece(long offset, int maxBytes, Consumer<Rebuild.Piece> done) {
-    state.setCopiedMillis(contents.serviceMillis());
     reader.piece(this, offset, maxBytes, done);
   }
 
@@ -370,8 +382,40 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
-  public void retain(long ageMillis, long bytes, long startOffset) {
-    retention = new Retention(ageMillis, bytes, startOffset, retention.compaction());
+  public void retain(long ageMillis, long bytes) {
+    retention = new Retention(ageMillis, bytes, allowed.startOffset(), retention.compaction());
+  }
+
+  @Override
+  public CleanupOffsets due() {
+    long startOffset = retention.dueOffset(state, contents.serviceMillis());
+    return compaction == null || lacksRetainedData || state.isRebuilding()
+        ? new CleanupOffsets(startOffset, 0, 0)
+        : new CleanupOffsets(
+            startOffset,
+            timing.dueOffset(this, compaction),
+            timing.purgeableOffset(state.retained(), compaction.policy()));
+  }
+
+  @Override
+  public long expiredOffset() {
+    return retention.byAgeAlone().dueOffset(state, contents.serviceMillis());
+  }
+
+  @Override
+  public void allow(CleanupOffsets offsets) {
+    allowed = offsets;
+    retain(retention.ageMillis(), retention.bytes());
+  }
+
+  @Override
+  public CleanupOffsets allowed() {
+    return allowed;
+  }
+
+  @Override
+  public boolean mayHoldDeletedValues() {
+    return compaction != null && state.marks().cleanedOffset() < allowed.purgeBelow();
   }
 
   @Override
@@ -397,6 +441,20 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public void setAsideAfter(long index, long recoveryVersion, Consumer<Cut> done) {
+    settingAside = true;
+    compact(null);
+    cutter.setAsideAfter(this, index, recoveryVersion, done);
+  }
+
+  /** See {@link Cut#apply}. {@code segment} is null if the point is beyond all segments. */
+  void cutAt(@Nullable Segment segment, Segment.Point point) {
+    contents.discard(state.rewind(segment, point));
+    state.setSnapshot(Objects.requireNonNull(owner).snapshot());
+    durableIndex = Math.min(durableIndex, state.lastIndex());
+  }
+
+  @Override
   public void delete() {
     if (!deleted) {
       deleted = true;
@@ -414,10 +472,13 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   private void replaceState(Base base, long startOffset, Snapshot snapshot) {
-    contents.discard(state.allSegments());
+    List<Segment> old = state.allAndSuperseded();
     state.tail().dropThrough(Long.MAX_VALUE / 2); // Its memory will be released without asking.
     state = LogState.reset(state, base, startOffset, snapshot);
     sharedStartOffset = new AtomicLong(state.startOffset());
+    state.setSuperseded(old);
+    contents.discard(state.dropSuperseded());
+    allow(CleanupOffsets.NONE);
     lacksRetainedData = state.retained().isMissing();
     durableIndex = 0;
     durableIndexRose = false;

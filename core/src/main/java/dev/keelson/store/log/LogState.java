@@ -51,8 +51,15 @@ public final class LogState {
   private long unflushedBytes;
   private Retained retained = Retained.NONE;
   private long retainedBytes;
+
+  /**
+   * The segments that a reset has taken out of the log. They may be the last copy of their messages
+   * until the retained data has been copied from a peer, so their files stay until then.
+   */
+  private List<Segment> superseded = List.of();
+
   private @Nullable Segment damagedRetained;
-  private long copiedMillis = Long.MIN_VALUE;
+  private long cleaningToOffset;
 
   /** Counts each beginning and each end of a rebuild, so it is odd while one is under way. */
   private int rebuilds;
@@ -136,6 +143,25 @@ public final class LogState {
         : Stream.concat(retained.segments().stream(), segments.stream()).toList();
   }
 
+  public void setSuperseded(List<Segment> value) {
+    superseded = value;
+  }
+
+  /** Every segment whose file is kept for this log. */
+  List<Segment> allAndSuperseded() {
+    return Stream.concat(superseded.stream(), allSegments().stream()).toList();
+  }
+
+  /** Returns the superseded segments and forgets them, unless the retained data is missing. */
+  public List<Segment> dropSuperseded() {
+    if (retained.isMissing()) {
+      return List.of();
+    }
+    List<Segment> dropped = superseded;
+    superseded = List.of();
+    return dropped;
+  }
+
   public long startOffset() {
     if (retained.isMissing()) {
       return retained.missingFromOffset();
@@ -169,13 +195,20 @@ public final class LogState {
     damagedRetained = segment;
   }
 
-  /** When a peer last read this log for a rebuild. */
-  public long copiedMillis() {
-    return copiedMillis;
+  /**
+   * The offset that compaction is to reach next. It stays until it has been reached, so that a
+   * cleaner which must wait for the newest segment is not kept waiting by ever newer ones.
+   */
+  public long aimCleaningAt(long allowedOffset) {
+    if (cleaningToOffset <= marks().cleanedOffset() || cleaningToOffset > allowedOffset) {
+      cleaningToOffset = allowedOffset;
+    }
+    return Math.max(cleaningToOffset, marks().cleanedOffset());
   }
 
-  void setCopiedMillis(long nowMillis) {
-    copiedMillis = nowMillis;
+  /** Whether the segment is the newest of the Raft log, which alone may still grow. */
+  public boolean isLast(Segment segment) {
+    return !segments.isEmpty() && segments.getLast().serial() == segment.serial();
   }
 
   public boolean isRebuilding() {
@@ -324,7 +357,7 @@ public final class LogState {
    */
   public void flushed(Segment segment) {
     long added = segment.bytes();
-    if (!segments.isEmpty() && segments.getLast().serial() == segment.serial()) {
+    if (isLast(segment)) {
       added -= segments.removeLast().bytes();
     } else {
       sealed = false;
@@ -407,6 +440,23 @@ public final class LogState {
       segments.add(segment.endingAt(point, segment.writtenMillis()));
     }
     endAtSegments();
+  }
+
+  /**
+   * As {@link #cutAt}, but {@code segment} is null for a point in the tail. Returns the segments
+   * that this drops.
+   */
+  List<Segment> rewind(@Nullable Segment segment, Point point) {
+    List<Segment> dropped =
+        segments.stream().filter(other -> other.firstIndex() >= point.index()).toList();
+    baseSearch = null;
+    if (segment == null) {
+      truncateAfter(point.index() - 1);
+      commitIndex = Math.min(commitIndex, lastIndex());
+    } else {
+      cutAt(segment, point);
+    }
+    return dropped;
   }
 
   private void endAtSegments() {

@@ -10,6 +10,7 @@ import dev.keelson.raft.Entry;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
@@ -33,6 +34,9 @@ public final class WatchedLog implements StoredLog {
   private final ArrayDeque<Unsynced> unsynced = new ArrayDeque<>(2);
   private WrittenEntry last;
   private WrittenEntry durable;
+
+  /** Whether the log is being cut, and so is read for entries that a recovery has given up. */
+  private boolean isGivenUp;
 
   /** All that {@code log} holds so far must be durable. */
   WatchedLog(StoredLog log, Store store, SimNode node, Runnable onDelete) {
@@ -105,12 +109,16 @@ public final class WatchedLog implements StoredLog {
   @Override
   public void truncateAfter(long index) {
     node.trace(() -> history + " truncates after " + index);
+    forgetAfter(index);
+    log.truncateAfter(index);
+    node.reached(Moment.TRUNCATION, log.id());
+  }
+
+  private void forgetAfter(long index) {
     durable = durable().upTo(index);
     history.fsynced(member(), durable);
     last = last.upTo(index);
     unsynced.removeIf(write -> write.entry.index > index);
-    log.truncateAfter(index);
-    node.reached(Moment.TRUNCATION, log.id());
   }
 
   @Override
@@ -135,6 +143,49 @@ public final class WatchedLog implements StoredLog {
     unsynced.clear();
     unsynced.add(new Unsynced(store.appendedPosition(), start));
     node.reached(Moment.INSTALL, log.id());
+  }
+
+  @Override
+  public void setAsideAfter(long index, long recoveryVersion, Consumer<Cut> done) {
+    node.trace(() -> history + " sets aside what follows " + index);
+    log.setAsideAfter(index, recoveryVersion, cut -> done.accept(new WatchedCut(cut)));
+    isGivenUp = true;
+  }
+
+  private final class WatchedCut implements Cut {
+    private final Cut cut;
+
+    WatchedCut(Cut cut) {
+      this.cut = cut;
+    }
+
+    @Override
+    public long index() {
+      return cut.index();
+    }
+
+    @Override
+    public long offset() {
+      return cut.offset();
+    }
+
+    @Override
+    public boolean isStale() {
+      return cut.isStale();
+    }
+
+    @Override
+    public void apply(Runnable whenDurable) {
+      node.trace(() -> history + " is cut after " + index());
+      forgetAfter(index());
+      cut.apply(whenDurable);
+      if (log.lastIndex() != last.index
+          || log.endOffset() != last.endOffset
+          || offset() != last.endOffset) {
+        throw RECOVERY_YIELDS_A_PREFIX.broken(
+            "%s cuts %s beside %s".formatted(node, history, last));
+      }
+    }
   }
 
   @Override
@@ -205,7 +256,11 @@ public final class WatchedLog implements StoredLog {
           if (entry.term() == 0) {
             offset = history.compaction.checkBatch(offset, Payload.batch(entry.payload()));
           } else {
-            requireSound(entry, history.committedAt(entry.index()));
+            requireSound(
+                entry,
+                isGivenUp
+                    ? history.find(entry.index(), entry.term())
+                    : history.committedAt(entry.index()));
           }
         }
       }
@@ -233,6 +288,7 @@ public final class WatchedLog implements StoredLog {
   @Override
   public void setGeneration(long generation) {
     log.setGeneration(generation);
+    isGivenUp = false;
     history.fsynced(member(), durable());
     node.trace(() -> history + " is kept as " + MemberIds.describe(List.of(member())));
   }
@@ -330,14 +386,41 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
-  public void retain(long ageMillis, long bytes, long startOffset) {
+  public void retain(long ageMillis, long bytes) {
     // Wall clocks jump, so nothing can be demanded of a partition that is kept by age.
     if (ageMillis >= 0 && ageMillis < Simulation.MAX_CLOCK_ERROR_MILLIS) {
       history.answers.mayKeepOnly(0);
     } else if (bytes >= 0) {
       history.answers.mayKeepOnly(bytes);
     }
-    log.retain(ageMillis, bytes, startOffset);
+    log.retain(ageMillis, bytes);
+  }
+
+  @Override
+  public CleanupOffsets due() {
+    return log.due();
+  }
+
+  @Override
+  public long expiredOffset() {
+    return log.expiredOffset();
+  }
+
+  @Override
+  public void allow(CleanupOffsets offsets) {
+    node.trace(() -> history + " is allowed " + offsets);
+    history.settings.checkExpiry(offsets.startOffset(), node);
+    log.allow(offsets);
+  }
+
+  @Override
+  public CleanupOffsets allowed() {
+    return log.allowed();
+  }
+
+  @Override
+  public boolean mayHoldDeletedValues() {
+    return log.mayHoldDeletedValues();
   }
 
   @Override

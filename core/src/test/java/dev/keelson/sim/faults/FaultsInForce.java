@@ -53,7 +53,13 @@ public final class FaultsInForce {
     /**
      * The nodes to which the present process has been connected for {@code ACQUAINTED_AFTER_NANOS}.
      */
+    final BitSet reached = new BitSet();
+
+    /** The reached nodes that it has had a link to, or has had in its metadata for as long. */
     final BitSet heard = new BitSet();
+
+    /** When each other node was last missing from this node's metadata. */
+    final long[] unknownAtNanos = new long[SimAdmin.MAX_NODES + 1];
 
     boolean healthy;
     boolean remounted;
@@ -175,14 +181,27 @@ public final class FaultsInForce {
         boolean steady = machine.healthy && isHealthy(other) && areConnected(node, other);
         sinceNanos[other.id()] =
             steady ? Math.min(sinceNanos[other.id()], simulation.nanos()) : NEVER;
+        if (node.isRunning() && node.metadata().node(other.id()) == null) {
+          machine.unknownAtNanos[other.id()] = simulation.nanos();
+        }
         if (steadyForNanos(node, other) >= ACQUAINTED_AFTER_NANOS) {
-          machine.heard.set(other.id());
+          machine.reached.set(other.id());
+          if (knowsOf(node, other)) {
+            machine.heard.set(other.id());
+          }
         }
       }
       if (machine.remounted) {
         endRestartWait(node, machine);
       }
     }
+  }
+
+  /** A node cannot link to a newcomer until the newcomer's registration has reached it. */
+  private boolean knowsOf(SimNode node, SimNode other) {
+    return node.equals(other)
+        || node.isLinkedToProcess(other.processId())
+        || simulation.nanos() - of(node).unknownAtNanos[other.id()] >= ACQUAINTED_AFTER_NANOS;
   }
 
   private void observeNode(SimNode node) {
@@ -213,11 +232,13 @@ public final class FaultsInForce {
     }
     if (restarted) {
       machine.heard.clear();
+      machine.reached.clear();
       interrupted(node);
     }
     if (machine.tamperings != node.tamperings()) {
       machine.suspect = machine.incarnation;
       machine.heard.clear();
+      machine.reached.clear();
       interrupted(node);
     }
     machine.remounted |=
@@ -241,9 +262,11 @@ public final class FaultsInForce {
       return;
     }
     long waitNanos = simulation.setup.restartWaitNanos + ACQUAINTED_AFTER_NANOS;
+    if (machine.reached.cardinality() == simulation.nodes().size()) {
+      machine.suspect = null;
+    }
     if (machine.heard.cardinality() == simulation.nodes().size()) {
       machine.remounted = false;
-      machine.suspect = null;
     } else if (machine.suspect == null) {
       machine.remounted =
           simulation.nodes().stream()

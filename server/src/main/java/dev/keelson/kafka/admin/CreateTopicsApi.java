@@ -14,7 +14,6 @@ import dev.keelson.kafka.configs.ShownConfig;
 import dev.keelson.kafka.configs.TopicConfigs;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.Frames;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
@@ -39,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** Creates topics, all of one request with one command to the controller. */
 public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
   private static final int UNSET = -1;
+
+  /** Few, because a client can choose settings whose hash codes collide. */
+  private static final int MAX_SHARED_SHAPES = 16;
 
   private static final Refusal SIZE_AND_ASSIGNMENTS =
       new Refusal(
@@ -124,7 +126,6 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
 
   private void create(Call call, Collection<Wanted> wanted, boolean validateOnly) {
     var response = new CreateTopicsResponseData();
-    Frames.presize(response.topics(), wanted.size());
     List<NewTopic> topics = new ArrayList<>();
     List<CreatableTopicResult> answers = new ArrayList<>();
     for (Wanted one : wanted) {
@@ -146,11 +147,12 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
         call.actor(),
         new Command.CreateTopics(topics, validateOnly),
         result -> {
+          int defaultReplicas = Placer.defaultReplicas(cluster.metadata());
           var configs = new HashMap<Shape, List<CreatableTopicConfigs>>();
           for (int item = 0; item < answers.size(); item++) {
             Refusal refusal = TopicRefusals.onItem(result, item);
             if (refusal == null) {
-              describe(call, answers.get(item), topics.get(item), configs);
+              describe(call, answers.get(item), topics.get(item), defaultReplicas, configs);
             } else {
               refuse(answers.get(item), refusal);
             }
@@ -195,17 +197,19 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
       Call call,
       CreatableTopicResult answer,
       NewTopic asked,
+      int defaultReplicas,
       Map<Shape, List<CreatableTopicConfigs>> configs) {
     Topic topic = cluster.metadata().topic(asked.name());
-    int replicas = asked.replicas();
+    int replicas = asked.replicasGiven(defaultReplicas);
     if (topic != null) {
       answer.setTopicId(Routing.idOf(topic));
       replicas = topic.fewestReplicas(cluster.metadata()::placement);
-    } else if (replicas == NewTopic.DEFAULT_REPLICAS) {
-      replicas = Placer.defaultReplicas(cluster.metadata());
     }
     answer.setNumPartitions(asked.partitions()).setReplicationFactor((short) replicas);
     if (call.may(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, asked.name())) {
+      if (configs.size() > MAX_SHARED_SHAPES) {
+        configs.clear();
+      }
       answer.setConfigs(
           configs.computeIfAbsent(new Shape(asked.settings(), replicas), Shape::configs));
     } else {

@@ -159,7 +159,7 @@ public final class Call {
   }
 
   /** Whether the API runs on the connection's own loop. */
-  private boolean isOnConnection() {
+  boolean isOnConnection() {
     return api == ApiKeys.PRODUCE || api == ApiKeys.FETCH;
   }
 
@@ -170,6 +170,10 @@ public final class Call {
     } else {
       connection.socket().post(task);
     }
+  }
+
+  KafkaConnection connection() {
+    return connection;
   }
 
   ApiKeys api() {
@@ -215,6 +219,11 @@ public final class Call {
   /** The one place where requests are authorized. */
   public boolean may(AclOperation operation, ResourceType type, String name) {
     return connection.shared.dispatcher.authorizer().allows(client(), operation, type, name);
+  }
+
+  /** The client, as the controller and the audit log know it. {@code node} is this node. */
+  public Actor actorAt(int node) {
+    return client().actorAt(node, !mayOnCluster(AclOperation.ALTER));
   }
 
   public void audit(Actor actor, Auditor auditor) {

@@ -1,5 +1,8 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.cluster.Cluster;
+import dev.keelson.kafka.budget.HeavyRequests;
+import dev.keelson.loop.Loop;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -25,14 +28,14 @@ public final class Dispatcher {
       return version >= signature.oldestVersion() && version <= signature.newestVersion();
     }
 
-    boolean start(Call call, ByteBuffer frame) throws BadRequestException {
+    boolean start(Call call, MeteredReader in) throws BadRequestException {
       short version = call.version();
-      var in = new MeteredReader(signature.key(), frame, call.maxWeightBytes());
       var header = new RequestHeaderData();
       R request;
       try {
         header.read(in, signature.key().requestHeaderVersion(version));
         request = signature.decoder().decode(in, version);
+        in.weigh(api.extraWeightBytes(request));
       } catch (RuntimeException e) {
         throw new BadRequestException("malformed " + signature.key().name + " request: " + e);
       }
@@ -55,8 +58,18 @@ public final class Dispatcher {
   /** The APIs that are served. {@link ApiKeys#forId} looks in a hash table. */
   private final @Nullable ApiKeys[] keysById = new ApiKeys[Byte.MAX_VALUE + 1];
 
+  private final FieldLimits fieldLimits;
+
+  /** It belongs to the control loop, where all requests but Produce and Fetch start. */
+  private final HeavyRequests heavyRequests;
+
   private KafkaAuthorizer authorizer = KafkaAuthorizer.OPEN;
   private final AtomicLong failures = new AtomicLong();
+
+  public Dispatcher(Loop control, Cluster cluster) {
+    fieldLimits = new FieldLimits(cluster, this::authorizer);
+    heavyRequests = new HeavyRequests(control);
+  }
 
   public <R> void register(Api<R> api) {
     Api.Signature<R> signature = api.signature();
@@ -99,8 +112,8 @@ public final class Dispatcher {
   }
 
   /**
-   * Starts an admitted request, unless it must wait for memory. Then what was decoded is thrown
-   * away, so that the node holds at most one request that has not been charged for.
+   * Starts an admitted request, unless it must wait for its turn or for memory. What was decoded is
+   * then thrown away, so that the node holds at most one request that has not been charged for.
    *
    * @param frame all that follows the length
    */
@@ -109,11 +122,26 @@ public final class Dispatcher {
     Served<?> served = apis.get(api);
     short version = call.version();
     if (served != null && served.takes(version)) {
-      return served.start(call, frame);
+      return start(call, served, frame);
     } else if (served != null && served.api().refuseVersion(call)) {
       return true;
     } else {
       throw new BadRequestException(api.name + " version " + version + " is not supported");
+    }
+  }
+
+  private boolean start(Call call, Served<?> served, ByteBuffer frame) throws BadRequestException {
+    ClientContext client = call.client();
+    var in = new MeteredReader(call.api(), frame, call.maxWeightBytes(), fieldLimits, client);
+    if (call.isOnConnection()) {
+      return served.start(call, in);
+    } else if (!heavyRequests.mayStart(client.user(), frame.remaining(), call.connection())) {
+      return false;
+    }
+    try {
+      return served.start(call, in);
+    } finally {
+      heavyRequests.charge(client.user(), in.weightBytes());
     }
   }
 

@@ -6,6 +6,7 @@ import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.Slices;
 import dev.keelson.partition.Partitions;
 import io.netty.util.AttributeKey;
 import java.util.ArrayList;
@@ -142,7 +143,7 @@ public final class MetadataWaiters {
     private void runTasks() {
       List<Runnable> due = tasks;
       tasks = new ArrayList<>();
-      due.forEach(Runnable::run);
+      Slices.forEach(loop, due, Runnable::run, () -> {});
     }
   }
 }

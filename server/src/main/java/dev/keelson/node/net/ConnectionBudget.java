@@ -22,7 +22,7 @@ public final class ConnectionBudget {
   private final long ordinaryBytes;
   private final SequencedSet<Account> holders = new LinkedHashSet<>();
   private final SequencedSet<Account> largeHolders = new LinkedHashSet<>();
-
+  private final DecodeTurns turns = new DecodeTurns();
   private long evictions;
 
   ConnectionBudget(HeapAccount.Share share, long ordinaryBytes) {
@@ -136,6 +136,11 @@ public final class ConnectionBudget {
         budget.record(this, bytes - moreBytes, bytes);
         budget.evictWhileOver();
       }
+    }
+
+    /** The turns that this class of connections shares. Null if nothing is charged. */
+    @Nullable DecodeTurns turns() {
+      return budget == null ? null : budget.turns;
     }
 
     boolean isCharged() {

@@ -78,7 +78,7 @@ paths:
             application/problem+json:
               schema: {$ref: "#/components/schemas/Problem"}
         "422":
-          description: "A stored message unpacks to more than 8 MiB, or has more than 10,000 headers. `next` follows its batch."
+          description: "A stored message unpacks to more than 8 MiB, has more than 10,000 headers, or is malformed. `next` follows its batch."
           content: *problem
         default: {$ref: "#/components/responses/Problem"}
 
@@ -892,6 +892,7 @@ components:
             type: object
             properties:
               name: {type: string}
+              nameBase64: *base64
               value: {type: [string, "null"]}
               valueBase64: *base64
     Page:
@@ -907,7 +908,7 @@ components:
       additionalProperties: false
       properties:
         partitions: {type: integer, minimum: 1, default: 1}
-        replicas: {type: integer, minimum: 1, maximum: 7, description: "The default is 3, or as many as there are nodes."}
+        replicas: {type: integer, minimum: 1, maximum: 7, description: "The default is 3, or as many as there are nodes. Where there are three nodes, 2 gets 3."}
         retentionMillis: {type: integer, minimum: -1, default: 604800000, description: -1 is no limit.}
         retentionBytes: {type: integer, minimum: -1, default: -1, description: For each partition.}
         maxMessageBytes: {type: integer, minimum: 1, maximum: 8388608, default: 1048588, description: Of a batch as stored.}
@@ -1072,6 +1073,18 @@ components:
             stuck: *stuck
             misplaced: {type: integer, description: Partitions that could be spread over the racks better than they are.}
             exposedToRackLoss: {type: integer, description: Partitions that would lose their majority with one rack.}
+        exposedToNodeLoss:
+          type: object
+          description: The streams that have a partition with fewer than three replicas.
+          properties:
+            total: {type: integer}
+            names: {type: array, items: {type: string}, description: The first 100.}
+        room:
+          type: object
+          description: How much is in use. From 80%, only administrators can add streams or partitions.
+          properties:
+            metadataPercent: {type: integer}
+            replicasPercent: {type: integer, description: Of the replicas that the nodes can run.}
         traffic: {$ref: "#/components/schemas/Traffic"}
         nodes:
           type: array

@@ -1,10 +1,14 @@
 package dev.keelson.bench.load;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.bench.audit.RecentAcks;
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.Target;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
  * A consumer of several streams. It has a {@link Fetcher} for each broker, and gives its position
@@ -28,12 +32,22 @@ final class LoadConsumer {
   private final Map<ConsumerPosition, Object> relocations = new HashMap<>();
   private final Map<Broker, Fetcher> fetchers = new HashMap<>();
 
-  LoadConsumer(ClientLoop loop, LeaderLookup leaders, List<Target> targets, Mode mode) {
+  LoadConsumer(
+      ClientLoop loop,
+      LeaderLookup leaders,
+      List<Target> targets,
+      Map<Integer, RecentAcks> recentAcks,
+      Mode mode) {
     this.loop = loop;
     this.leaders = leaders;
     this.mode = mode;
     this.positions =
-        targets.stream().map(t -> new ConsumerPosition(loop, t, mode == Mode.LIVE)).toList();
+        targets.stream()
+            .map(
+                t ->
+                    new ConsumerPosition(
+                        loop, t, requireNonNull(recentAcks.get(t.index())), mode == Mode.LIVE))
+            .toList();
   }
 
   void start() {
@@ -79,6 +93,14 @@ final class LoadConsumer {
           }
         });
     loop.after(loop.backOffNanos(0), resume);
+  }
+
+  /** Asks the stream's leader where the stream ends, which tells a loss from a stall. */
+  void askForEnd(ConsumerPosition position) {
+    Fetcher fetcher = fetchers.get(position.leader().broker());
+    if (fetcher != null) {
+      fetcher.listOffset(position, ListOffsetsRequest.LATEST_TIMESTAMP, position::endsAt);
+    }
   }
 
   void forget(Broker broker) {

@@ -21,15 +21,20 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two producers take turns on an honest stream. Each test then plants one fault in it. */
 class AuditTest {
   private static final int STREAM = 7;
   private static final long START = 1000;
   private static final int MESSAGES = 100;
+  private static final long KEPT_MILLIS = 5000;
+  private static final long OLD_ENOUGH_NANOS = 6_000_000_000L;
 
   private final Payloads payloads = new Payloads(42, Sizes.USUAL);
   private final Findings findings = new Findings();
+  private final RecentAcks recentAcks = new RecentAcks(KEPT_MILLIS);
   private final Audit audit =
       new Audit(
           new Target(
@@ -39,9 +44,11 @@ class AuditTest {
               List.of(1),
               new KnownLeader(new Broker(1, "", 0), 0),
               START,
+              KEPT_MILLIS,
               1,
               2),
           payloads,
+          recentAcks,
           findings);
   private final List<byte[]> log = new ArrayList<>();
   private final List<AckedOffsets> acked = Arrays.asList(AckedOffsets.NONE, AckedOffsets.NONE);
@@ -71,6 +78,90 @@ class AuditTest {
   void lostTail() {
     log.subList(MESSAGES - 3, MESSAGES).clear();
     assertThat(readAll()).isEqualTo(Map.of(LOST, 3L));
+  }
+
+  @Test
+  void consumerThatStalledHasLostNothing() {
+    readUpTo(40);
+    assertThat(finish()).isEmpty();
+    assertThat(findings.stalledUnread()).isEqualTo(60);
+  }
+
+  @Test
+  void leaderThatAnswersNothingHasLostNothing() {
+    readUpTo(40);
+    audit.finish(acked);
+    assertThat(findings.violations()).isEmpty();
+    assertThat(findings.stalledUnread()).isEqualTo(60);
+  }
+
+  @Test
+  void lostTailIsFoundThoughTheConsumerStalled() {
+    log.removeLast();
+    readUpTo(40);
+    assertThat(finish()).containsOnlyKeys(LOST);
+  }
+
+  @Test
+  void lastMessageReplacedByAnotherProducersIsLostWhateverTheLeaderSays() {
+    log.set(MESSAGES - 1, message(STREAM, 0, MESSAGES / 2));
+    readUpTo(MESSAGES);
+    audit.finish(acked);
+    assertThat(findings.violations()).isEqualTo(Map.of(LOST, 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {41, 70, MESSAGES - 1, MESSAGES})
+  void consumerThatFellBehindTheRetentionHasLostNothing(int start) {
+    readUpTo(40);
+    audit.startsAt(START + start, OLD_ENOUGH_NANOS);
+    assertThat(readAll()).isEmpty();
+    assertThat(findings.expiredUnread()).isEqualTo(start - 40);
+    assertThat(findings.stalledUnread()).isZero();
+  }
+
+  @Test
+  void messagesTakenBeforeTheirTimeAreLost() {
+    readUpTo(40);
+    audit.startsAt(START + 70, OLD_ENOUGH_NANOS / 2);
+    assertThat(readAll()).isEqualTo(Map.of(LOST, 30L));
+  }
+
+  @Test
+  void youngMessagesThatGoWithOldOnesAreLost() {
+    // One message every 200 ms, of which the last 24 are younger than the retention.
+    for (int i = 0; i < MESSAGES; i++) {
+      recentAcks.add(START + i, i * 200_000_000L);
+    }
+    audit.startsAt(START + 90, MESSAGES * 200_000_000L);
+    assertThat(readAll()).isEqualTo(Map.of(LOST, 14L));
+    assertThat(findings.expiredUnread()).isEqualTo(76);
+  }
+
+  @Test
+  void lossThatWasReadPastIsNotHiddenByALaterExpiry() {
+    log.set(MESSAGES - 1, message(STREAM, 0, MESSAGES / 2));
+    acknowledge(0, START + MESSAGES - 1);
+    acknowledge(0, START + MESSAGES);
+    readUpTo(MESSAGES);
+    audit.startsAt(START + MESSAGES + 1, OLD_ENOUGH_NANOS);
+    audit.finish(acked);
+    assertThat(findings.violations()).isEqualTo(Map.of(LOST, 1L));
+  }
+
+  @Test
+  void lossJustAfterWhatExpiredIsFound() {
+    log.remove(40);
+    audit.startsAt(START + 40, OLD_ENOUGH_NANOS);
+    assertThat(readAll()).isEqualTo(Map.of(LOST, 1L));
+  }
+
+  @Test
+  void faultsAfterWhatExpiredAreStillFound() {
+    audit.startsAt(START + 40, OLD_ENOUGH_NANOS);
+    log.remove(60);
+    log.removeLast();
+    assertThat(readAll()).containsOnlyKeys(OUT_OF_ORDER, LOST);
   }
 
   @Test
@@ -146,9 +237,18 @@ class AuditTest {
   }
 
   private Map<Violation, Long> readAll() {
-    for (int i = 0; i < log.size(); i++) {
+    readUpTo(log.size());
+    return finish();
+  }
+
+  private void readUpTo(int end) {
+    for (int i = (int) (audit.nextOffset() - START); i < end; i++) {
       audit.read(START + i, ByteBuffer.wrap(log.get(i)));
     }
+  }
+
+  private Map<Violation, Long> finish() {
+    audit.endsAt(START + log.size());
     audit.finish(acked);
     return findings.violations();
   }
