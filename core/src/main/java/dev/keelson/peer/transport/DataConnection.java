@@ -55,6 +55,10 @@ final class DataConnection {
     channel.moveTo(reader);
   }
 
+  ShardLoop reader() {
+    return reader;
+  }
+
   FrameChannel channel() {
     return channel;
   }
@@ -154,7 +158,7 @@ final class DataConnection {
     }
     return FrameBuilder.service(frame, message)
         .handlerOf(
-            loops,
+            reader,
             frame,
             message + FrameBuilder.MESSAGE_HEADER_BYTES,
             FrameBuilder.length(frame, message));

@@ -1,4 +1,6 @@
 package dev.keelson.peer.transport;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -44,6 +46,7 @@ final class Link {
   private final AtomicLong heardAtNanos = new AtomicLong();
   private final AtomicLong longestSilenceNanos = new AtomicLong();
   private final AtomicLong longestOverrunNanos = new AtomicLong();
+  private final Queue<Long> pingsAnsweredAtNanos = new ConcurrentLinkedQueue<>();
 
   Link(
       Loop loop,
@@ -108,16 +111,24 @@ final class Link {
     if (usedAtNanos > 0) {
       peer.used(usedAtNanos);
     }
-    excuseLargeFrame();
+        takePingAnswers();
   }
 
   void noteDurablePosition() {
     progress.onDurablePosition(data.durablePosition());
   }
 
-  void excuseLargeFrame() {
+/** Called on the shard that reads. */
+  void onPingAnswered() {
+    pingsAnsweredAtNanos.add(loop.nanos());
+  }
+
+  private void takePingAnswers() {
     if (data.takeLargeFrame()) {
       peer.roundTrips().excuseUnanswered();
+    }
+    for (Long atNanos; (atNanos = pingsAnsweredAtNanos.poll()) != null; ) {
+      peer.roundTrips().onAnswer(atNanos);
     }
   }
 

@@ -100,7 +100,7 @@ public final class LinkManager implements Relays.Dialer {
     rpcs = loop.loops().each(owner -> new PeerRpc(owner, table.self(), this));
     rpc = rpcs.of(loop);
     relays = new Relays(loop, table, this, rpc);
-    pinger = new Pinger(loop, table, rpc, tickNanos);
+    pinger = new Pinger(loop, table, rpcs, tickNanos);
     rpc.respond(
         Service.PROBE, ByteBuffer::remaining, (_, _, reply) -> reply.accept(largeMessage()));
   }

@@ -270,7 +270,7 @@ public final class PeerRpc {
     }
   }
 
-  private boolean isCurrent(Link link) {
+  boolean isCurrent(Link link) {
     return link == paths.link(link.hello().node());
   }
 

@@ -1,4 +1,5 @@
 package dev.keelson.peer.transport;
+import dev.keelson.loop.PerLoop;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.health.Lateness;
@@ -16,6 +17,9 @@ import java.util.Objects;
  * ping at each tick, which usually shares a packet with the data. An idle one gets none, and is
  * measured by its heartbeats. Each ping also says when the next will come, so that silence is
  * noticed sooner on a busy link.
+ *
+ * <p>The control loop decides when to ping. The shard that reads the link sends, answers and times
+ * the pings, so that none of them wakes another thread.
  */
 public final class Pinger {
 
@@ -31,7 +35,7 @@ public final class Pinger {
 
   private final Loop loop;
   private final PeerTable table;
-  private final PeerRpc rpc;
+  private final PerLoop<PeerRpc> rpcs;
   private final long tickNanos;
   private Map<Link, Use> uses = new HashMap<>();
   private List<RoundTrips> measured = List.of();
@@ -43,12 +47,14 @@ public final class Pinger {
     boolean promisedNextTick;
   }
 
-  Pinger(Loop loop, PeerTable table, PeerRpc rpc, long tickNanos) {
+  Pinger(Loop loop, PeerTable table, PerLoop<PeerRpc> rpcs, long tickNanos) {
     this.loop = loop;
     this.table = table;
-    this.rpc = rpc;
+    this.rpcs = rpcs;
     this.tickNanos = tickNanos;
-    rpc.receive(Service.PING, ByteBuffer::getLong, this::receive);
+    for (PeerRpc rpc : rpcs.all()) {
+      rpc.receive(Service.PING, ByteBuffer::getLong, (from, gap) -> receive(rpc, from, gap));
+    }
   }
 
   /** The round trips to the peers that are linked and pinged. */
@@ -96,26 +102,28 @@ public final class Pinger {
     boolean often = peer.isKept() && ticks < use.idleFromTick;
     if ((often || use.promisedNextTick) && peer.roundTrips().trySend(loop.nanos())) {
       use.promisedNextTick = often;
-      send(peer.node(), often ? tickNanos : Link.HEARTBEAT_NANOS);
+      long gapNanos = often ? tickNanos : Link.HEARTBEAT_NANOS;
+      Loop reader = link.data().reader();
+      reader.execute(() -> send(rpcs.of(reader), link, gapNanos));
     }
     if (bytes > BULK_BYTES_PER_TICK) {
       peer.roundTrips().onBulkTick(silenceNanos);
     }
   }
 
-  /** A ping is the time within which its sender will be heard again. */
-  private void receive(int from, long gapNanos) {
-    Peer peer = table.peer(from);
+private static void receive(PeerRpc rpc, int from, long gapNanos) {
+    Link link = Objects.requireNonNull(rpc.paths().link(from));
     if (gapNanos < 0) {
-      Objects.requireNonNull(peer.link()).excuseLargeFrame();
-      peer.roundTrips().onAnswer(loop.nanos());
+      link.onPingAnswered();
     } else {
-      Objects.requireNonNull(peer.link()).expectWithin(gapNanos);
-      send(from, ANSWER);
+      link.expectWithin(gapNanos);
+      send(rpc, link, ANSWER);
     }
   }
 
-  private void send(int node, long value) {
-    rpc.compose(node, Service.PING, Long.BYTES).putLong(value);
+private static void send(PeerRpc rpc, Link link, long value) {
+    if (rpc.isCurrent(link)) {
+      rpc.compose(link.hello().node(), Service.PING, Long.BYTES).putLong(value);
+    }
   }
 }

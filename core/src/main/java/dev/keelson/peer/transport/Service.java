@@ -39,9 +39,10 @@ public enum Service {
   }
 
   /** The loop that handles a message. One that is too short goes to a shard, which rejects it. */
-  Loop handlerOf(Loops loops, ByteBuffer frame, int position, int length) {
+  Loop handlerOf(Loop reader, ByteBuffer frame, int position, int length) {
+ Loops loops = reader.loops();
     if (partitionIdAt < 0) {
-      return loops.control();
+      return this == PING ? reader : loops.control();
     }
     return loops.shardOf(
         length < partitionIdAt + Long.BYTES ? 0 : frame.getLong(position + partitionIdAt));

@@ -9,7 +9,7 @@ final class ThreadCount {
   private static final double SPLIT_ABOVE = 0.7;
 
   /** Threads are merged only when the rest would be this idle, and have been for a while. */
-  private static final double MERGE_BELOW = 0.5;
+  private static final double MERGE_BELOW = 0.6;
 
   private static final int PERIODS_BEFORE_MERGING = 30;
 
