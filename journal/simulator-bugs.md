@@ -108,6 +108,9 @@ Each test was seen to fail without its fix. Each seed passes at d45f545 with onl
 and 26 do, so they were also tried switched on only for the failing moment. The replica of 13600 was then rebuilt 0.24 s after the thaw, and 73032 had a leader 0.53 s after the link.
 With 27 fixed, 66562 passed by luck: a late answer got through. Only its trace showed 28.
 
+The fix for 25 at first made the closing of an idle link look like a loss, since a node closed the link before its heartbeats had said that it was done with it. The probes
+that followed kept other idle links open, whose closing set off more, for about 40 s among 24 nodes. A node now closes a link only after such a heartbeat (`HealthyMajorityTest`).
+
 We first read 60496 and 66562 as the same bug as 43621, because links stalled one after another in all three. In those two no large packet was to blame, and a probe could not have helped.
 
 **In 97490 the check was wrong.** It took a remounted node to have heard every node that was in reach for 3 s. But node 6 was new, and could not register while the controller had no leader, so

@@ -68,6 +68,28 @@ class HealthyMajorityTest {
     assertThat(leader.core().peers().up()).isEmpty();
   }
 
+  /** A probe is a use of each link that it crosses, so it would keep other idle links open. */
+  @Test
+  void closingAnIdleLinkSetsOffNoProbe() {
+    cluster = Simulation.ofNodes(16).withStream("scans").withStream("parcels");
+    cluster.runFor(seconds(15));
+    int keptLinks = links();
+    for (SimNode node : cluster.nodes()) {
+      cluster.publish(node, "scans", "forwarded");
+      cluster.publish(node, "parcels", "forwarded");
+      cluster.runFor(millis(300));
+    }
+    assertThat(links()).isGreaterThan(keptLinks);
+
+    cluster.runFor(seconds(11));
+
+    assertThat(links()).isEqualTo(keptLinks);
+  }
+
+  private int links() {
+    return cluster.nodes().stream().mapToInt(node -> node.core().peers().up().size()).sum();
+  }
+
   @Test
   void electionThatHasLongGoneUnansweredEndsAsSoonAsAVoterIsLinked() {
     SimNode leader = cluster.leaderOf("scans");

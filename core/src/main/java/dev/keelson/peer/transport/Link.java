@@ -61,6 +61,7 @@ final class Link implements FrameBuilder.Reader {
   private final Owner owner;
   private final PeerProgress progress;
   private Heartbeat latest;
+  private boolean saidWanted = true;
   private long echoOffsetNanos;
   private final SilenceTimeout silenceTimeout;
   private long promisedGapNanos = HEARTBEAT_NANOS;
@@ -137,7 +138,13 @@ final class Link implements FrameBuilder.Reader {
     return sendLimit - sentBytes;
   }
 
+  /** Whether both ends have said that they do not want the link, so that its end alarms neither. */
+  boolean mayClose() {
+    return !saidWanted && !latest.wanted();
+  }
+
   void send(Heartbeat heartbeat) {
+    saidWanted = heartbeat.wanted();
     control.send(heartbeat.encode());
   }
 

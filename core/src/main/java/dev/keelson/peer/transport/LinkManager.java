@@ -246,7 +246,7 @@ public final class LinkManager {
             node);
         handshaker.requireLargeFrameTrials(node);
         drop(peer);
-      } else if (!wanted && !link.lastHeartbeat().wanted()) {
+      } else if (!wanted && link.mayClose()) {
         drop(peer);
       }
     } else if (peer.unsentBytes() > 0
