@@ -41,6 +41,9 @@ A publish must be exactly one frame of its codec. Kafka's Java client reads only
 nodes did, so a batch that the nodes now survive could still stop every consumer. A batch that is already in a log may have any number, so that its partition
 is served and compacted.
 
+Nor may a published Zstandard frame be 64 KiB longer than the content that it declares. The library does not check the window of a frame that it is given whole,
+so a frame of 150 KB that asked for 256 MiB passed here, and failed in Java's consumer, which reads 128 KiB at a time.
+
 As a last defence, anything that is thrown while a batch is filtered or rendered ends only that pass or that request.
 
 ## What it costs

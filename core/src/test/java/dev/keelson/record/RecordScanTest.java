@@ -2,6 +2,7 @@ package dev.keelson.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
 
 import com.sun.management.ThreadMXBean;
 import dev.keelson.record.decode.RecordReader;
@@ -71,6 +72,22 @@ class RecordScanTest {
 
     assertThat(RecordBatches.view(batch)).hasSize(2);
     assertThat(RecordScan.of(batch)).isInstanceOf(RecordScan.Sound.class);
+  }
+
+  /** The frame asks for a window of 256 MiB, and begins with 150 KB of empty blocks. */
+  @Test
+  void paddedZstandardFrameThatJavasConsumerCannotReadIsRefused() {
+    byte[] records = CraftedBatches.records();
+    ByteBuffer batch =
+        CraftedBatches.of(
+            CompressionType.ZSTD,
+            CraftedBatches.hex("28b52ffd8090%02x000000".formatted(records.length)),
+            new byte[150_000],
+            CraftedBatches.hex("%02x0000".formatted(records.length << 3 | 1)),
+            records);
+
+    assertThatException().isThrownBy(() -> RecordBatches.view(batch).iterator());
+    assertThat(RecordScan.of(batch)).isInstanceOf(RecordScan.Unsound.class);
   }
 
   @Test

@@ -17,6 +17,13 @@ final class ZstdFrames extends Unpacker {
   private static final int CHECKSUM_FLAG = 0x04;
   private static final int REPEATED_BYTE_BLOCK = 1;
 
+  /**
+   * The library skips some checks when it has all of a frame at once, and room for all its content.
+   * Java's consumer gives it 128 KiB at a time, so it could refuse a short content in a long frame
+   * that passed here.
+   */
+  private static final int MAX_PADDING_BYTES = 64 << 10;
+
   private final ZstdBufferDecompressingStreamNoFinalizer stream;
 
   ZstdFrames(ByteBuffer in, DecodeLimits limits) throws IOException {
@@ -43,7 +50,8 @@ final class ZstdFrames extends Unpacker {
     int dictionaryIdBytes = (1 << (flags & 3)) >> 1;
     take(dictionaryIdBytes);
     int sizeFlag = flags >> 6;
-    long contentBytes = takeNumber(sizeFlag > 0 || singleSegment ? 1 << sizeFlag : 0);
+    boolean declaresSize = sizeFlag > 0 || singleSegment;
+    long contentBytes = takeNumber(declaresSize ? 1 << sizeFlag : 0);
 
     long block;
     do {
@@ -51,6 +59,9 @@ final class ZstdFrames extends Unpacker {
       take((block >> 1 & 3) == REPEATED_BYTE_BLOCK ? 1 : (int) (block >> 3));
     } while ((block & 1) == 0);
     take((flags & CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES);
+    if (declaresSize && in.position() - MAX_PADDING_BYTES > contentBytes) {
+      limits.refuseInPublish("a Zstandard frame is far longer than its content");
+    }
 
     if (singleSegment) {
       return contentBytes < 0 ? Long.MAX_VALUE : contentBytes;
