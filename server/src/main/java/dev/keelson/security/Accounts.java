@@ -85,6 +85,13 @@ public final class Accounts {
     return account != null && (isAdministrator(user) || account.allows(operation, type, name));
   }
 
+  /** Whether a rule lets the user create or configure a topic, whatever its name. */
+  public boolean managesSomeTopic(String user) {
+    Account account = account(user);
+    return account != null
+        && (account.own().managesSomeTopic() || account.everyones().managesSomeTopic());
+  }
+
   /** The topics that a user may describe under the present rules. Any thread may use the test. */
   public Predicate<String> topicsVisibleTo(String user) {
     Account account = account(user);

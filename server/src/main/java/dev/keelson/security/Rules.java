@@ -27,6 +27,7 @@ final class Rules {
   private final Map<String, List<AclBinding>> byExactName = new HashMap<>();
   private final List<AclBinding> byPrefix = new ArrayList<>();
   private final boolean writesSomeTopic;
+  private final boolean managesSomeTopic;
 
   Rules(List<AclBinding> rules) {
     for (AclBinding rule : rules) {
@@ -36,9 +37,18 @@ final class Rules {
         byExactName.computeIfAbsent(rule.pattern().name(), _ -> new ArrayList<>(1)).add(rule);
       }
     }
-    writesSomeTopic =
-        rules.stream()
-            .anyMatch(r -> say(r, AclOperation.WRITE, ResourceType.TOPIC) == Ruling.ALLOW);
+    writesSomeTopic = allowOnSomeTopic(rules, AclOperation.WRITE);
+    managesSomeTopic =
+        allowOnSomeTopic(rules, AclOperation.CREATE)
+            || allowOnSomeTopic(rules, AclOperation.ALTER_CONFIGS);
+  }
+
+  private static boolean allowOnSomeTopic(List<AclBinding> rules, AclOperation operation) {
+    return rules.stream().anyMatch(r -> say(r, operation, ResourceType.TOPIC) == Ruling.ALLOW);
+  }
+
+  boolean managesSomeTopic() {
+    return managesSomeTopic;
   }
 
   Ruling on(AclOperation operation, ResourceType type, String name) {

@@ -38,7 +38,10 @@ record FieldLimits(Cluster cluster, Supplier<KafkaAuthorizer> authorizer) {
   }
 
   private int workOut(ClientContext client) {
-    if (mayOnCluster(client, AclOperation.CREATE) || mayOnCluster(client, AclOperation.ALTER)) {
+    // These name things that do not exist yet, or dozens of settings for each topic.
+    if (authorizer.get().managesSomeTopic(client)
+        || mayOnCluster(client, AclOperation.CREATE)
+        || mayOnCluster(client, AclOperation.ALTER)) {
       return Integer.MAX_VALUE;
     }
     boolean seesAll = mayOnCluster(client, AclOperation.DESCRIBE);

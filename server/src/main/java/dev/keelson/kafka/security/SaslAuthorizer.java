@@ -57,6 +57,11 @@ public record SaslAuthorizer(Accounts accounts) implements KafkaAuthorizer {
     return accounts.allows(client.user(), operation, type, name);
   }
 
+  @Override
+  public boolean managesSomeTopic(ClientContext client) {
+    return accounts.managesSomeTopic(client.user());
+  }
+
   private static boolean isWithinSignInLimits(SaslSession session, int frameBytes) {
     return frameBytes <= MAX_UNAUTHENTICATED_REQUEST_BYTES
         && session.countAdmissionCheck() <= MAX_ADMISSION_CHECKS;
