@@ -6,6 +6,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.partition.ReplicaStatus;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,10 +82,19 @@ public final class DescribeLogDirsApi implements Api<DescribeLogDirsRequestData>
             .setLogDir(folder.path())
             .setTotalBytes(Math.max(folder.totalBytes(), freeBytes))
             .setUsableBytes(freeBytes);
+    // The request's own find would compare a topic with every name that has the same hash code.
+    Map<String, List<Integer>> asked = new HashMap<>();
+    if (request.topics() != null) {
+      request.topics().forEach(topic -> asked.putIfAbsent(topic.topic(), topic.partitions()));
+    }
     Function<Topic, IntSupplier> step =
         topic ->
             () -> {
-              DescribeLogDirsTopic described = describe(topic, request, sizes);
+              IntPredicate isWanted =
+                  request.topics() == null
+                      ? _ -> true
+                      : new HashSet<>(asked.getOrDefault(topic.name(), List.of()))::contains;
+              DescribeLogDirsTopic described = describe(topic, isWanted, sizes);
               if (!described.partitions().isEmpty()) {
                 directory.topics().add(described);
               }
@@ -96,12 +106,7 @@ public final class DescribeLogDirsApi implements Api<DescribeLogDirsRequestData>
   }
 
   private static DescribeLogDirsTopic describe(
-      Topic topic, DescribeLogDirsRequestData request, Long2LongHashMap sizes) {
-    IntPredicate isWanted = _ -> true;
-    if (request.topics() != null) {
-      var asked = request.topics().find(topic.name());
-      isWanted = new HashSet<>(asked == null ? List.of() : asked.partitions())::contains;
-    }
+      Topic topic, IntPredicate isWanted, Long2LongHashMap sizes) {
     var described = new DescribeLogDirsTopic().setName(topic.name());
     for (int index = 0; index < topic.partitions(); index++) {
       long sizeBytes = sizes.get(topic.partitionId(index));
