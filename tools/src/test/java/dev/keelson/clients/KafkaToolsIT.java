@@ -3,9 +3,13 @@ package dev.keelson.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.local.LocalCluster;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -109,7 +113,7 @@ class KafkaToolsIT {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of("-cp", stockClassPath()));
     command.add("org.apache.kafka.tools." + tool);
     command.addAll(List.of("--bootstrap-server", servers));
     command.addAll(List.of(options.split(" ")));
@@ -117,5 +121,12 @@ class KafkaToolsIT {
     // Some tools report a failure, and exit with 0 all the same.
     assertThat(output).doesNotContain("Exception", "ERROR");
     return output;
+  }
+
+  /** Puts kafka-clients first, since Keelson replaces one of its classes. */
+  private static String stockClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+        .sorted(Comparator.comparing(entry -> !entry.contains("kafka-clients")))
+        .collect(Collectors.joining(File.pathSeparator));
   }
 }
