@@ -34,13 +34,18 @@ The test does not see these, since the work is inside the JDK or needs several r
 | **Replace the table's class with a list of the same name** | Chosen. It is one class of about a hundred lines, and removed the checks for repeats and the presizing. |
 
 The price is that the order of the class path matters. The node puts its own jars first, and refuses to start if it has Kafka's class. An upgrade of kafka-clients
-that moves the class fails that check or `RequestCostTest`. The stock Java clients in our own tests get the replacement too.
+that moves the class fails that check or `RequestCostTest`. Java clients that run inside a test's own JVM get the replacement too.
+Kafka's tools, Connect and MirrorMaker run in processes of their own, without it.
 
 ## Linear work is still work
 
 A request of 200,000 fields took 10 to 150 ms in one piece, and 330 ms once, in code that had not been compiled yet. Slicing every API would have been a case for each.
 Instead the number of fields follows the user's permissions, and heavy requests are spaced out for each user. Calls to coordinators, which cost the most, are sliced.
-**A user with wide permissions can still hold a node for that long**, about once a second.
+**A user with wide permissions can still hold a node for that long**, about once a second. A lower limit does not close that simply: 200,000 fields are
+a fetch from 18,000 topics or a commit for 22,000, and a dozen kinds of request took over 50 ms at that size.
+
+At first only permissions on the cluster, and topics that exist, raised the limit. A user who manages a prefix, as MirrorMaker's may, then lost its connection at each
+attempt to create 1,000 topics (`LongRequestIT`).
 
 ## Tiny records
 
@@ -66,4 +71,16 @@ Its load average was 45 to 200 on 32 cores, so a thread that used more time also
 | without TLS: tiny chunks; pipelined requests | | **284**; **101** | 14 |
 
 After the change no node stopped or was called sick in any run. **The floods miss the goal of 20 ms.** The loop used 14 to 41% of a core during them, and the
-median mostly stayed under 10 ms. How much of the rest is the busy machine, collection of garbage, or code that was not yet compiled is not known. It needs a quiet machine.
+median mostly stayed under 10 ms.
+
+Most of the miss is the start of a flood, and the busy machine. The flood of Metadata requests with colliding names was run three times for 8 s on one cluster:
+
+| run | p99 | the loop ran for | the loop waited for a core for | slowest publish in the first second; in the others |
+|---|---|---|---|---|
+| first | **904** | 18% of the time | 17% | 286; 37 |
+| second | **47** | 16% | 3% | 38; 20 |
+| third | 16 | 16% | 0% | 38; 20 |
+
+Without the flood the p99 was 15. The first run is the first to use that code, and its 48 connections sign in at once. Each publisher has one request in flight, so
+a slow second becomes a backlog. Collections paused a node for up to 78 ms. The load average fell from 47 to 39 meanwhile, so cold code and the wait for a core
+are not told apart. The other floods were not repeated in this way.
