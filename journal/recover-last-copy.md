@@ -73,3 +73,4 @@ On real processes, three runs each: with a damaged survivor, and with one whose 
 
 - A replica that has compacted or trimmed beyond the recovery's point, or has missed two recoveries, is set aside whole. Nothing is deleted, but only an operator can put its messages back.
 - Nothing but the log tells the operator that files were set aside.
+- Of 600 later seeds one fails, before any recovery. It wipes all three seed nodes, which then form a second cluster, as [the guarantees](../docs/guarantees.md) say they can.

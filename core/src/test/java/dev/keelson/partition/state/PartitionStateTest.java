@@ -6,7 +6,11 @@ import dev.keelson.partition.Headers;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Cases that take too many messages or producers for a simulation, or that no simulated client
@@ -97,6 +101,24 @@ class PartitionStateTest {
 
     assertThat(state.isForgetting()).isFalse();
     assertThat(state.uncommittedBytes()).isZero();
+  }
+
+  /** A producer writes 12 batches in epoch 0 and 12 in epoch 1, so each offset is one batch. */
+  @ParameterizedTest
+  @CsvSource({"0,24", "5,24", "12,24", "14,24", "20,24", "5,5", "14,14", "14,15"})
+  void undoneBatchIsNeverCalledADuplicate(int kept, int readableBelow) {
+    List<ByteBuffer> batches =
+        IntStream.range(0, 24).mapToObj(i -> batch(1, i / 12, i % 12, 1)).toList();
+    batches.forEach(this::save);
+
+    var undo = state.new Undo();
+    for (int i = kept; i < readableBelow; i++) {
+      undo.see(new Entry(i + 1, 1, Entry.Kind.DATA, 1, 0, batches.get(i)));
+    }
+    undo.rewindTo(kept, kept);
+
+    assertThat(batches.subList(kept, 24))
+        .noneMatch(batch -> state.checkSequence(batch) instanceof SequenceCheck.Repeat);
   }
 
   private long startAfterTrimBefore(long offset) {
