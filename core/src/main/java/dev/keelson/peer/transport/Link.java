@@ -37,6 +37,7 @@ final class Link {
   private volatile Heartbeat latest;
   private volatile long promisedGapNanos = HEARTBEAT_NANOS;
   private volatile long usedAtNanos;
+  private boolean saidWanted = true;
   private long echoOffsetNanos;
   private long arrivedBytesAtTick;
   private long dataMovedAtNanos;
@@ -100,7 +101,13 @@ final class Link {
     }
   }
 
+  /** Whether both ends have said that they do not want the link, so that its end alarms neither. */
+  boolean mayClose() {
+    return !saidWanted && !latest.wanted();
+  }
+
   void send(Heartbeat heartbeat) {
+    saidWanted = heartbeat.wanted();
     control.send(heartbeat.encode());
   }
 

@@ -274,7 +274,7 @@ public final class LinkManager implements Relays.Dialer {
             node);
         handshaker.requireLargeFrameTrials(node);
         drop(peer);
-      } else if (!wanted && !link.lastHeartbeat().wanted()) {
+      } else if (!wanted && link.mayClose()) {
         drop(peer);
       }
 
