@@ -9,6 +9,8 @@ import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.DecodeLimits;
+import dev.keelson.record.decode.RecordReader;
 import dev.keelson.store.segment.SetAsideFile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -19,7 +21,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -28,19 +29,21 @@ final class SetAsidePrinter {
   private final ApiOptions api;
   private final PrintStream out =
       new PrintStream(new BufferedOutputStream(System.out), false, UTF_8);
+  private boolean sound = true;
 
   SetAsidePrinter(ApiOptions api) {
     this.api = api;
   }
 
-  /** Returns false if a file is damaged. Its sound messages are printed all the same. */
+  /**
+   * Returns false if a file is damaged or a batch is unreadable. The rest is printed all the same.
+   */
   boolean print(List<Path> paths) throws IOException {
     Comparator<SetAsideFile> order =
         Comparator.comparingLong(SetAsideFile::log)
             .thenComparingLong(SetAsideFile::recoveryVersion)
             .thenComparingLong(SetAsideFile::fromOffset)
             .thenComparingLong(SetAsideFile::serial);
-    boolean sound = true;
     for (Path path : paths.stream().sorted(Comparator.comparing(this::fileAt, order)).toList()) {
       try (var channel = FileChannel.open(path)) {
         ByteBuffer contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
@@ -48,8 +51,7 @@ final class SetAsidePrinter {
             fileAt(path).read(contents, entry -> print(Payload.batch(entry.payload())));
         out.flush();
         if (damagedBytes > 0) {
-          api.err().println("keelson: " + damagedBytes + " bytes of " + path + " are damaged.");
-          sound = false;
+          complain(damagedBytes + " bytes of " + path + " are damaged");
         }
       }
     }
@@ -57,23 +59,45 @@ final class SetAsidePrinter {
   }
 
   private void print(ByteBuffer batch) {
-    for (var message : RecordBatches.view(batch)) {
-      byte[] value = Utils.toNullableArray(message.value());
-      if (api.json) {
-        ObjectNode json = JsonNodeFactory.instance.objectNode();
-        json.put("offset", message.offset()).put("timestamp", message.timestamp());
-        put(json, "key", Utils.toNullableArray(message.key()));
-        put(json, "value", value);
-        ArrayNode headers = json.putArray("headers");
-        for (Header header : message.headers()) {
-          put(headers.addObject().put("key", header.key()), "value", header.value());
-        }
-        out.print(json);
-      } else if (value != null) {
-        out.writeBytes(value);
+    long offset = RecordBatches.view(batch).baseOffset();
+    try (RecordReader records = RecordReader.ofStored(batch)) {
+      while (records.next()) {
+        print(records);
       }
-      out.write('\n');
+    } catch (IOException e) {
+      complain("the batch at offset " + offset + " cannot be read: " + e.getMessage());
     }
+  }
+
+  private void print(RecordReader message) throws IOException {
+    if (message.recordBytes() > DecodeLimits.MAX_UNPACKED_BYTES) {
+      throw new IOException("a record has a wrong length");
+    }
+    RecordReader.Fields fields = message.fields();
+    byte[] value = Utils.toNullableArray(fields.value());
+    if (api.json) {
+      ObjectNode json = JsonNodeFactory.instance.objectNode();
+      json.put("offset", message.offset()).put("timestamp", message.timeMillis());
+      put(json, "key", Utils.toNullableArray(fields.key()));
+      put(json, "value", value);
+      ArrayNode headers = json.putArray("headers");
+      for (RecordReader.Header header : fields.headers()) {
+        put(
+            headers.addObject().put("key", Utils.utf8(header.name())),
+            "value",
+            Utils.toNullableArray(header.value()));
+      }
+      out.print(json);
+    } else if (value != null) {
+      out.writeBytes(value);
+    }
+    out.write('\n');
+  }
+
+  private void complain(String problem) {
+    out.flush();
+    api.err().println("keelson: " + problem + ".");
+    sound = false;
   }
 
   private static void put(ObjectNode json, String field, byte @Nullable [] bytes) {

@@ -8,7 +8,7 @@ import java.io.IOException;
  */
 public final class DecodeLimits {
   /** The most that a batch's records may unpack to. */
-  private static final int MAX_UNPACKED_BYTES = 64 << 20;
+  public static final int MAX_UNPACKED_BYTES = 64 << 20;
 
   /**
    * The most native memory that a codec may hold of what it has unpacked: a block of Snappy or LZ4,

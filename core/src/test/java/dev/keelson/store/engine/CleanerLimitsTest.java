@@ -55,7 +55,7 @@ class CleanerLimitsTest {
   }
 
   private void compactOddBy(UnaryOperator<ByteBuffer> rewrite) {
-    odd.log()
+    rig.allowWhatIsDue(odd.log())
         .compact(
             new StoredLog.Compaction(
                 eager(FOR_EVER), new Rewriting(rewrite), () -> Long.MAX_VALUE));
