@@ -7,7 +7,7 @@ Each replica expired segments and dropped tombstones by its own clock and its ow
 - A node was cut off while its stream was made compacted. It expired its copy by the old setting, and then led: 0 of 100 keys could be read.
 - A node was down while the others dropped a tombstone. It came back with the value and led, a consumer read the value from it and the rest from the next leader, and kept the deleted key.
 
-Of the ten stories in `CleanupThroughTheLogTest`, seven fail at d45f545. The other three hold what the fix could have broken.
+Seven of the first ten stories in `CleanupThroughTheLogTest` failed at d45f545. The others hold what the fix could have broken, or missed.
 [The storage guide](../docs/storage.md#what-may-be-deleted) says how it works now.
 
 ## A leader that has not heard of a change
@@ -21,8 +21,9 @@ These options were weighed, and only the last was built.
 | 2. As 1, and answer a change of settings only when every partition has it. | One partition with no majority then blocks the command, and a change that timed out is still half made. |
 | 3. The leader finds what is due, has the controller confirm that its metadata is current, and then proposes. | Chosen. It needs no new format, so it protects a cluster at feature level 1 too. Retention waits while the controller is away. |
 
-Option 3 must not make writes depend on the controller. So the wait ends when half of the free space has gone, or a replica's disk is full. That is the one case left in which
-old settings can delete, and the node logs it. To wait until the disk is full would refuse publishes first. A fixed time would lose data where there is room to keep it.
+At first the wait ended when half of the free space had gone, or a replica's disk was full, so that writes never depended on the controller. But old settings could then still
+delete saved messages. A refused publish can be sent again, and a deletion cannot be undone, so the wait now has no limit. That cannot deadlock: the controller answers on full disks,
+and DeleteRecords works without the controller.
 
 A node that has something to delete now keeps a link to the controller. That has not been measured on a large cluster.
 
@@ -42,6 +43,7 @@ A replica that never reached `min.cleanable.dirty.ratio` would now hold up every
 - A follower with no room takes no entries, so it would never reach the entry that frees room. So the leader's answer carries the committed start.
 - A leader that runs 0.2.0 proposes nothing, so its upgraded followers would fill their disks. They go on expiring by themselves until a later release leads.
 - A replica that is removed no longer reports, though it may just have served a value. So no tombstone goes for `delete.retention.ms` after a member has left.
+- A leader that was paused and removed served a deleted value when it woke. So reads of a compacted partition need a ReadIndex that is under a second old. A ReadIndex for every read would need no clock, but would add a round trip to each fetch.
 
 ## What the simulator finds
 

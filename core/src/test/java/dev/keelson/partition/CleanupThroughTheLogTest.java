@@ -24,8 +24,11 @@ import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.disk.SimDisk;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** No replica deletes by its own clock or its own copy of the settings. */
@@ -67,17 +70,46 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
-  void withNoControllerRetentionGoesOnBeforeTheDisksFill() {
+  void leaderThatMissesTheChangeRefusesPublishesRatherThanExpire() {
+    create(set(RETENTION_MS, 5_000));
+    writeKeys();
+    fillDisksOutOfTheControllersReach(() -> alter(set(RETENTION_MS, -1)));
+
+    assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).allowed().startOffset() == 0);
+  }
+
+  @Test
+  void fullDisksAreEmptiedOnceTheControllerAnswers() {
     create(set(RETENTION_MS, 1_000));
-    cluster.replicasOf("parcels").forEach(node -> node.disk().setCapacityBytes(8 << 20));
-    cluster.cutOff(cluster.replicasOf("parcels"));
-    var producer = cluster.producer("parcels").sendSteadily(200, 2_000);
+    fillDisksOutOfTheControllersReach(() -> {});
 
-    cluster.runFor(seconds(40));
+    cluster.network().heal();
 
-    assertThat(producer.errors()).isZero();
-    assertThat(producer.timings()).hasSizeGreaterThan(7_000);
-    assertThat(cluster.electionsOf("parcels")).isOne();
+    awaitRoomAndSave();
+  }
+
+  @Test
+  void fullDisksCanBeEmptiedByHandWithNoController() {
+    create(set(RETENTION_MS, 1_000));
+    fillDisksOutOfTheControllersReach(() -> {});
+    long fullAt = logOn(4).endOffset();
+
+    cluster.trimBefore(cluster.partitionOf("parcels"), fullAt);
+
+    cluster.await(
+        "every replica to take the refused publishes",
+        () -> Stream.of(4, 5, 6).allMatch(id -> logOn(id).endOffset() > fullAt + 1_000));
+  }
+
+  @Test
+  void fullDisksOfTheControllerItselfDoNotStopRetention() {
+    cluster = Simulation.ofNodes(3).withStream("parcels");
+    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(8 << 20));
+    publishUntilRefused();
+
+    alter(set(RETENTION_MS, 1_000));
+
+    awaitRoomAndSave();
   }
 
   @Test
@@ -130,9 +162,7 @@ class CleanupThroughTheLogTest {
 
   @Test
   void followersOfALeaderFromAnEarlierReleaseExpireByThemselves() {
-    Release present = Release.ofThisBuild("new");
-    var earlier = new Release("old", new Range(1, 1), present.featureLevels());
-    cluster = Simulation.setup(6).releases(id -> id == 4 ? earlier : present).start();
+    runEarlierReleaseOn(4);
     create(set(RETENTION_MS, 5_000));
     writeKeys();
     cluster.runFor(seconds(2));
@@ -192,6 +222,70 @@ class CleanupThroughTheLogTest {
     restored.disk().setSegmentSyncNanos(millis(1));
 
     assertThat(cluster.readAll("parcels")).hasSizeGreaterThanOrEqualTo(KEYS).doesNotContain(VALUE);
+  }
+
+  @Test
+  void leaderThatWasPausedAndReplacedServesNoDeletedValue() {
+    createCompacted();
+    saveValueAndTombstone();
+    assertThat(cluster.readAll("parcels")).contains(VALUE);
+    SimNode paused = cluster.node(4);
+    paused.pause();
+    var answers = new ArrayList<ReadResult>();
+    long partitionId = cluster.partitionOf("parcels");
+    var move = new Command.Reassignment(partitionId, List.of(5, 6));
+    cluster.runFor(seconds(5));
+    cluster.submit(new Command.Reassign(List.of(move)));
+    cluster.runFor(seconds(60));
+    assertThat(logOn(5).allowed().purgeBelow()).isGreaterThan(KEYS + 1);
+
+    cluster.read(paused, partitionId, 0, 1, 0, answers::add);
+    paused.resume();
+    cluster.await("the answer", () -> !answers.isEmpty());
+
+    if (answers.getFirst() instanceof ReadResult.Batches read) {
+      assertThat(read.batches()).flatMap(SimBatches::texts).doesNotContain(VALUE);
+    }
+  }
+
+  @Test
+  void compactionWaitsForAFollowerThatDoesNotKnowItsEntries() {
+    runEarlierReleaseOn(6);
+    createCompacted();
+    saveValueAndTombstone();
+
+    cluster.runFor(seconds(20));
+
+    assertThat(logOn(4).allowed().compactBelow()).isZero();
+  }
+
+  private void runEarlierReleaseOn(int node) {
+    Release present = Release.ofThisBuild("new");
+    var earlier = new Release("old", new Range(1, 1), present.featureLevels());
+    cluster = Simulation.setup(6).releases(id -> id == node ? earlier : present).start();
+  }
+
+  private void fillDisksOutOfTheControllersReach(Runnable meanwhile) {
+    cluster.replicasOf("parcels").forEach(node -> node.disk().setCapacityBytes(8 << 20));
+    cluster.cutOff(cluster.replicasOf("parcels"));
+    meanwhile.run();
+    publishUntilRefused();
+  }
+
+  private void publishUntilRefused() {
+    var producer = cluster.producer("parcels").sendSteadily(200, 2_000);
+    cluster.runFor(seconds(40));
+    producer.stop();
+    assertThat(cluster.replicasOf("parcels"))
+        .filteredOn(n -> n.store().isFull())
+        .hasSizeBetween(2, 3);
+  }
+
+  private void awaitRoomAndSave() {
+    cluster.await("room", () -> cluster.nodes().stream().noneMatch(node -> node.store().isFull()));
+    cluster.runFor(seconds(1));
+    var publish = cluster.publish(cluster.leaderOf("parcels"), "parcels", "more");
+    cluster.await("the publish", publish::isSaved);
   }
 
   private void createCompacted() {

@@ -2,6 +2,7 @@ package dev.keelson.partition.fetch;
 
 import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.Outcome;
@@ -10,6 +11,7 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
+import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
@@ -52,6 +54,7 @@ public final class LocalLeader implements LeaderHandle {
 
   private volatile long endOffset;
   private volatile long purgeBelow;
+  private volatile long leaseEndNanos;
 
   public LocalLeader(
       Loop loop,
@@ -68,6 +71,7 @@ public final class LocalLeader implements LeaderHandle {
     this.epoch = replica.state().logEpoch().number();
     onCommit();
     watchedOffset = endOffset;
+    leaseEndNanos = loop.nanos();
   }
 
   public void onCommit() {
@@ -128,6 +132,15 @@ public final class LocalLeader implements LeaderHandle {
       done.accept(new ReadResult.Batches(List.of(), startOffset(), endOffset()));
     } else if (offset < purgeBelow && replica.log().mayHoldDeletedValues()) {
       done.accept(new ReadResult.Unavailable()); // The next leader may not have the tombstones.
+    } else if (needsLease()) {
+      long askedNanos = loop.nanos();
+      readIndex(
+          confirmed -> {
+            if (confirmed) {
+              leaseEndNanos = askedNanos + Cleanup.READ_LEASE_NANOS;
+            }
+            read(offset, maxBytes, done); // A ReadIndex fails only when the leadership is over.
+          });
     } else {
       var recent = new ArrayList<ByteBuffer>();
       BatchSink sink = (memory, position, length) -> recent.add(memory.slice(position, length));
@@ -145,13 +158,21 @@ public final class LocalLeader implements LeaderHandle {
   @Override
   public long readRecent(long offset, int maxBytes, BatchSink sink) {
     try {
-      return over || offset < Math.max(startOffset(), purgeBelow)
+      return over || offset < Math.max(startOffset(), purgeBelow) || needsLease()
           ? offset
           : visitCached(offset, maxBytes, sink);
     } catch (RuntimeException | Error failure) {
       loop.fail(failure); // As Loop.runOrFail does, without a lambda for each read.
       throw failure;
     }
+  }
+
+  /** A leader that was paused and replaced may hold values whose tombstones have gone since. */
+  private boolean needsLease() {
+    Assignment assignment = replica.assignment();
+    return assignment != null
+        && assignment.policy().compacts()
+        && loop.nanos() - leaseEndNanos >= 0;
   }
 
   private long visitCached(long offset, int maxBytes, BatchSink sink) {

@@ -101,7 +101,7 @@ final class HostedReplicas {
 
   HostedReplicas(Shared node) {
     this.node = node;
-    forCleanup = new Cleanup.Shared(node.loop, node.store, node.links, node.directory, node.quorum);
+    forCleanup = new Cleanup.Shared(node.loop, node.links, node.directory);
     replication = new Replication(node.loop, node.store, node.links, node.acks, node.events);
     for (Lane lane : node.loop.lanes().shards()) {
       var produce =

@@ -15,13 +15,10 @@ import dev.keelson.raft.Entry;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import dev.keelson.store.CleanupOffsets;
-import dev.keelson.store.Store;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One replica's part in deciding what retention and compaction may delete. The leader proposes that
@@ -39,10 +36,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Cleanup {
   /** The node-wide parts that every replica's cleanup uses. */
-  public record Shared(
-      Loop loop, Store store, Links links, Directory directory, QuorumHealth quorum) {}
+  public record Shared(Loop loop, Links links, Directory directory) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(Cleanup.class);
+  /** A compacted partition's leader serves reads for this long after it has begun a ReadIndex. */
+  public static final long READ_LEASE_NANOS = Nanos.seconds(1);
 
   /**
    * A follower reports only what was due this long ago, and so is silent if its leader keeps up.
@@ -50,9 +47,6 @@ public final class Cleanup {
   private static final long REPORT_AFTER_NANOS = Nanos.seconds(1);
 
   private static final long REPEAT_AFTER_NANOS = Nanos.seconds(5);
-
-  /** Ample for the controller to fail over, and for gossip to bring what any neighbour knows. */
-  private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(3);
 
   private final Shared node;
   private final Lane lane;
@@ -65,9 +59,6 @@ public final class Cleanup {
   private long proposedIndex;
 
   private boolean awaitsController;
-  private long askedAtNanos;
-  private long freeBytesWhenAsked;
-  private boolean hasWarned;
 
   private CleanupOffsets earlierDue = CleanupOffsets.NONE;
   private long reportAtNanos;
@@ -128,10 +119,10 @@ public final class Cleanup {
     return assignment == null ? CleanupPolicy.KEEP_ALL : assignment.policy();
   }
 
-  /** A member that has left reports no more, and may have served a deleted value until it left. */
+  /** A member that has left reports no more, and may serve a deleted value until its lease ends. */
   private CleanupOffsets due() {
     CleanupOffsets due = replica.log().due();
-    long sinceMillis = Nanos.toMillis(node.loop.nanos() - memberLeftAtNanos);
+    long sinceMillis = Nanos.toMillis(node.loop.nanos() - memberLeftAtNanos - READ_LEASE_NANOS);
     return memberLeftAtNanos >= 0 && sinceMillis < policy().deleteRetentionMillis()
         ? new CleanupOffsets(due.startOffset(), due.compactBelow(), 0)
         : due;
@@ -139,9 +130,14 @@ public final class Cleanup {
 
   private CleanupOffsets withReports(CleanupOffsets own) {
     long startOffset = own.startOffset();
+    long compactBelow = own.compactBelow();
     long purgeBelow = own.purgeBelow();
     for (Progress follower : replica.raft().followers()) {
-      CleanupReport report = reports.get(nodeOf(follower.member()));
+      int peer = nodeOf(follower.member());
+      if (node.links.isUp(peer) && node.links.wireVersionWith(peer) < CleanupReport.WIRE_VERSION) {
+        compactBelow = 0; // That follower could not read the entry.
+      }
+      CleanupReport report = reports.get(peer);
       if (report != null && report.goesBy(policy())) {
         startOffset = Math.max(startOffset, report.startOffset());
         purgeBelow = Math.min(purgeBelow, report.purgeBelow());
@@ -149,48 +145,25 @@ public final class Cleanup {
         purgeBelow = 0;
       }
     }
-    return new CleanupOffsets(startOffset, own.compactBelow(), purgeBelow);
+    return new CleanupOffsets(startOffset, compactBelow, purgeBelow);
   }
 
+  /** The wait has no limit: a full disk only refuses publishes, and a deletion cannot be undone. */
   private void decide(CleanupOffsets due) {
-    if (!due.exceeds(replica.log().allowed())) {
+    if (awaitsController || !due.exceeds(replica.log().allowed())) {
       return;
     }
-    if (!awaitsController) {
-      askController(due);
-    } else if (cannotWaitLonger()) {
-      if (!hasWarned) {
-        hasWarned = true;
-        LOG.warn(
-            "partition {} is running out of disk space and the controller does not answer, so"
-                + " retention and compaction go on by the last settings that this node heard of",
-            replica.partitionId());
-      }
-      carryOut(due);
-    }
-  }
-
-  private void askController(CleanupOffsets due) {
     awaitsController = true;
-    askedAtNanos = node.loop.nanos();
-    freeBytesWhenAsked = node.store.freeBytes();
     CleanupPolicy decidedBy = policy();
     long decidedInTerm = term;
     Runnable confirmed =
         () -> {
           awaitsController = false;
-          hasWarned = false;
           if (policy().equals(decidedBy) && replica.raft().term() == decidedInTerm) {
             carryOut(due);
           }
         };
     Lane.atNextPause(() -> node.directory.whenMetadataIsCurrent(() -> lane.post(confirmed)));
-  }
-
-  /** To wait costs only disk space, but partitions must stay writable with no controller. */
-  private boolean cannotWaitLonger() {
-    return node.loop.nanos() - askedAtNanos > CONTROLLER_PATIENCE_NANOS
-        && (node.store.freeBytes() < freeBytesWhenAsked / 2 || node.quorum.hasFullDisk(replica));
   }
 
   /**

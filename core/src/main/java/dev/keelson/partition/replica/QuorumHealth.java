@@ -64,11 +64,6 @@ public final class QuorumHealth {
     return !replica.isController() && !replica.raft().membership().isMajority(hasSpace);
   }
 
-  boolean hasFullDisk(Replica replica) {
-    return replica.raft().membership().members().stream()
-        .anyMatch(member -> isFull(nodeOf(member)));
-  }
-
   private boolean isFull(int node) {
     DiskReport disk = links.diskOf(node);
     return disk != null && disk.fitness() == Fitness.FULL;

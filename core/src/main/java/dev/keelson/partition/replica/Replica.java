@@ -90,7 +90,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private final StoredLog log;
   private final Raft raft;
   private PartitionState state = new PartitionState();
-  private @Nullable Assignment assignment;
+  private volatile @Nullable Assignment assignment;
   private int lastEntryBytes;
   private boolean deleted;
   private boolean takesPart;

@@ -40,7 +40,7 @@ public final class PartitionHistory {
   public final long partitionId;
   public final ResponseChecker answers = new ResponseChecker(this);
   public final CompactionChecker compaction = new CompactionChecker(this);
-  public final SettingsHistory settings;
+  public final SettingsHistory settings = new SettingsHistory(this);
   private final RunHistory history;
   private final List<WrittenEntry> byIndex = new ArrayList<>();
   private final List<WrittenEntry> committed = new ArrayList<>();
@@ -69,7 +69,6 @@ public final class PartitionHistory {
   PartitionHistory(long partitionId, RunHistory history) {
     this.partitionId = partitionId;
     this.history = history;
-    settings = new SettingsHistory(this, history);
     byIndex.add(new WrittenEntry());
     committed.add(byIndex.getFirst());
   }

@@ -19,9 +19,6 @@ public final class RunHistory {
   /** The size of all the publishes that have been sent, and not yet answered. */
   public long unansweredBytes;
 
-  /** Whether a fault has filled a disk. Leaders may then go by settings that are out of date. */
-  public boolean hasFilledADisk;
-
   private final Map<Long, PartitionHistory> partitions = new TreeMap<>();
   private final Map<Long, Publish> publishes = new HashMap<>();
   private final Map<Integer, Long> ceilings = new HashMap<>();

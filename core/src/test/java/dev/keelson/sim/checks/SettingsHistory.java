@@ -22,15 +22,13 @@ public final class SettingsHistory {
   private static final End NOT_YET = new End(Long.MAX_VALUE, Long.MAX_VALUE);
 
   private final PartitionHistory partition;
-  private final RunHistory run;
   private final Map<CleanupPolicy, End> ends = new LinkedHashMap<>();
   private @Nullable CleanupPolicy current;
   private long newestVersion;
   private long trimAskedBelow;
 
-  SettingsHistory(PartitionHistory partition, RunHistory run) {
+  SettingsHistory(PartitionHistory partition) {
     this.partition = partition;
-    this.run = run;
   }
 
   /** Some node has this policy at this version of the metadata. */
@@ -51,8 +49,12 @@ public final class SettingsHistory {
     trimAskedBelow = Math.max(trimAskedBelow, offset);
   }
 
+  long trimAskedBelow() {
+    return trimAskedBelow;
+  }
+
   private End endOf(CleanupPolicy policy) {
-    return run.hasFilledADisk ? NOT_YET : requireNonNull(ends.get(policy));
+    return requireNonNull(ends.get(policy));
   }
 
   /** The node's replica is about to delete what lies below {@code startOffset}. */

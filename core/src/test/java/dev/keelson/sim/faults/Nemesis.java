@@ -250,7 +250,6 @@ public final class Nemesis {
       case FULL_DISK -> {
         long freeBytes = settings.store().reserveBytes() * dice.between(1, 12) / 10;
         node.disk().setCapacityBytes(node.disk().usedBytes() + freeBytes);
-        simulation.history.hasFilledADisk = true;
         faults.begin(node, FULL_DISK);
         undo(forNanos, () -> makeRoom(node));
       }
