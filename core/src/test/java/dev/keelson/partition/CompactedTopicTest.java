@@ -79,7 +79,10 @@ class CompactedTopicTest {
     absent.crash();
     send(sequence++, keyed(0));
     cluster.runFor(seconds(40));
-    assertThat(cluster.readAll("parcels")).hasSize(KEYS).endsWith(keyed(0));
+    assertThat(cluster.readAll("parcels"))
+        .hasSize(KEYS)
+        .startsWith(all("loaded").subList(1, KEYS).toArray(String[]::new))
+        .endsWith(keyed(0));
 
     absent.start();
     cluster.runFor(seconds(10));

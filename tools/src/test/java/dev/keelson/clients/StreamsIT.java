@@ -6,13 +6,17 @@ import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.CloseOptions;
 import org.apache.kafka.streams.KafkaStreams;
@@ -56,6 +60,8 @@ class StreamsIT {
     cluster.startAll();
     TopicsOf.await(
         () -> topics.readAll(CHANGELOG).size() == DEPOTS && replicasAgreeInSize(), cluster::logs);
+    List<String> records = recordsServedBy(1);
+    assertThat(records).hasSize(DEPOTS).isEqualTo(recordsServedBy(2)).isEqualTo(recordsServedBy(3));
 
     // Another node serves the changelog to an instance that has no state at all.
     leaderOfChangelog().kill();
@@ -136,10 +142,30 @@ class StreamsIT {
     return sizes.getMax() - sizes.getMin() < 1_000;
   }
 
+  /** Has the node lead all of the changelog, and reads its replicas. */
+  private List<String> recordsServedBy(int node) throws Exception {
+    var order = new NewPartitionReassignment(List.of(node, node % 3 + 1, (node + 1) % 3 + 1));
+    var moves = new HashMap<TopicPartition, Optional<NewPartitionReassignment>>();
+    for (TopicPartitionInfo each : partitionsOfChangelog()) {
+      moves.put(new TopicPartition(CHANGELOG, each.partition()), Optional.of(order));
+    }
+    topics.admin.alterPartitionReassignments(moves).all().get();
+    TopicsOf.await(
+        () -> partitionsOfChangelog().stream().allMatch(each -> each.leader().id() == node),
+        cluster::logs);
+    return topics.readAll(CHANGELOG).stream()
+        .map(each -> List.of(each.partition(), each.offset(), each.key(), each.value()).toString())
+        .sorted()
+        .toList();
+  }
+
   private LocalNode leaderOfChangelog() throws Exception {
+    return cluster.node(partitionsOfChangelog().getFirst().leader().id());
+  }
+
+  private List<TopicPartitionInfo> partitionsOfChangelog() throws Exception {
     var described = topics.admin.describeTopics(List.of(CHANGELOG)).allTopicNames().get();
-    var partitions = Objects.requireNonNull(described.get(CHANGELOG)).partitions();
-    return cluster.node(partitions.getFirst().leader().id());
+    return Objects.requireNonNull(described.get(CHANGELOG)).partitions();
   }
 
   private final class RestoreCounter implements StateRestoreListener {

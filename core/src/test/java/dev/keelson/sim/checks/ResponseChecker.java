@@ -10,6 +10,7 @@ import static dev.keelson.sim.checks.Invariant.REFUSED_MEANS_NOT_STORED;
 import static dev.keelson.sim.checks.Invariant.SAVED_MEANS_COMMITTED;
 import static dev.keelson.sim.checks.Invariant.SEQUENCE_ADVICE_IS_TRUE;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
@@ -54,7 +55,11 @@ public final class ResponseChecker {
   /** A leader has written a new entry. */
   void written(WrittenEntry written) {
     longestLogBytes = Math.max(longestLogBytes, written.endBytes);
-    trimmedBelow = Math.max(trimmedBelow, written.startOffset);
+    // Retention writes the same entries as a client's trim, but must keep to its limit. The
+    // controller has no retention, and trims its own log.
+    boolean isController = partition.partitionId == Cluster.CONTROLLER_PARTITION;
+    long askedBelow = isController ? Long.MAX_VALUE : partition.settings.trimAskedBelow();
+    trimmedBelow = Math.max(trimmedBelow, Math.min(written.startOffset, askedBelow));
   }
 
   long longestLogBytes() {
