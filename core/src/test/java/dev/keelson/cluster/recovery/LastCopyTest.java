@@ -11,24 +11,31 @@ import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.clients.PublishAssert.assertThat;
 import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.RecoveryPlan.Loss;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome;
 import dev.keelson.peer.identity.RecoveryFence;
+import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.Publish.Sequence;
 import dev.keelson.store.disk.SimDisk.Kind;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that return after a recovery, and may hold the last good copy of saved messages. */
@@ -122,6 +129,32 @@ class LastCopyTest {
 
     assertThat(requireNonNull(returning.log(partitionId)).endOffset()).isEqualTo(SHARED.size());
     assertThat(setAsideOn(returning).stream().distinct()).isEqualTo(AHEAD);
+  }
+
+  /** Each change of the metadata sends the shards a deletion of the replicas that have no slot. */
+  @Test
+  void aDeletionThatWaitsInTheShardAsTheCutEndsSparesTheReplica() {
+    loseTheOthersWhileTheyAreAhead();
+    operator.recover(survivor);
+    cluster.runFor(seconds(1));
+    SimNode returning = others.getFirst();
+    long partitionId = cluster.partitionOf("scans");
+    returning.start();
+    WatchedLog log = requireNonNull(returning.log(partitionId));
+    long oldGeneration = log.generation();
+    SimLoop loop = returning.loop();
+
+    cluster.await("the cut", () -> log.endOffset() == SHARED.size());
+
+    while (log.generation() == oldGeneration) {
+      assertThat(returning.log(partitionId)).isSameAs(log);
+      loop.stall(loop.loops().shardOf(partitionId), millis(20));
+      cluster.runFor(millis(19));
+      deleteUnassigned(returning);
+      cluster.runFor(millis(1));
+    }
+
+    assertThat(setAsideOn(returning)).isEqualTo(AHEAD);
   }
 
   /** A partition remembers only a producer's last 8 batches. */
@@ -240,9 +273,13 @@ class LastCopyTest {
     assertThat(setAsideOn(survivor)).containsAll(keyedTexts(0, 20));
   }
 
+  /** A shard that wakes late still has publishes to take before it hears of the recovery. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anOldMajorityThatWakesAcknowledgesNothing(boolean survivorIsFarAway) {
+  @CsvSource({"false, 0", "true, 0", "false, 900"})
+  void anOldMajorityThatWakesAcknowledgesNothing(boolean survivorIsFarAway, long shardLateMillis) {
+    if (shardLateMillis > 0) {
+      start(Simulation.setup(3).shards(8).start(), TopicSettings.DEFAULT);
+    }
     save(SHARED.subList(0, 1));
     SimNode leader = cluster.leaderOf("scans");
     survivor = cluster.followersOf("scans").getFirst();
@@ -261,6 +298,8 @@ class LastCopyTest {
     survivor.host().setLagNanos(survivorIsFarAway ? millis(60) : 0);
     Publish retry = cluster.publish(leader, "scans", new Sequence(PRODUCER, 0, 1), "a retry");
     Publish next = cluster.publish(leader, "scans", new Sequence(PRODUCER, 0, 2), "the next");
+    SimLoop loop = leader.loop();
+    loop.stall(loop.loops().shardOf(cluster.partitionOf("scans")), millis(shardLateMillis));
     others.forEach(SimNode::resume);
     operator.awaitWhole();
 
@@ -282,7 +321,11 @@ class LastCopyTest {
   }
 
   private void start(int nodes, TopicSettings settings) {
-    cluster = Simulation.ofNodes(nodes).withTopics(List.of(new NewTopic("scans", 1, 3, settings)));
+    start(Simulation.ofNodes(nodes), settings);
+  }
+
+  private void start(Simulation empty, TopicSettings settings) {
+    cluster = empty.withTopics(List.of(new NewTopic("scans", 1, 3, settings)));
     operator = new Operator(cluster);
     survivor = cluster.replicasOf("scans").getFirst();
     others = cluster.replicasOf("scans").subList(1, 3);
@@ -327,6 +370,23 @@ class LastCopyTest {
   private void awaitCompactionOnTheOthers() {
     cluster.await("compaction", () -> others.stream().allMatch(node -> baseOffsetOn(node) == 40));
     cluster.runFor(seconds(1));
+  }
+
+  private static void deleteUnassigned(SimNode node) {
+    Metadata metadata = node.metadata();
+    Map<Long, Long> generations =
+        metadata.placements().stream()
+            .collect(
+                toMap(
+                    Placement::partitionId,
+                    each -> requireNonNull(each.slotOf(node.id())).generation()));
+    node.core()
+        .replicaManager()
+        .deleteUnassigned(
+            metadata.version(),
+            generations,
+            id -> requireNonNull(metadata.placement(id)).recovery(),
+            _ -> {});
   }
 
   private void damage(SimNode node) {
