@@ -92,7 +92,7 @@ public final class Wal {
 
   // Written by the log's disk threads, under this object's lock.
   private volatile long gapNanos;
-  private long reportedAtNanos;
+  private long reportedAtNanos = -BETWEEN_REPORTS_NANOS;
   private final Queue<PendingSync> unreported = new ConcurrentLinkedQueue<>();
 
   // Written by the control loop.
