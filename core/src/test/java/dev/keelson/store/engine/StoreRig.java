@@ -103,7 +103,9 @@ final class StoreRig {
 
   /** Allows the log all that falls due from now on, as the leader of a lone replica would. */
   StoredLog allowWhatIsDue(StoredLog log) {
-    loop.every(Nanos.millis(50), () -> log.allow(log.allowed().max(log.due())));
+    loop.loops()
+        .shardOf(log.id())
+        .every(Nanos.millis(50), () -> log.allow(log.allowed().max(log.due())));
     return log;
   }
 
