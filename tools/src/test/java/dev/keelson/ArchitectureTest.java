@@ -105,9 +105,18 @@ class ArchitectureTest {
    */
   private static final String BATCH_VALIDATOR = "dev\\.keelson\\.record\\.BatchValidator.*";
 
+  /**
+   * On one thread these iterate in the same order in every run. As with a {@code HashMap}, a hash
+   * map's keys must not hash by identity.
+   */
+  private static final String SHARED_COLLECTIONS =
+      "Concurrent(LinkedQueue|LinkedDeque|SkipListMap|HashMap)$";
+
   private static final String THREADS_AND_IO =
       "java\\.lang\\.Thread(\\$.*)?|java\\.util\\.(Timer|Random)|java\\.security\\.SecureRandom"
-          + "|java\\.util\\.concurrent\\.(?!TimeUnit$|atomic\\.|Executor$|CopyOnWrite|Concurrent).*"
+          + "|java\\.util\\.concurrent\\.(?!TimeUnit$|atomic\\.|Executor$|CopyOnWrite|"
+          + SHARED_COLLECTIONS
+          + ").*"
           + "|java\\.net\\..*|java\\.nio\\.channels\\..*|java\\.nio\\.file\\.Files"
           + "|java\\.io\\.(File(In|Out)putStream|File|RandomAccessFile)|io\\.netty\\.channel\\..*";
 

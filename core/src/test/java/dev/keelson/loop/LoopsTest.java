@@ -163,6 +163,18 @@ class LoopsTest implements Loops.Runner {
     assertThat(events).containsExactly("[0, 1, 2] on shard 0");
   }
 
+  /** The store reuses memory after this, which a shard may have been reading. */
+  @Test
+  void afterPresentTasksWaitsForEveryShard() {
+    runOn(first, () -> loops.afterPresentTasks(note("done")));
+
+    cycle(first, third, first);
+    assertThat(events).isEmpty();
+    cycle(second, first);
+
+    assertThat(events).containsExactly("done");
+  }
+
   @Test
   void turnBeginsOnlyWhenTheLastHasEnded() {
     var ends = new ArrayList<Runnable>();

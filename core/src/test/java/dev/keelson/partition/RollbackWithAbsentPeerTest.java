@@ -14,6 +14,7 @@ import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,8 +134,10 @@ class RollbackWithAbsentPeerTest extends OnePartition {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oldDiskAcknowledgesNothingToADeposedLeader(boolean informedPeerIsWiped) {
-    deposedLeaderMeetsAnOldDisk(informedPeerIsWiped);
+    whileADeposedLeaderLeads(informedPeerIsWiped, _ -> assertSavesNothing(informedPeerIsWiped));
+  }
 
+  private void assertSavesNothing(boolean informedPeerIsWiped) {
     Publish rival = cluster.publish(leader, "scans", "another message");
     cluster.runFor(seconds(5));
 
@@ -146,20 +149,26 @@ class RollbackWithAbsentPeerTest extends OnePartition {
     }
   }
 
-  /** The leader steps down if its old links all end before a new one is up, so try several runs. */
   @Test
   void oldDiskDoesNotConfirmThatADeposedLeaderStillLeads() {
-    int asked = 0;
-    for (int seed = 1; seed <= 6; seed++) {
+    whileADeposedLeaderLeads(true, this::assertIsNeverConfirmed);
+  }
+
+  /**
+   * The leader steps down if its old links all end before a new one is up, and such a run shows
+   * nothing. So this checks the first two runs in which the leader does not.
+   */
+  private void whileADeposedLeaderLeads(boolean informedPeerIsWiped, Consumer<LeaderHandle> check) {
+    for (int seed = 1, checked = 0; checked < 2; seed++) {
+      assertThat(seed).as("the runs that it takes").isLessThan(30);
       form(Simulation.setup(3).seed(seed));
-      deposedLeaderMeetsAnOldDisk(true);
+      deposedLeaderMeetsAnOldDisk(informedPeerIsWiped);
       LeaderHandle leadership = leader.leadership(partitionId());
       if (leadership != null) {
-        asked++;
-        assertIsNeverConfirmed(leadership);
+        checked++;
+        check.accept(leadership);
       }
     }
-    assertThat(asked).isPositive();
   }
 
   private void assertIsNeverConfirmed(LeaderHandle leadership) {

@@ -13,6 +13,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.LongConsumer;
@@ -116,6 +117,7 @@ class TlsRecordsTest {
     connect("TLSv1.3");
     TlsRecords records = takeOver();
 
+    var heldInEachRound = new HashSet<Long>();
     for (int i = 0; i < 100; i++) {
       askForNewKeys();
       askForNewKeys();
@@ -123,7 +125,10 @@ class TlsRecordsTest {
       answer(records, "answer");
 
       assertThat(heardBy(server) + heardBy(client)).isEqualTo("requestanswer");
+      heldInEachRound.add(heldBytes);
     }
+    assertThat(heldInEachRound).as("no round's charge is carried into the next").hasSize(1);
+    // Any loop may send, but only the reader keeps the count, so its next record ends the charge.
     server.writeInbound(recordsFromClient("request"));
     assertThat(heldBytes).isZero();
   }

@@ -182,6 +182,36 @@ class LoopSocketTest {
     real.runUntil(() -> far.records.get() == 1);
   }
 
+  @Test
+  void closeNotifyFollowsTheLastRecord() throws IOException {
+    assertThat(closeSendsCloseNotify(() -> {})).isEqualTo(encrypted);
+  }
+
+  /** It would tell the other end that it has had everything. */
+  @Test
+  void noCloseNotifyFollowsRecordsThatWereNeverSent() throws IOException {
+    assertThat(closeSendsCloseNotify(() -> near.socket.send(record(0, 1, 100)))).isFalse();
+  }
+
+  /** The far end stays with Netty, whose handler tells a close_notify from a bare end. */
+  private boolean closeSendsCloseNotify(Runnable beforeClose) throws IOException {
+    assumeTrue(Epoll.isAvailable());
+    connect();
+    far.moves = false;
+    SslHandler farTls = far.channel.pipeline().get(SslHandler.class);
+    near.move();
+    real.runUntil(() -> !near.channel.isRegistered());
+    near.socket.send(record(0, 0, 100));
+    near.socket.flush();
+    real.runUntil(() -> far.records.get() == 1);
+
+    beforeClose.run();
+    close(near);
+
+    assertThat(far.records).hasValue(1);
+    return farTls != null && farTls.sslCloseFuture().isSuccess();
+  }
+
   private void connect() throws IOException {
     Channel channel = real.control.newSocket();
     near = new End(channel, tls::dialPeer);
@@ -231,6 +261,7 @@ class LoopSocketTest {
     final AtomicInteger records = new AtomicInteger();
     volatile boolean hasSentAll;
     volatile boolean closed;
+    volatile boolean moves = true;
 
     private final ByteBuf input = Unpooled.wrappedBuffer(new byte[1 << 20]).clear();
     private final int[] nextNumbers = new int[loops.count()];
@@ -274,7 +305,7 @@ class LoopSocketTest {
         records.incrementAndGet();
       }
       input.discardReadBytes();
-      if (socket.owner().random().nextInt(4) == 0) {
+      if (moves && socket.owner().random().nextInt(4) == 0) {
         move();
       }
     }
