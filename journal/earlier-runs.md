@@ -182,7 +182,7 @@ To draw your own runs, save each with `--out` and use `bench plot --by-rate`.
 | edf7db1 | 5.3; 5.9; 5.4 | 15.9; 17.7; 17.3 | 21.5; 22.0; 21.1 | 28; 31; 24 | 27,229; 25,815; 27,159 |
 
 Those runs alternated with bea8287, whose leader had no [threads to help write its answers](node-bottlenecks.md). It had a p99 of
-33.2; 45.0; 39.5, and carried 30,663; 29,280; 31,522 a CPU-second. Both commits are from before [lanes](../docs/architecture.md#lanes), which replaced
+33.2; 45.0; 39.5, and carried 30,663; 29,280; 31,522 a CPU-second. Both commits are from before lanes, which replaced
 those threads. The leader's loop was about 90% busy, so 50,000 was near one partition's limit.
 
 **That result did not hold on other machines.** At the limit, a few percent of CPU decide the tail. Four alternating runs on one gave a p99 of 22.5; 10.1; 23.5; 70.9

@@ -190,6 +190,17 @@ tests:
           - {labels: '{alertname="KeelsonBufferIsFull", severity="ticket"}', value: 1}
           - {labels: '{alertname="KeelsonLoopStalls", severity="ticket"}', value: 1}
 
+  - name: a shard that stays behind is a ticket
+    interval: 1m
+    input_series:
+      - {series: 'keelson_loop_longest_cycle_seconds{job="keelson", instance="n1"}', values: 0.01x20}
+      - {series: 'keelson_shard_longest_wait_seconds{job="keelson", instance="n1"}', values: 0.3x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeelsonLoopStalls", severity="ticket"}', value: 1}
+
   - name: a conflict with a leader is a ticket, and replicas that disagree are a page
     interval: 1m
     input_series:

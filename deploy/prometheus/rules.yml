@@ -186,8 +186,8 @@ groups:
         annotations:
           summary: "The {{ $labels.buffer }} buffer of {{ $labels.instance }} stays full."
       - alert: KeelsonLoopStalls
-        expr: keelson_loop_longest_cycle_seconds > 0.1
+        expr: keelson_loop_longest_cycle_seconds > 0.1 or keelson_shard_longest_wait_seconds > 0.1
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "The event loop of {{ $labels.instance }} pauses for {{ $value | humanizeDuration }}."
+          summary: "Work waits for the control loop or a shard of {{ $labels.instance }} for {{ $value | humanizeDuration }}."

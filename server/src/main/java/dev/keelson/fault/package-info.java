@@ -1,6 +1,6 @@
 /**
  * Owns the faults that a node started with {@code --faults} inflicts on itself, to rehearse with.
- * They are set on the node's loop.
+ * They are set on the control loop.
  */
 @NullMarked
 package dev.keelson.fault;

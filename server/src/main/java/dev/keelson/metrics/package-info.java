@@ -1,7 +1,7 @@
 /**
  * The Prometheus metrics. {@link Metrics} owns the registry and the text format, and the other
  * classes register metrics with it. No figure is stored here: a scrape reads each from its owner on
- * the node's loop, and a worker thread then renders the text.
+ * the control loop, and a worker thread then renders the text.
  */
 @NullMarked
 package dev.keelson.metrics;

@@ -1,6 +1,6 @@
 /**
- * Owns the verdict on this node's disk: whether it is slow compared with the peers' disks, and so
- * whether the node should lead partitions. Runs on the node's loop.
+ * Owns the verdicts on this node: whether its disk is slow, it is sick or a shard is stuck, and so
+ * whether the node should lead partitions. Runs on the control loop.
  */
 @NullMarked
 package dev.keelson.peer.health;
