@@ -26,6 +26,9 @@ public final class Poller {
    */
   private static final long MAX_READING_NANOS = Nanos.millis(1);
 
+  /** Work from other shards may never let up, and must not starve this shard's own publishers. */
+  private static final long MAX_UNREAD_NANOS = Nanos.millis(5);
+
   private static final int EVENTS_PER_CLOCK_READ = 8;
 
   private final ShardLoop shard;
@@ -39,6 +42,7 @@ public final class Poller {
   private boolean promptReady;
   private boolean publishersReady;
   private boolean hasMore;
+  private long publishersReadAtNanos;
 
   public Poller(ShardLoop shard) {
     this.shard = shard;
@@ -50,7 +54,9 @@ public final class Poller {
   }
 
   public boolean holdsPublishers() {
-    return isCongested.getAsBoolean() || shard.waitNanos() > MAX_BACKLOG_NANOS;
+    return isCongested.getAsBoolean()
+        || (shard.waitNanos() > MAX_BACKLOG_NANOS
+            && shard.nanos() - publishersReadAtNanos < MAX_UNREAD_NANOS);
   }
 
   /** Notes what a {@link PollWait} has found. */
@@ -84,6 +90,7 @@ public final class Poller {
     }
     if ((publishersReady || publishers.hasEvent()) && !holdsPublishers()) {
       read(publishers);
+ publishersReadAtNanos = shard.nanos();
     }
     promptReady = false;
     publishersReady = false;
