@@ -51,7 +51,7 @@ class LastCopyTest {
   private int sequence;
 
   LastCopyTest() {
-    start(3, TopicSettings.DEFAULT);
+    start(Simulation.ofNodes(3), TopicSettings.DEFAULT);
   }
 
   @Test
@@ -84,7 +84,7 @@ class LastCopyTest {
 
   @Test
   void replicasThatSparesHaveReplacedRepairTheSurvivorBeforeTheyGo() {
-    start(5, TopicSettings.DEFAULT);
+    start(Simulation.ofNodes(5), TopicSettings.DEFAULT);
     loseTheOthersWhileTheyAreAhead();
     damage(survivor);
     operator.recover(survivor);
@@ -99,7 +99,7 @@ class LastCopyTest {
 
   @Test
   void aReplicaThatReturnsAfterItsReplacementVotesKeepsOnlyWhatWasGivenUp() {
-    start(5, TopicSettings.DEFAULT);
+    start(Simulation.ofNodes(5), TopicSettings.DEFAULT);
     loseTheOthersWhileTheyAreAhead();
     operator.recover(survivor);
     cluster.runFor(seconds(10));
@@ -233,7 +233,7 @@ class LastCopyTest {
 
   @Test
   void aReplicaThatHasCompactedBeyondTheRecoveryIsSetAsideWhole() {
-    start(3, compacted());
+    start(Simulation.ofNodes(3), compacted());
     save(keyedTexts(0, 20));
     survivor.crash();
     save(keyedTexts(20, 40));
@@ -320,10 +320,6 @@ class LastCopyTest {
     assertThat(cluster.readAll("scans")).hasSize(2);
   }
 
-  private void start(int nodes, TopicSettings settings) {
-    start(Simulation.ofNodes(nodes), settings);
-  }
-
   private void start(Simulation empty, TopicSettings settings) {
     cluster = empty.withTopics(List.of(new NewTopic("scans", 1, 3, settings)));
     operator = new Operator(cluster);
@@ -356,7 +352,7 @@ class LastCopyTest {
 
   /** Returns the segments that it had before. Its copy of the compacted data has only begun. */
   private List<String> rebuildTheSurvivorFromASnapshot() {
-    start(3, compacted());
+    start(Simulation.ofNodes(3), compacted());
     save(keyedTexts(0, 20));
     survivor.crash();
     List<String> old = segmentsOn(survivor);
