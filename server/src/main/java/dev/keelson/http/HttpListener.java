@@ -28,18 +28,19 @@ import dev.keelson.http.routes.StreamRoutes;
 import dev.keelson.http.routes.TopicLookup;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
+import dev.keelson.socket.Poller;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.StatusCollector;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -48,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Wires the routes to the node, and serves HTTP on the connections that it is given. Use it only on
- * the loop.
+ * the control loop.
  */
 public final class HttpListener {
   /** The parts of the node that the routes are built on. */
@@ -62,9 +63,8 @@ public final class HttpListener {
       NodeMonitor monitor,
       Metrics metrics) {}
 
-  /** A connection that has to wait keeps its last read buffer, so reads are kept small. */
   private static final AdaptiveRecvByteBufAllocator READ_SIZES =
-      new AdaptiveRecvByteBufAllocator(512, 2048, 16 << 10);
+      new AdaptiveRecvByteBufAllocator(512, 2048, HttpConnection.MAX_READ_BYTES);
 
   private static final List<String> WARM_UP_PATHS =
       List.of(
@@ -80,7 +80,8 @@ public final class HttpListener {
   private final List<Route> routes = new ArrayList<>();
   private final HttpConnection.Shared shared;
   private int connections;
-  private boolean keepsAlive = true;
+  private int nextShard;
+  private volatile boolean keepsAlive = true;
 
   /**
    * Makes a listener with every route.
@@ -90,8 +91,8 @@ public final class HttpListener {
    *     end.
    * @param account the heap account that all those budgets borrow from
    * @param faults the fault layer, or null if the node was not started with one
-   * @param background where request bodies are parsed and answers rendered
-   * @param onLoop runs a task on the loop, from any thread
+   * @param background where long request bodies are parsed and long answers rendered
+   * @param pollers one for each shard, or none
    */
   public HttpListener(
       Parts node,
@@ -99,7 +100,7 @@ public final class HttpListener {
       HeapAccount account,
       @Nullable FaultLayer faults,
       Executor background,
-      Executor onLoop) {
+      List<Poller> pollers) {
     Loop loop = node.loop();
     Cluster cluster = node.cluster();
     NodeMonitor monitor = node.monitor();
@@ -111,10 +112,10 @@ public final class HttpListener {
     var tails = new HttpBudget(loop, account, bufferBytes / 4, true);
     var answers = new HttpBudget(loop, account, bufferBytes / 4, false);
 
-    routes.addAll(new PublishRoutes(loop, node.partitions(), topics, monitor).routes());
+    routes.addAll(new PublishRoutes(loop, node.partitions(), topics, monitor::published).routes());
     routes.addAll(new ReadRoutes(loop, node.partitions(), topics, pages, tails).routes());
     routes.addAll(new StreamRoutes(cluster, topics, collector).routes());
-    var scanner = new BatchValidator(loop, background, onLoop);
+    var scanner = new BatchValidator(loop, background, loop);
     routes.addAll(
         new GroupRoutes(loop, cluster, node.partitions(), node.groups(), collector, scanner)
             .routes());
@@ -126,15 +127,18 @@ public final class HttpListener {
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());
     routes.addAll(FileRoutes.load());
+    List<ShardLoop> shards = loop.loops().shards();
     shared =
         new HttpConnection.Shared(
             loop,
+            pollers,
+            () -> shards.get(Math.floorMod(nextShard++, shards.size())),
             cluster,
             node.quotas(),
             new Router(routes),
-            new HttpWorkers(background, onLoop),
-            new AdmissionQueue(loop, node.partitions()::isCongested),
-            new AdmissionQueue(loop, () -> false),
+            new HttpWorkers(background),
+            loop.loops().each(each -> new AdmissionQueue(each, node.partitions()::isCongested)),
+            loop.loops().each(each -> new AdmissionQueue(each, () -> false)),
             AdmissionQueue.slow(loop),
             bodies,
             answers,
@@ -188,10 +192,6 @@ public final class HttpListener {
   }
 
   private void attach(Channel channel, HttpAuthorizer authorizer, LongConsumer onHeldBytes) {
-    channel
-        .pipeline()
-        .addLast(
-            new HttpResponseEncoder(),
-            new HttpConnection(shared, channel, authorizer, onHeldBytes));
+    var _ = new HttpConnection(shared, channel, authorizer, onHeldBytes);
   }
 }

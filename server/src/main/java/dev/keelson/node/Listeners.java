@@ -128,7 +128,7 @@ final class Listeners {
             heap.account(),
             faults,
             threads("keelson-http-", 2),
-            loop);
+            loop.pollers());
     kafka.onPublish(monitor::published);
 
     NodeMetrics.register(metrics, monitor);

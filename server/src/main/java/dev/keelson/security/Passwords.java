@@ -2,6 +2,8 @@ package dev.keelson.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.PerLoop;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
@@ -37,35 +40,46 @@ public final class Passwords {
 
   private final Accounts accounts;
   private final Executor hashers;
-  private final Executor loop;
-  private final MessageDigest sha256;
+  private final Loop control;
+  private final PerLoop<MessageDigest> digests;
   private final byte[] secret = new byte[16];
-  private final Map<String, Verified> verified = new HashMap<>();
+  private final Map<String, Verified> verified = new ConcurrentHashMap<>();
   private final Map<String, Check> newestChecks = new HashMap<>();
   private int waiting;
 
-  public Passwords(Accounts accounts, Executor hashers, Executor loop) {
+  public Passwords(Accounts accounts, Executor hashers, Loop control) {
     this.accounts = accounts;
     this.hashers = hashers;
-    this.loop = loop;
+    this.control = control;
     new SecureRandom().nextBytes(secret);
+    digests = control.loops().each(_ -> newDigest());
+  }
+
+  private static MessageDigest newDigest() {
     try {
-      sha256 = MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
   }
 
-  /** Calls {@code done} once, on the loop, at once or later. */
+  /** Calls {@code done} once: at once, or later on the control loop. Any loop may call. */
   public void check(String user, String password, Consumer<Finding> done) {
+    MessageDigest sha256 = digests.get();
     sha256.update(secret);
     byte[] digest = sha256.digest(password.getBytes(UTF_8));
     Verified known = verified.get(user);
-    if (known != null && !accounts.isCurrent(known.finding().identity())) {
-      verified.remove(user);
-    } else if (known != null && MessageDigest.isEqual(known.digest(), digest)) {
+    boolean isCurrent = known != null && accounts.isCurrent(known.finding().identity());
+    if (known != null && isCurrent && MessageDigest.isEqual(known.digest(), digest)) {
       done.accept(known.finding());
       return;
+    }
+    if (!control.equals(control.loops().current())) {
+      control.execute(() -> check(user, password, done));
+      return;
+    }
+    if (!isCurrent) {
+      verified.remove(user);
     }
     if (password.isEmpty() || !StoredAccounts.isUserName(user)) {
       done.accept(new Wrong());
@@ -93,7 +107,7 @@ public final class Passwords {
     hashers.execute(
         () -> {
           boolean right = credential.accepts(password);
-          loop.execute(() -> finish(check, new Identity(check.user(), credential), right));
+          control.execute(() -> finish(check, new Identity(check.user(), credential), right));
         });
   }
 

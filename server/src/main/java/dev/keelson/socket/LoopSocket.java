@@ -221,6 +221,17 @@ public final class LoopSocket {
     onControl(channel::close);
   }
 
+  /** As {@link #close}, but without waiting for the client to read TLS's close_notify. */
+  public void abort() {
+    onControl(() -> abort(channel));
+  }
+
+  /** Closes at once, bypassing any TLS handler, which would first try to send close_notify. */
+  public static void abort(Channel channel) {
+    ChannelHandlerContext handshaker = channel.pipeline().context(SslHandler.class);
+    (handshaker == null ? channel : handshaker).close();
+  }
+
   private void onControl(Runnable task) {
     if (control.equals(control.loops().current())) {
       task.run();

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.HttpBudget;
 import dev.keelson.http.network.HttpConnection;
+import dev.keelson.loop.Loop;
 import dev.keelson.partition.Partitions;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -101,14 +103,46 @@ class ConnectionTest {
   void aBodyInTinyChunksIsSpreadOverCyclesAndIsNotReadMeanwhile() {
     client.send(PUBLISH + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
     cluster.runFor(seconds(1));
-    var cyclesUnread = new AtomicInteger();
-    node.loop().afterEachCycle(() -> cyclesUnread.addAndGet(client.isBeingRead() ? 0 : 1));
+    List<AtomicInteger> cyclesUnread =
+        node.loop().loops().shards().stream().map(this::countCyclesUnread).toList();
 
     client.send("1\r\nx\r\n".repeat(40_000) + "0\r\n\r\n");
 
     assertThat(client.answer().text("/offset")).isEqualTo("0");
-    assertThat(cyclesUnread).hasValueGreaterThan(10);
+    assertThat(cyclesUnread).allSatisfy(count -> assertThat(count).hasValueGreaterThan(10));
     assertThat(client.isBeingRead()).isTrue();
+  }
+
+  /** Counts in how many of a shard's next thousand cycles the client is not being read. */
+  private AtomicInteger countCyclesUnread(Loop shard) {
+    var count = new AtomicInteger();
+    watch(shard, count, 1_000);
+    return count;
+  }
+
+  private void watch(Loop shard, AtomicInteger count, int cycles) {
+    count.addAndGet(client.isBeingRead() ? 0 : 1);
+    if (cycles > 0) {
+      shard.schedule(0, () -> watch(shard, count, cycles - 1));
+    }
+  }
+
+  @Test
+  void monitoringIsAnsweredWhileEveryShardStandsStill() {
+    node.loop().loops().shards().forEach(shard -> node.loop().stall(shard, millis(300)));
+    long beganNanos = cluster.nanos();
+
+    assertThat(client.get("/healthz").status()).isEqualTo(200);
+    assertThat(cluster.nanos() - beganNanos).isLessThan(millis(100));
+  }
+
+  @Test
+  void theHeadOfAStreamOfEventsComesAloneAndEndsTheConnection() {
+    client.send(request("HEAD /v1/streams/scans/messages", "", "Accept: text/event-stream"));
+    cluster.runFor(millis(100));
+
+    assertThat(client.received()).startsWith("HTTP/1.1 200").endsWith("close\r\n\r\n");
+    assertThat(client.isOpen()).isFalse();
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.status.NodeMonitor;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -86,6 +87,6 @@ public final class SimHttp {
             monitor,
             metrics);
     listeners.put(
-        node.id(), new HttpListener(parts, BUFFER_BYTES, heap, null, node.loop(), node.loop()));
+        node.id(), new HttpListener(parts, BUFFER_BYTES, heap, null, node.loop(), List.of()));
   }
 }

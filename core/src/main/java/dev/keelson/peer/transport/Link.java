@@ -1,12 +1,12 @@
 package dev.keelson.peer.transport;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerProgress;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -118,14 +118,14 @@ final class Link {
     if (usedAtNanos > 0) {
       peer.used(usedAtNanos);
     }
-        takePingAnswers();
+    takePingAnswers();
   }
 
   void noteDurablePosition() {
     progress.onDurablePosition(data.durablePosition());
   }
 
-/** Called on the shard that reads. */
+  /** Called on the shard that reads. */
   void onPingAnswered() {
     pingsAnsweredAtNanos.add(loop.nanos());
   }

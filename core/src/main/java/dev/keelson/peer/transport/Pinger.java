@@ -1,7 +1,7 @@
 package dev.keelson.peer.transport;
-import dev.keelson.loop.PerLoop;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.PerLoop;
 import dev.keelson.peer.health.Lateness;
 import dev.keelson.peer.health.RoundTrips;
 import dev.keelson.peer.health.SickNodeDetector;
@@ -111,7 +111,7 @@ public final class Pinger {
     }
   }
 
-private static void receive(PeerRpc rpc, int from, long gapNanos) {
+  private static void receive(PeerRpc rpc, int from, long gapNanos) {
     Link link = Objects.requireNonNull(rpc.paths().link(from));
     if (gapNanos < 0) {
       link.onPingAnswered();
@@ -121,7 +121,7 @@ private static void receive(PeerRpc rpc, int from, long gapNanos) {
     }
   }
 
-private static void send(PeerRpc rpc, Link link, long value) {
+  private static void send(PeerRpc rpc, Link link, long value) {
     if (rpc.isCurrent(link)) {
       rpc.compose(link.hello().node(), Service.PING, Long.BYTES).putLong(value);
     }

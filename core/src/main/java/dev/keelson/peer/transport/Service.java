@@ -41,7 +41,7 @@ public enum Service {
 
   /** The loop that handles a message. One that is too short goes to a shard, which rejects it. */
   Loop handlerOf(Loop reader, ByteBuffer frame, int position, int length) {
- Loops loops = reader.loops();
+    Loops loops = reader.loops();
     if (partitionIdAt < 0) {
       return this == PING ? reader : loops.control();
     }

@@ -12,7 +12,10 @@ public final class Body {
   private static final byte[] EMPTY = new byte[0];
 
   private HttpBudget.@Nullable Reservation reservation;
-  private byte[] bytes = EMPTY;
+
+  /** Any loop may take this away from a body that is spare. */
+  private volatile byte[] bytes = EMPTY;
+
   private int length;
   private boolean dropped;
 
@@ -65,14 +68,14 @@ public final class Body {
   /** Keeps the body only for as long as no other request needs its memory. */
   public void keepWhileThereIsRoom() {
     if (reservation != null) {
-      reservation.markSpare(this::drop);
+      reservation.markSpare(() -> bytes = EMPTY);
     }
   }
 
   /** Undoes {@link #keepWhileThereIsRoom}. Returns false if the body has been dropped already. */
   public boolean reclaim() {
-    if (reservation != null) {
-      reservation.markInUse();
+    if (reservation != null && !reservation.markInUse()) {
+      drop();
     }
     return !dropped;
   }

@@ -3,6 +3,7 @@ package dev.keelson.http.network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -17,10 +18,13 @@ import org.slf4j.LoggerFactory;
  * client that has gone are dropped. An exchange may outlive its connection by half a minute. No
  * budget covers the connection or the request by then, so the exchange drops its references to both
  * when the client goes.
+ *
+ * <p>It belongs to the loop that runs its route, which may not be the loop of its connection.
  */
 public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
+  private final Loop loop;
   private final HttpWorkers workers;
   private final Route route;
   private final HttpAuthorizer.Admitted admitted;
@@ -35,6 +39,7 @@ public final class Exchange {
 
   Exchange(
       HttpConnection connection,
+      Loop loop,
       HttpWorkers workers,
       Request request,
       HttpAuthorizer.Admitted admitted,
@@ -42,11 +47,29 @@ public final class Exchange {
       @Nullable RequestAudit audit) {
     this.audit = audit;
     this.connection = connection;
+    this.loop = loop;
     this.workers = workers;
     this.request = request;
     this.route = request.route();
     this.admitted = admitted;
     this.body = body;
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  /** Runs the route. Only for the connection's loop. */
+  void start() {
+    onLoop(() -> attempt(() -> route.handler().accept(this)));
+  }
+
+  private void onLoop(Runnable task) {
+    if (loop.equals(loop.loops().current())) {
+      task.run();
+    } else {
+      loop.execute(task);
+    }
   }
 
   /** Throws a {@link Problem}, which ends the route's work, once the client has gone. */
@@ -94,7 +117,12 @@ public final class Exchange {
     onAbandoned = task;
   }
 
+  /** Only for the connection's loop. */
   void abandon() {
+    onLoop(this::forgetClient);
+  }
+
+  private void forgetClient() {
     connection = null;
     request = null;
     if (!answered) {
@@ -160,6 +188,7 @@ public final class Exchange {
    * changes.
    */
   public void replyFromWorker(Supplier<Response> render) {
+    loop.loops().control().requireCurrent();
     if (workers.beginRender()) {
       offLoop(render, workers::endRender, this::reply);
     } else {
@@ -174,6 +203,7 @@ public final class Exchange {
   /** {@code release} runs when the work is over, whether or not it succeeded. */
   <T> void offLoop(Supplier<T> work, Runnable release, Consumer<T> then) {
     workers.run(
+        loop,
         work,
         result -> {
           release.run();

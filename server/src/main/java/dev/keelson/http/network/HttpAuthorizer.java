@@ -1,5 +1,6 @@
 package dev.keelson.http.network;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,25 +33,26 @@ public interface HttpAuthorizer {
 
   /**
    * Decides on one request. Each connection may have an authorizer of its own, which can remember
-   * who signed in on it.
+   * who signed in on it. The loop that owns the connection calls.
    *
    * @param authorization the request's Authorization header
-   * @param done called once, on the loop, at once or later
+   * @param done called once, on any loop, at once or later
    */
   void admit(@Nullable String authorization, Permission needed, Consumer<Decision> done);
 
   /**
-   * Returns an authorizer that decides as this one does, and runs {@code onSignIn} whenever a
-   * client has proved who it is.
+   * Returns an authorizer that decides as this one does, and runs {@code onSignIn} when the client
+   * first proves who it is. Until then a connection stays on the control loop.
    */
   default HttpAuthorizer withSignInListener(Runnable onSignIn) {
+    var hasSignedIn = new AtomicBoolean();
     return (authorization, needed, done) ->
         admit(
             authorization,
             needed,
             decision -> {
               boolean known = decision instanceof Admitted || decision instanceof Forbidden;
-              if (known && !(needed instanceof Permission.None)) {
+              if (known && !(needed instanceof Permission.None) && !hasSignedIn.getAndSet(true)) {
                 onSignIn.run();
               }
               done.accept(decision);

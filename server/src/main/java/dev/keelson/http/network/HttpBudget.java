@@ -4,10 +4,12 @@ import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.agrona.collections.MutableBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Small and large reservations have a pool each, of half the capacity, so that neither kind can
  * crowd out the other. A pool that is not full grants a reservation of any size, so it is overdrawn
  * by at most one reservation. When a pool is full, requests wait, and the smallest goes first.
+ *
+ * <p>Any loop may reserve, and a reservation belongs to its holder's loop. The control loop is
+ * involved only when a pool is full: it then serves those that wait, and picks whom to evict.
  */
 public final class HttpBudget {
   /** How long a client may keep memory from others by sending or reading slowly. */
@@ -24,22 +29,26 @@ public final class HttpBudget {
   private static final int GRANTS_PER_CYCLE = 32;
   private static final long RECHECK_NANOS = Nanos.millis(50);
 
+  private static final Waiter BEFORE_ALL = new Waiter(-1, 0, _ -> {});
+  private static final Comparator<Mark> OLDEST_FIRST = Comparator.comparingLong(Mark::number);
+
   private record Waiter(long bytes, long arrival, Consumer<Reservation> granted) {}
 
-  private record Stall(long sinceNanos, Runnable evict) {}
+  /** A reservation that may be taken from its holder, and the means to do so from any loop. */
+  private record Mark(long number, long sinceNanos, Runnable take) {}
 
-  private final Loop loop;
+  private final Loop control;
   private final long capacityBytes;
   private final Pool small;
   private final Pool large;
-  private long arrivals;
+  private final AtomicLong numbers = new AtomicLong();
 
   /**
    * {@code forMessages} is false for answers such as metrics, which must still be sent when the
    * heap account is overdrawn.
    */
-  public HttpBudget(Loop loop, HeapAccount account, long capacityBytes, boolean forMessages) {
-    this.loop = loop;
+  public HttpBudget(Loop control, HeapAccount account, long capacityBytes, boolean forMessages) {
+    this.control = control;
     this.capacityBytes = capacityBytes;
     this.small = new Pool(account.share(capacityBytes / 2), false);
     this.large = new Pool(account.share(capacityBytes / 2), forMessages);
@@ -48,21 +57,37 @@ public final class HttpBudget {
   /** Null if the caller would have to wait. */
   public @Nullable Reservation tryReserve(long bytes) {
     Pool pool = poolFor(bytes);
-    boolean itsTurn = pool.waiters.isEmpty() || bytes < pool.waiters.first().bytes();
-    if (itsTurn && pool.makeRoom()) {
-      return new Reservation(pool, bytes);
+    Waiter first = pool.firstWaiter();
+    Reservation room = first == null || bytes < first.bytes() ? pool.reserve(bytes) : null;
+    if (room == null) {
+      pool.serveSoon();
     }
-    pool.serveSoon();
-    return null;
+    return room;
   }
 
-  /** Calls {@code granted} in a later cycle, when there is room, unless the wait is cancelled. */
+  /**
+   * Calls {@code granted} in a later task of the caller's loop, when there is room, unless the wait
+   * is cancelled.
+   */
   public Loop.Timer await(long bytes, Consumer<Reservation> granted) {
     Pool pool = poolFor(bytes);
-    var waiter = new Waiter(bytes, arrivals++, granted);
+    var cancelled = new MutableBoolean();
+    Consumer<Reservation> unlessCancelled =
+        room -> {
+          if (cancelled.get()) {
+            room.release();
+          } else {
+            granted.accept(room);
+          }
+        };
+    var waiter =
+        new Waiter(bytes, numbers.getAndIncrement(), control.loops().replyHere(unlessCancelled));
     pool.waiters.add(waiter);
     pool.serveSoon();
-    return () -> pool.waiters.remove(waiter);
+    return () -> {
+      cancelled.set(true);
+      pool.waiters.remove(waiter);
+    };
   }
 
   public long usedBytes() {
@@ -78,42 +103,72 @@ public final class HttpBudget {
   }
 
   /** Memory that one request may use until it releases it. */
-  public static final class Reservation {
+  public final class Reservation {
     private final Pool pool;
-    private long bytes;
+    private final AtomicLong bytes;
+    private @Nullable Mark stall;
+    private @Nullable Mark spare;
 
     private Reservation(Pool pool, long bytes) {
       this.pool = pool;
-      this.bytes = bytes;
+      this.bytes = new AtomicLong(bytes);
       pool.share.charge(bytes);
     }
 
     public long bytes() {
-      return bytes;
+      return bytes.get();
     }
 
     /**
      * Marks the holder as waiting for something slow, such as its client. If the pool is full after
-     * {@link #GRACE_NANOS}, {@code evict} may run, and must lead to the memory's release.
+     * {@link #GRACE_NANOS}, {@code evict} may run on the caller's loop, and must lead to the
+     * memory's release.
      */
     public void markStalled(Runnable evict) {
-      pool.markStalled(this, evict);
+      if (stall == null) {
+        Loop holder = control.loops().current();
+        long number = numbers.getAndIncrement();
+        Runnable ifStillStalled =
+            () -> {
+              if (stall != null && stall.number() == number) {
+                evict.run();
+              }
+            };
+        stall = new Mark(number, control.nanos(), () -> holder.execute(ifStillStalled));
+        pool.stalled.add(stall);
+      }
     }
 
-    /** Marks the memory as dispensable. {@code drop} runs as soon as another request needs it. */
+    /**
+     * Marks the memory as dispensable. As soon as another request needs it, that request's loop
+     * runs {@code drop} and releases the memory.
+     */
     void markSpare(Runnable drop) {
-      pool.spare.put(this, drop);
+      Runnable take =
+          () -> {
+            drop.run();
+            shrinkTo(0);
+          };
+      spare = new Mark(numbers.getAndIncrement(), control.nanos(), take);
+      pool.spare.add(spare);
     }
 
-    /** Undoes {@link #markStalled} and {@link #markSpare}. */
-    public void markInUse() {
-      pool.stalled.remove(this);
-      pool.spare.remove(this);
+    /**
+     * Undoes {@link #markStalled} and {@link #markSpare}. Returns false if the memory was spare and
+     * has been taken.
+     */
+    public boolean markInUse() {
+      if (stall != null) {
+        pool.stalled.remove(stall);
+      }
+      boolean isKept = spare == null || pool.spare.remove(spare);
+      stall = null;
+      spare = null;
+      return isKept;
     }
 
     public void shrinkTo(long fewerBytes) {
-      pool.share.charge(fewerBytes - bytes);
-      bytes = fewerBytes;
+      pool.share.charge(fewerBytes - bytes.getAndSet(fewerBytes));
       if (!pool.waiters.isEmpty()) {
         pool.serveSoon();
       }
@@ -127,13 +182,16 @@ public final class HttpBudget {
   }
 
   private final class Pool {
-    final TreeSet<Waiter> waiters =
-        new TreeSet<>(Comparator.comparingLong(Waiter::bytes).thenComparingLong(Waiter::arrival));
-    final SequencedMap<Reservation, Stall> stalled = new LinkedHashMap<>();
-    final SequencedMap<Reservation, Runnable> spare = new LinkedHashMap<>();
+    final NavigableSet<Waiter> waiters =
+        new ConcurrentSkipListSet<>(
+            Comparator.comparingLong(Waiter::bytes).thenComparingLong(Waiter::arrival));
+    final NavigableSet<Mark> stalled = new ConcurrentSkipListSet<>(OLDEST_FIRST);
+    final NavigableSet<Mark> spare = new ConcurrentSkipListSet<>(OLDEST_FIRST);
     final HeapAccount.Share share;
     private final boolean forLargeMessages;
-    private boolean serveDue;
+    private final AtomicBoolean serveDue = new AtomicBoolean();
+
+    // These belong to the control loop.
     private boolean evicted;
     private Loop.Timer recheck = () -> {};
 
@@ -142,23 +200,34 @@ public final class HttpBudget {
       this.forLargeMessages = forLargeMessages;
     }
 
-    void markStalled(Reservation reservation, Runnable evict) {
-      stalled.putIfAbsent(reservation, new Stall(loop.nanos(), evict));
+    @Nullable Waiter firstWaiter() {
+      return waiters.ceiling(BEFORE_ALL);
+    }
+
+    /** Null if the pool is full, or if another loop has filled it at the same moment. */
+    @Nullable Reservation reserve(long bytes) {
+      if (!makeRoom()) {
+        return null;
+      }
+      var room = new Reservation(this, bytes);
+      if (share.usedBytes() - bytes < share.limitBytes()) {
+        return room;
+      }
+      room.release();
+      return null;
     }
 
     /** Drops spare reservations, oldest first, and returns whether there is room. */
-    boolean makeRoom() {
-      while (isFull() && !spare.isEmpty()) {
-        spare.pollFirstEntry().getValue().run();
+    private boolean makeRoom() {
+      for (Mark oldest; isFull() && (oldest = spare.pollFirst()) != null; ) {
+        oldest.take().run();
       }
       return !isFull();
     }
 
     void serveSoon() {
-      if (!serveDue) {
-        serveDue = true;
-        recheck.cancel();
-        loop.schedule(0, this::serve);
+      if (!serveDue.getAndSet(true)) {
+        control.execute(this::serve);
       }
     }
 
@@ -173,36 +242,40 @@ public final class HttpBudget {
     }
 
     /**
-     * Takes the oldest of the smallest waiters, or the newest of them after an eviction. Waiters
-     * that arrived together with a stalled client may all stall too, each for the whole grace
-     * period, and would keep a healthy newcomer waiting behind them.
+     * The oldest of the smallest waiters, or the newest of them after an eviction. Waiters that
+     * arrived together with a stalled client may all stall too, each for the whole grace period,
+     * and would keep a healthy newcomer waiting behind them.
      */
-    private Waiter takeNextWaiter() {
-      Waiter next = waiters.first();
-      if (evicted) {
-        evicted = false;
-        next = waiters.headSet(new Waiter(next.bytes(), Long.MAX_VALUE, _ -> {})).last();
-      }
-      waiters.remove(next);
-      return next;
+    private @Nullable Waiter nextWaiter() {
+      Waiter first = firstWaiter();
+      return first != null && evicted
+          ? waiters.floor(new Waiter(first.bytes(), Long.MAX_VALUE, _ -> {}))
+          : first;
     }
 
     private void serve() {
-      serveDue = false;
-      for (int i = 0; i < GRANTS_PER_CYCLE && !waiters.isEmpty() && makeRoom(); i++) {
-        Waiter next = takeNextWaiter();
-        next.granted().accept(new Reservation(this, next.bytes()));
+      serveDue.set(false);
+      recheck.cancel();
+      for (int i = 0; i < GRANTS_PER_CYCLE; i++) {
+        Waiter next = nextWaiter();
+        Reservation room = next == null ? null : reserve(next.bytes());
+        if (next == null || room == null) {
+          break;
+        }
+        evicted = false;
+        waiters.remove(next);
+        next.granted().accept(room);
       }
       // Evict only one holder. Its memory is released later, and the release runs this method
       // again.
-      if (isFull()
-          && !stalled.isEmpty()
-          && loop.nanos() - stalled.firstEntry().getValue().sinceNanos() > GRACE_NANOS) {
+      Mark oldest = stalled.stream().findFirst().orElse(null);
+      if (isFull() && oldest != null && control.nanos() - oldest.sinceNanos() > GRACE_NANOS) {
         evicted = true;
-        stalled.pollFirstEntry().getValue().evict().run();
+        stalled.remove(oldest);
+        oldest.take().run();
       }
-      if (!waiters.isEmpty() && !serveDue) {
-        recheck = loop.schedule(makeRoom() ? 0 : RECHECK_NANOS, this::serveSoon);
+      if (!waiters.isEmpty()) {
+        recheck = control.schedule(makeRoom() ? 0 : RECHECK_NANOS, this::serveSoon);
       }
     }
   }

@@ -3,33 +3,37 @@ package dev.keelson.http.network;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.quota.Quotas;
+import dev.keelson.socket.LoopSocket;
+import dev.keelson.socket.Poller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One client's socket. It takes requests one at a time, as RFC 9112 (9.3.2) asks for requests that
@@ -40,17 +44,23 @@ import org.jspecify.annotations.Nullable;
  * <p>Bodies of messages and long answers have reservations in an {@link HttpBudget}. All other
  * memory that the connection holds is reported to the node, which closes connections if together
  * they hold too much.
+ *
+ * <p>A connection begins on the control loop, and moves to a shard for good with the first publish
+ * or read that it is allowed. So monitoring depends on no shard, and no stranger reaches one. Any
+ * other request runs on the control loop, as an {@link Exchange} that answers by message.
  */
-public final class HttpConnection extends ChannelInboundHandlerAdapter {
+public final class HttpConnection implements LoopSocket.Handler {
   /** What all connections of a node have in common. */
   public record Shared(
-      Loop loop,
+      Loop control,
+      List<Poller> pollers,
+      Supplier<ShardLoop> nextShard,
       Cluster cluster,
       Quotas quotas,
       Router router,
       HttpWorkers workers,
-      AdmissionQueue congestion,
-      AdmissionQueue pipelined,
+      PerLoop<AdmissionQueue> congestion,
+      PerLoop<AdmissionQueue> pipelined,
       AdmissionQueue pipelinedByStrangers,
       HttpBudget bodies,
       HttpBudget answers,
@@ -76,6 +86,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private record Closing() implements State {}
 
+  /** An answer that the socket has yet to take, and what is to follow it. */
+  private record Unsent(HttpBudget.@Nullable Reservation room, Runnable next) {}
+
+  /** A connection that has to wait keeps its last read, so reads are kept small. */
+  public static final int MAX_READ_BYTES = 16 << 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final long FIRST_REQUEST_NANOS = Nanos.seconds(10);
   private static final long IDLE_NANOS = Nanos.seconds(300);
   public static final long TRANSFER_NANOS = Nanos.seconds(60);
@@ -95,13 +112,16 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final Shared shared;
   private final Channel channel;
+  private final LoopSocket socket;
+  private final boolean isEncrypted;
   private final HttpAuthorizer authorizer;
   private final LongConsumer onHeldBytes;
   private final HttpQuota quota;
   private final LargePublishPacer.Client pacer;
   private final RequestParser parser = new RequestParser();
-  private final Runnable evict = this::abort;
-  private State state = new AwaitingHead();
+  private final Runnable evict;
+  private @Nullable Unsent unsent;
+  private volatile State state = new AwaitingHead();
   private long deadlineNanos;
   private Loop.Timer deadlineCheck;
   private boolean advancing;
@@ -125,37 +145,44 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.shared = shared;
     this.channel = channel;
     this.onHeldBytes = onHeldBytes;
-    quota = new HttpQuota(shared.loop(), shared.quotas().newMeter());
+    isEncrypted = channel.pipeline().get(SslHandler.class) != null;
+    socket = new LoopSocket(channel, shared.control(), shared.pollers(), this);
+    evict = socket::abort;
+    quota = new HttpQuota(shared.control().loops(), shared.quotas().newMeter());
     pacer = shared.quotas().largePublishes().newClient();
-    deadlineNanos = shared.loop().nanos() + FIRST_REQUEST_NANOS;
-    deadlineCheck = shared.loop().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
+    deadlineNanos = shared.control().nanos() + FIRST_REQUEST_NANOS;
+    deadlineCheck = socket.owner().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object message) {
-    parser.add(context, (ByteBuf) message);
+  public int maxReadBytes() {
+    return MAX_READ_BYTES;
+  }
+
+  @Override
+  public void onBytes(ByteBuf bytes) {
+    parser.add(bytes);
     advance();
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
+  public void onSent() {
+    if (socket.unsentBytes() == 0) {
+      sent();
+    }
+  }
+
+  @Override
+  public void onClosed() {
     deadlineCheck.cancel();
     quota.stopCharging();
     releaseUnstarted();
     enter(new Closing(), NO_DEADLINE);
     advance();
+    sent();
     if (exchange != null) {
       exchange.abandon();
     }
-  }
-
-  /** A reset or a failed TLS handshake is the client's problem, so it is not logged. */
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof AssertionError) {
-      shared.loop().fail(cause); // A broken invariant, after which Netty would carry on.
-    }
-    close();
   }
 
   private void advance() {
@@ -164,24 +191,28 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     advancing = true;
     try {
-      ChannelHandlerContext context = channel.pipeline().lastContext();
       int parts = 0;
-      for (HttpObject part; wantsInput() && (part = parser.next(context)) != null; ) {
+      for (HttpObject part; wantsInput() && (part = parser.next()) != null; ) {
         take(part);
         if (++parts == PARTS_PER_TURN) {
           awaitTurn();
         }
       }
+    } catch (RuntimeException e) {
+      LOG.debug("Dropping the connection from {}", channel.remoteAddress(), e);
+      close();
     } finally {
       advancing = false;
     }
     if (isClosing()) {
       parser.discard();
+    } else if (state instanceof AwaitingBody awaited) {
+      awaited.body().awaitClient(evict);
     }
     // Reading stays on while a route works, because switching it off and on would cost each request
     // system calls.
     boolean reads = wantsInput() || !(parser.hasInput() || state instanceof AwaitingRoom);
-    channel.config().setAutoRead(reads);
+    socket.setReading(reads);
     reportHeldBytes();
   }
 
@@ -190,7 +221,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private AdmissionQueue turns() {
-    return hasSignedIn ? shared.pipelined() : shared.pipelinedByStrangers();
+    return hasSignedIn ? shared.pipelined().get() : shared.pipelinedByStrangers();
   }
 
   private void awaitTurn() {
@@ -248,6 +279,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     hasSignedIn |= !openToAnyone;
+    if (request.route().runsOnShard() && socket.owner().equals(shared.control())) {
+      socket.post(() -> moveToShard(user)); // Later, since the callers still use the connection.
+      return;
+    }
     Runnable start = () -> start(request, user);
     Loop.Timer throttled =
         quota.admit(
@@ -264,18 +299,33 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void moveToShard(HttpAuthorizer.Admitted user) {
+    if (!isClosing()) {
+      deadlineCheck.cancel();
+      deadlineCheck = () -> {};
+      socket.moveTo(shared.nextShard().get());
+      socket.post(
+          () -> {
+            if (!isClosing()) {
+              checkDeadline();
+              admitted(user);
+            }
+          });
+    }
+  }
+
   private void start(Request request, HttpAuthorizer.Admitted user) {
     if (!request.route().carriesMessages()) {
       awaitBody(request, user, null);
     } else if (!pacer.tryAdmit(declaredBytes)) {
       awaitRoom(
-          shared.loop().schedule(LargePublishPacer.RECHECK_NANOS, () -> start(request, user)));
-    } else if (shared.congestion().isOpen()) {
+          socket.owner().schedule(LargePublishPacer.RECHECK_NANOS, () -> start(request, user)));
+    } else if (shared.congestion().get().isOpen()) {
       reserveBody(request, user);
     } else {
       Runnable proceed = () -> reserveBody(request, user);
-      shared.congestion().queue(proceed);
-      awaitRoom(() -> shared.congestion().cancel(proceed));
+      shared.congestion().get().queue(proceed);
+      awaitRoom(() -> shared.congestion().get().cancel(proceed));
     }
   }
 
@@ -305,15 +355,24 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
             case HttpAuthorizer.Unidentified() -> refused.accept(Problem.unidentified());
             case HttpAuthorizer.Forbidden(String user) -> {
               Problem problem = Problem.forbidden(user, needed);
-              if (audit != null) {
-                audit.denied(user, problem);
+              if (audit == null) {
+                refused.accept(problem);
+              } else {
+                // The answer waits for the report, so that reports cannot pile up.
+                shared
+                    .control()
+                    .execute(
+                        () -> {
+                          audit.denied(user, problem);
+                          socket.execute(() -> refused.accept(problem));
+                        });
               }
-              refused.accept(problem);
             }
             case HttpAuthorizer.Busy() -> refused.accept(Problem.cannotSignIn());
           }
         };
-    authorizer.admit(authorization, needed, decided);
+    authorizer.admit(
+        authorization, needed, decision -> socket.execute(() -> decided.accept(decision)));
   }
 
   private void awaitBody(
@@ -321,10 +380,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     var body = new Body();
     body.growTo((int) declaredBytes, room);
     unreservedBodyBytes = body.unreservedBytes();
-    body.awaitClient(evict);
     enter(new AwaitingBody(request, user, body), TRANSFER_NANOS);
     if (expectsContinue) {
-      write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      writeHead(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
     advance();
   }
@@ -342,10 +400,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       body.end();
       enter(new Busy(), NO_DEADLINE);
       var audit = RequestAudit.of(shared.cluster(), awaited.request(), channel);
-      var begun =
-          new Exchange(this, shared.workers(), awaited.request(), awaited.user(), body, audit);
-      exchange = begun;
-      begun.attempt(() -> awaited.request().route().handler().accept(begun));
+      Loop loop = awaited.request().route().runsOnShard() ? socket.owner() : shared.control();
+      exchange =
+          new Exchange(
+              this, loop, shared.workers(), awaited.request(), awaited.user(), body, audit);
+      exchange.start();
     }
   }
 
@@ -365,7 +424,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     }
     body.growTo(capacity, room);
-    body.awaitClient(evict);
     unreservedBodyBytes = body.unreservedBytes();
   }
 
@@ -383,19 +441,19 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /**
    * Sends an answer. One that needs no sign-in is charged to its connection, so that
-   * unauthenticated clients cannot use up the budget for answers.
+   * unauthenticated clients cannot use up the budget for answers. Any loop may call.
    */
   void reply(Response response) {
     int bytes = response.message().content().readableBytes();
     if (bytes <= ALWAYS_SENT_BYTES || openToAnyone) {
-      reply(response, null);
+      socket.execute(() -> reply(response, null));
       return;
     }
     HttpBudget.Reservation room = shared.answers().tryReserve(bytes);
     if (room == null) {
-      refuse(Problem.unavailable("This node has too many answers unread."));
+      socket.execute(() -> refuse(Problem.unavailable("This node has too many answers unread.")));
     } else {
-      reply(response, room);
+      socket.execute(() -> reply(response, room));
     }
   }
 
@@ -403,12 +461,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   void reply(Response response, HttpBudget.@Nullable Reservation room) {
     releaseUnstarted();
     FullHttpResponse message = response.message();
-    if (headOnly) {
-      message = message.replace(Unpooled.EMPTY_BUFFER);
-    }
+    ByteBuf content = headOnly ? Unpooled.EMPTY_BUFFER : message.content();
     boolean last = !keepAlive || bodyUnread || !shared.keepsAlive().getAsBoolean();
     HttpUtil.setKeepAlive(message, !last);
-    send(message, room, last ? this::finish : this::awaitHead);
+    send(Response.encodeHead(message), content, room, last ? this::finish : this::awaitHead);
   }
 
   /** The end of an event stream is the end of its connection, so it needs no chunks. */
@@ -418,40 +474,46 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         .set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream")
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
     HttpUtil.setKeepAlive(head, false);
-    write(head);
-    if (headOnly) {
-      close();
-    }
+    writeHead(head);
   }
 
   void sendEvents(ByteBuf events, HttpBudget.Reservation room, Runnable whenSent) {
-    send(new DefaultHttpContent(events), room, () -> quota.whenPaid(whenSent));
+    Runnable next =
+        () -> {
+          if (headOnly) {
+            close();
+          }
+          quota.whenPaid(whenSent);
+        };
+    send(Unpooled.EMPTY_BUFFER, headOnly ? Unpooled.EMPTY_BUFFER : events, room, next);
   }
 
   void endEvents(byte[] events) {
-    send(new DefaultLastHttpContent(Unpooled.wrappedBuffer(events)), null, this::close);
+    send(Unpooled.EMPTY_BUFFER, Unpooled.wrappedBuffer(events), null, this::close);
   }
 
   void publishTook(long nanos) {
     pacer.onAnswered(nanos);
   }
 
+  /** Any loop may ask. */
   boolean isClosing() {
     return state instanceof Closing;
   }
 
   /** {@code next} runs when the message has been written, or the write has failed. */
-  private void send(HttpContent message, HttpBudget.@Nullable Reservation room, Runnable next) {
-    int bytes = message.content().readableBytes();
+  private void send(
+      ByteBuf head, ByteBuf content, HttpBudget.@Nullable Reservation room, Runnable next) {
+    int bytes = content.readableBytes();
     quota.sent(bytes);
     enter(new Busy(), TRANSFER_NANOS);
-    ChannelFuture written = isClosing() ? null : channel.writeAndFlush(message);
-    if (written == null || written.isDone()) {
-      sent(written != null && written.isSuccess(), room, next);
-      return;
+    unsent = new Unsent(room, next);
+    if (!isClosing()) {
+      write(head, content);
     }
-    written.addListener(_ -> sent(written.isSuccess(), room, next));
-    if (room != null) {
+    if (isClosing() || socket.unsentBytes() == 0) {
+      sent();
+    } else if (room != null) {
       room.markStalled(evict);
     } else {
       unreservedAnswerBytes = bytes;
@@ -459,16 +521,18 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void sent(boolean left, HttpBudget.@Nullable Reservation room, Runnable next) {
-    if (room != null) {
-      room.release();
+  private void sent() {
+    Unsent answer = unsent;
+    if (answer == null) {
+      return;
+    }
+    unsent = null;
+    if (answer.room() != null) {
+      answer.room().release();
     }
     unreservedAnswerBytes = 0;
-    enter(left ? new Busy() : new Closing(), NO_DEADLINE);
-    if (!left) {
-      close();
-    }
-    next.run();
+    enter(new Busy(), NO_DEADLINE);
+    answer.next().run();
   }
 
   /**
@@ -492,7 +556,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (parser.hasInput()) {
       turns().queue(next);
     } else {
-      shared.loop().schedule(0, next);
+      socket.owner().schedule(0, next);
     }
   }
 
@@ -507,21 +571,21 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     enter(new Closing(), NO_DEADLINE);
     advance();
-    shared.loop().schedule(LINGER_NANOS, this::close);
+    socket.owner().schedule(LINGER_NANOS, this::close);
   }
 
   private void enter(State next, long timeoutNanos) {
     if (!isClosing()) {
       state = next;
       deadlineNanos =
-          timeoutNanos == NO_DEADLINE ? NO_DEADLINE : shared.loop().nanos() + timeoutNanos;
+          timeoutNanos == NO_DEADLINE ? NO_DEADLINE : shared.control().nanos() + timeoutNanos;
     }
   }
 
   /** One coarse timer, rather than a new one at each step of each request. */
   private void checkDeadline() {
-    deadlineCheck = shared.loop().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
-    if (shared.loop().nanos() < deadlineNanos) {
+    deadlineCheck = socket.owner().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
+    if (shared.control().nanos() < deadlineNanos) {
       return;
     }
     if (state instanceof AwaitingRoom) {
@@ -543,20 +607,24 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void write(HttpObject message) {
-    channel.writeAndFlush(message);
+  private void writeHead(HttpResponse head) {
+    write(Response.encodeHead(head), Unpooled.EMPTY_BUFFER);
   }
 
+  /** The operating system takes only direct memory. Encryption makes that copy by itself. */
+  private void write(ByteBuf head, ByteBuf content) {
+    int bytes = head.readableBytes() + content.readableBytes();
+    socket.send(
+        isEncrypted
+            ? Unpooled.wrappedBuffer(head, content)
+            : channel.alloc().ioBuffer(bytes).writeBytes(head).writeBytes(content));
+    socket.flush();
+  }
+
+  /** The socket closes a moment later, and no request begins meanwhile. */
   private void close() {
-    channel.close();
-  }
-
-  /**
-   * Closes the socket at once. This bypasses any TLS handler, which would wait for the client to
-   * read its close_notify.
-   */
-  private void abort() {
-    ChannelHandlerContext lowest = channel.pipeline().firstContext();
-    (lowest == null ? channel : lowest).close();
+    releaseUnstarted();
+    enter(new Closing(), NO_DEADLINE);
+    socket.close();
   }
 }

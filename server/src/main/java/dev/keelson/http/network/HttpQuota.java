@@ -2,6 +2,7 @@ package dev.keelson.http.network;
 
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
 import dev.keelson.quota.QuotaMeter;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -20,15 +21,15 @@ final class HttpQuota {
   /** Slows a client that ignores Retry-After. */
   private static final long REFUSE_AFTER_NANOS = Nanos.seconds(1);
 
-  private final Loop loop;
+  private final Loops loops;
   private final QuotaMeter meter;
 
   // What the current request is charged to.
   private boolean limited;
   private @Nullable Quota bytes;
 
-  HttpQuota(Loop loop, QuotaMeter meter) {
-    this.loop = loop;
+  HttpQuota(Loops loops, QuotaMeter meter) {
+    this.loops = loops;
     this.meter = meter;
   }
 
@@ -62,13 +63,15 @@ final class HttpQuota {
     long delayNanos = meter.waitNanos();
     if (delayNanos > MAX_DELAY_NANOS) {
       limited = false;
-      return loop.schedule(
-          REFUSE_AFTER_NANOS,
-          () -> refuse.accept(overQuota(user, worst, delayNanos - REFUSE_AFTER_NANOS)));
+      return loops
+          .current()
+          .schedule(
+              REFUSE_AFTER_NANOS,
+              () -> refuse.accept(overQuota(user, worst, delayNanos - REFUSE_AFTER_NANOS)));
     }
     meter.chargeRequest(0);
     received(bodyBytes);
-    return delayNanos == 0 ? null : loop.schedule(delayNanos, start);
+    return delayNanos == 0 ? null : loops.current().schedule(delayNanos, start);
   }
 
   /** Charges bytes of the body that have not been charged yet. */
@@ -96,7 +99,7 @@ final class HttpQuota {
     if (waitNanos == 0) {
       next.run();
     } else {
-      loop.schedule(Math.min(waitNanos, QuotaMeter.RECHECK_NANOS), () -> whenPaid(next));
+      loops.current().schedule(Math.min(waitNanos, QuotaMeter.RECHECK_NANOS), () -> whenPaid(next));
     }
   }
 

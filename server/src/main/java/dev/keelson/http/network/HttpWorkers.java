@@ -16,12 +16,12 @@ public final class HttpWorkers {
   private static final int MAX_RENDERS = 256;
 
   private final Executor threads;
-  private final Executor loop;
+
+  /** Belongs to the control loop. */
   private int renders;
 
-  public HttpWorkers(Executor threads, Executor loop) {
+  public HttpWorkers(Executor threads) {
     this.threads = threads;
-    this.loop = loop;
   }
 
   /**
@@ -37,8 +37,9 @@ public final class HttpWorkers {
     renders--;
   }
 
-  /** Runs {@code work} off the loop, then {@code done} or {@code failed} on it. */
-  <T> void run(Supplier<T> work, Consumer<T> done, Consumer<RuntimeException> failed) {
+  /** Runs {@code work} off {@code loop}, then {@code done} or {@code failed} on it. */
+  <T> void run(
+      Executor loop, Supplier<T> work, Consumer<T> done, Consumer<RuntimeException> failed) {
     threads.execute(
         () -> {
           try {

@@ -1,8 +1,8 @@
 package dev.keelson.http.network;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpContent;
@@ -45,9 +45,11 @@ final class RequestParser {
   private long textBytes;
   private int fields;
 
-  /** Takes ownership of {@code arrived}. */
-  void add(ChannelHandlerContext context, ByteBuf arrived) {
-    unread = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), unread, arrived);
+  /** Copies {@code arrived}, and releases it. */
+  void add(ByteBuf arrived) {
+    ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(arrived));
+    arrived.release();
+    unread = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(arrived.alloc(), unread, copy);
   }
 
   boolean hasInput() {
@@ -55,10 +57,10 @@ final class RequestParser {
   }
 
   /** A head or a piece of a body, for the caller to release. Null if more input is needed. */
-  @Nullable HttpObject next(ChannelHandlerContext context) {
+  @Nullable HttpObject next() {
     while (parts.isEmpty() && unread.isReadable()) {
       int beforeBytes = unread.readableBytes();
-      decoder.decodeOnce(context);
+      decoder.decodeOnce();
       int usedBytes = beforeBytes - unread.readableBytes();
       if (usedBytes == 0) {
         break;
@@ -118,9 +120,9 @@ final class RequestParser {
    * decoding has failed.
    */
   private final class Decoder extends HttpRequestDecoder {
-    void decodeOnce(ChannelHandlerContext context) {
+    void decodeOnce() {
       try {
-        decode(context, unread, parts);
+        decode(null, unread, parts); // It makes no use of a pipeline.
       } catch (Exception e) {
         throw new DecoderException(e);
       }

@@ -1,5 +1,6 @@
 package dev.keelson.http.network;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -7,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 
@@ -50,6 +52,15 @@ public final class Response {
   public Response withHeader(CharSequence name, String value) {
     message.headers().set(name, value);
     return this;
+  }
+
+  /** The status line and the headers as they are sent, with the empty line that ends them. */
+  static ByteBuf encodeHead(HttpResponse head) {
+    var text = new StringBuilder(128).append("HTTP/1.1 ").append(head.status()).append("\r\n");
+    for (var field : head.headers()) {
+      text.append(field.getKey()).append(": ").append(field.getValue()).append("\r\n");
+    }
+    return Unpooled.wrappedBuffer(text.append("\r\n").toString().getBytes(ISO_8859_1));
   }
 
   FullHttpResponse message() {

@@ -12,6 +12,7 @@ import org.apache.kafka.common.acl.AclOperation;
  *
  * @param path the path's segments; a {@code *} stands for a name
  * @param needs gives the permission that is needed for that name
+ * @param runsOnShard whether the handler runs on the connection's shard, or on the control loop
  * @param carriesMessages whether the body may be large, and must wait while the node is congested
  */
 public record Route(
@@ -19,6 +20,7 @@ public record Route(
     List<String> path,
     Function<String, Permission> needs,
     Consumer<Exchange> handler,
+    boolean runsOnShard,
     boolean carriesMessages) {
 
   private static final int MAX_SETTINGS_BYTES = 4096;
@@ -32,11 +34,16 @@ public record Route(
         List.of(line.substring(space + 1).split("/", -1)),
         needs,
         handler,
+        false,
         false);
   }
 
+  public Route onShards() {
+    return new Route(method, path, needs, handler, true, carriesMessages);
+  }
+
   public Route carryingMessages() {
-    return new Route(method, path, needs, handler, true);
+    return new Route(method, path, needs, handler, true, true);
   }
 
   int maxBodyBytes() {

@@ -3,7 +3,8 @@
  * parses a request, has it matched and authorized, reserves memory for its body in an {@link
  * HttpBudget}, and hands it to its {@link Route} as an {@link Exchange}.
  *
- * <p>Everything runs on the node's loop, except the tasks given to {@link HttpWorkers}.
+ * <p>A connection belongs to the loop that owns its socket, and an exchange to the loop that runs
+ * its route. All loops share the budgets.
  */
 @NullMarked
 package dev.keelson.http.network;

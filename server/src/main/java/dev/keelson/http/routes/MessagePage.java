@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class MessagePage {
   /** The message that takes a page past this size is the page's last. */
   private static final int FULL_BYTES = 1 << 20;
+
+  private static final int QUICK_BYTES = 16 << 10;
 
   /** More than the JSON around one message, or around a page's messages. */
   private static final int FRAMING_BYTES = 128;
@@ -58,6 +61,15 @@ public final class MessagePage {
    */
   static long usualRoomFor(int storedBytes) {
     return 2L * storedBytes + 4 * FRAMING_BYTES;
+  }
+
+  /** Whether a shard may render the batches itself: they are short, and none is compressed. */
+  static boolean isQuickToRender(ReadResult.Batches copy) {
+    ByteBuffer batches = copy.batches().getFirst().slice();
+    return batches.remaining() <= QUICK_BYTES
+        && StreamSupport.stream(
+                MemoryRecords.readableRecords(batches).batches().spliterator(), false)
+            .noneMatch(RecordBatch::isCompressed);
   }
 
   /**

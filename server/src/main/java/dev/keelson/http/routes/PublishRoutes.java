@@ -11,6 +11,9 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.PerLoop;
+import dev.keelson.metrics.PublishListener;
+import dev.keelson.metrics.PublishReports;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.Recompression;
@@ -18,17 +21,22 @@ import dev.keelson.record.RecordBatches;
 import dev.keelson.record.RecordRules;
 import dev.keelson.record.RecordScan;
 import dev.keelson.record.Refusal;
-import dev.keelson.status.NodeMonitor;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
-/** Publishing for devices: one message as the body, or a batch as JSON. */
+/**
+ * Publishing for devices: one message as the body, or a batch as JSON. It runs on the connection's
+ * shard.
+ */
 public final class PublishRoutes {
   /** Below this, copying and checksumming a body costs less than a trip to another thread. */
   private static final int INLINE_BYTES = 32 << 10;
+
+  /** Parsing costs much more for each byte than copying does. */
+  private static final int INLINE_JSON_BYTES = 8 << 10;
 
   private interface BodyFormat {
     List<SimpleRecord> messagesIn(byte[] body);
@@ -39,20 +47,21 @@ public final class PublishRoutes {
   private final Loop loop;
   private final Partitions partitions;
   private final TopicLookup topics;
-  private final NodeMonitor monitor;
+  private final PerLoop<PublishReports> reports;
 
   /**
    * Holds publishes back while the node is congested. The connection checked that before reading
    * the body, but congestion may have begun since.
    */
-  private final AdmissionQueue congestion;
+  private final PerLoop<AdmissionQueue> congestion;
 
-  public PublishRoutes(Loop loop, Partitions partitions, TopicLookup topics, NodeMonitor monitor) {
+  public PublishRoutes(
+      Loop loop, Partitions partitions, TopicLookup topics, PublishListener listener) {
     this.loop = loop;
     this.partitions = partitions;
     this.topics = topics;
-    this.monitor = monitor;
-    congestion = new AdmissionQueue(loop, partitions::isCongested);
+    reports = loop.loops().each(each -> new PublishReports(each, listener));
+    congestion = loop.loops().each(each -> new AdmissionQueue(each, partitions::isCongested));
   }
 
   public List<Route> routes() {
@@ -112,7 +121,7 @@ public final class PublishRoutes {
                 + " rest of it. Send it again with the same Sequence.");
       }
       byte[] body = exchange.body().bytes();
-      if (batchForm || body.length > INLINE_BYTES || rules.codec() != null) {
+      if (body.length > (batchForm ? INLINE_JSON_BYTES : INLINE_BYTES) || rules.codec() != null) {
         exchange.offLoop(() -> pack(body, saved), packed -> send(packed, saved));
       } else {
         send(pack(body, saved), saved);
@@ -164,10 +173,10 @@ public final class PublishRoutes {
             .with("maxBytes", maxBytes);
       }
       messages = packed.messagesInBody();
-      if (congestion.isOpen()) {
+      if (congestion.get().isOpen()) {
         publish(packed, saved);
       } else {
-        congestion.queue(() -> exchange.attempt(() -> publish(packed, saved)));
+        congestion.get().queue(() -> exchange.attempt(() -> publish(packed, saved)));
       }
     }
 
@@ -192,7 +201,7 @@ public final class PublishRoutes {
           outcome -> {
             long tookNanos = loop.nanos() - startNanos;
             exchange.publishTook(tookNanos);
-            monitor.published(outcome, messages - saved, bytes, tookNanos);
+            reports.get().add(outcome, messages - saved, bytes, tookNanos);
             exchange.attempt(() -> conclude(outcome, saved));
           });
     }

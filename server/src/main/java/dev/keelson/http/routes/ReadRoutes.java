@@ -10,6 +10,7 @@ import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,13 +19,16 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reading, on any node: one page by long poll, or server-sent events without end. A page's size is
  * known only after its batches have been read. A reader that then finds no memory drops the
- * batches, waits for a reservation of that size, and reads again.
+ * batches, waits for a reservation of that size, and reads again. A reader runs on its connection's
+ * shard.
  */
 public final class ReadRoutes {
   private static final int MAX_LIMIT = 10_000;
@@ -38,12 +42,11 @@ public final class ReadRoutes {
   /** Readers outlive their connections by a little, so the limit on those does not bound them. */
   public static final int MAX_READERS = 20_000;
 
-  private final Loop loop;
   private final Partitions partitions;
   private final TopicLookup topics;
   private final HttpBudget pages;
-  private final TailWaiters tails;
-  private int readers;
+  private final PerLoop<TailWaiters> tailsByLoop;
+  private final AtomicInteger readers = new AtomicInteger();
 
   public ReadRoutes(
       Loop loop,
@@ -51,23 +54,22 @@ public final class ReadRoutes {
       TopicLookup topics,
       HttpBudget pages,
       HttpBudget tailCopies) {
-    this.loop = loop;
     this.partitions = partitions;
     this.topics = topics;
     this.pages = pages;
-    tails = new TailWaiters(loop, partitions, tailCopies);
+    tailsByLoop = loop.loops().each(each -> new TailWaiters(each, partitions, tailCopies));
   }
 
   public List<Route> routes() {
-    return List.of(Route.of("GET /v1/streams/*/messages", Route.onStream(READ), this::read));
+    return List.of(
+        Route.of("GET /v1/streams/*/messages", Route.onStream(READ), this::read).onShards());
   }
 
   private void read(Exchange exchange) {
-    if (readers >= MAX_READERS) {
+    exchange.whenAnswered(readers::decrementAndGet);
+    if (readers.incrementAndGet() > MAX_READERS) {
       throw Problem.unavailable("This node has too many readers. Try another.");
     }
-    readers++;
-    exchange.whenAnswered(() -> readers--);
     topics.find(
         exchange,
         topic -> new Reader(exchange, topics.partitionOf(topic, exchange.request())).begin());
@@ -85,6 +87,8 @@ public final class ReadRoutes {
 
   private final class Reader {
     private final Exchange exchange;
+    private final Loop loop;
+    private final TailWaiters tails = tailsByLoop.get();
     private final long partitionId;
     private final boolean events;
     private final int limit;
@@ -115,6 +119,7 @@ public final class ReadRoutes {
     Reader(Exchange exchange, long partitionId) {
       Request request = exchange.request();
       this.exchange = exchange;
+      loop = exchange.loop();
       this.partitionId = partitionId;
       events = request.headers().getAll("Accept").toString().contains("text/event-stream");
       limit = (int) request.parameter("limit", 1, MAX_LIMIT, MAX_LIMIT);
@@ -298,8 +303,9 @@ public final class ReadRoutes {
       long from = offset;
       long notBefore = notBeforeMillis;
       long roomBytes = Objects.requireNonNull(room).bytes() - TailWaiters.sizeOf(copy);
-      exchange.offLoop(
-          () -> MessagePage.of(copy, from, notBefore, limit, events, roomBytes),
+      Supplier<MessagePage> work =
+          () -> MessagePage.of(copy, from, notBefore, limit, events, roomBytes);
+      Consumer<MessagePage> then =
           page -> {
             if (page.neededBytes() <= roomBytes) {
               Objects.requireNonNull(room).shrinkTo(page.heldBytes());
@@ -313,7 +319,13 @@ public final class ReadRoutes {
             if (reserveFor(copy, this::read)) {
               render(copy);
             }
-          });
+          };
+      if (MessagePage.isQuickToRender(copy)) {
+        // In a task of its own, since a stream of events would otherwise keep the loop.
+        loop.execute(() -> exchange.attempt(() -> then.accept(work.get())));
+      } else {
+        exchange.offLoop(work, then);
+      }
     }
 
     private void send(MessagePage page, long endOffset) {
@@ -343,7 +355,7 @@ public final class ReadRoutes {
     }
 
     private void end() {
-      readers--;
+      readers.decrementAndGet();
       waitTimer.cancel();
       if (queuedWait != null) {
         queuedWait.cancel();

@@ -15,9 +15,9 @@ import java.util.Set;
 import org.agrona.collections.MutableInteger;
 
 /**
- * The readers that wait for new messages at the end of a partition. All that wait at one offset
- * share one read and one copy of its batches. Otherwise a message would cost its leader its size
- * times the number of readers.
+ * One shard's readers that wait for new messages at the end of a partition. All that wait at one
+ * offset share one read and one copy of its batches. Otherwise a message would cost its leader its
+ * size times the number of readers.
  */
 final class TailWaiters {
   /**

@@ -9,7 +9,10 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.function.Consumer;
 
-/** Turns the name in a path into a topic, and a {@code partition} parameter into a partition id. */
+/**
+ * Turns the name in a path into a topic, and a {@code partition} parameter into a partition id. Any
+ * loop may call.
+ */
 public final class TopicLookup {
   /**
    * How long to wait for an unknown name, since a stream just created through another node takes a
@@ -19,31 +22,44 @@ public final class TopicLookup {
 
   private static final long RECHECK_NANOS = Nanos.millis(20);
 
-  private final Loop loop;
+  private final Loop control;
   private final Cluster cluster;
 
-  public TopicLookup(Loop loop, Cluster cluster) {
-    this.loop = loop;
+  public TopicLookup(Loop control, Cluster cluster) {
+    this.control = control;
     this.cluster = cluster;
   }
 
   /** Passes on the topic that the request names, or answers that there is none. */
   void find(Exchange exchange, Consumer<Topic> found) {
-    find(exchange, found, loop.nanos() + METADATA_WAIT_NANOS);
+    find(exchange, found, control.nanos() + METADATA_WAIT_NANOS);
   }
 
   private void find(Exchange exchange, Consumer<Topic> found, long deadlineNanos) {
     String name = exchange.request().name();
+    boolean isSynced = cluster.isSyncedWithController();
     Topic topic = cluster.metadata().topic(name);
-    if (topic != null && (cluster.isSyncedWithController() || cluster.isReady())) {
-      exchange.attempt(() -> found.accept(topic));
-    } else if (loop.nanos() < deadlineNanos && !exchange.isAbandoned()) {
-      loop.schedule(
-          RECHECK_NANOS, () -> exchange.attempt(() -> find(exchange, found, deadlineNanos)));
-    } else if (cluster.isSyncedWithController() && cluster.isReady()) {
-      exchange.fail(noSuchStream(name));
+    boolean mayWait = control.nanos() < deadlineNanos && !exchange.isAbandoned();
+    Consumer<Boolean> decide =
+        isReady -> {
+          if (topic != null && (isSynced || isReady)) {
+            exchange.attempt(() -> found.accept(topic));
+          } else if (mayWait) {
+            exchange
+                .loop()
+                .schedule(
+                    RECHECK_NANOS,
+                    () -> exchange.attempt(() -> find(exchange, found, deadlineNanos)));
+          } else {
+            exchange.fail(isSynced && isReady ? noSuchStream(name) : notCaughtUp());
+          }
+        };
+    // Only the control loop knows whether the node is ready, so it is asked only if that matters.
+    if (topic != null ? isSynced : mayWait) {
+      decide.accept(false);
     } else {
-      exchange.fail(notCaughtUp());
+      Consumer<Boolean> reply = control.loops().replyHere(decide);
+      control.execute(() -> reply.accept(cluster.isReady()));
     }
   }
 

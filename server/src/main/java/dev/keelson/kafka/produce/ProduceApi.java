@@ -13,6 +13,8 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.PerLoop;
+import dev.keelson.metrics.PublishListener;
+import dev.keelson.metrics.PublishReports;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.BatchValidator;

@@ -29,7 +29,8 @@ public final class ClientPorts {
      * Takes a new connection.
      *
      * @param onSignIn is to be run when the client has shown who it is
-     * @param onHeldBytes is to be told what the connection holds outside the protocol's own budgets
+     * @param onHeldBytes is to be told what the connection holds outside the protocol's own
+     *     budgets, by the loop that owns the connection
      */
     void serve(Channel channel, Runnable onSignIn, LongConsumer onHeldBytes);
   }
@@ -129,7 +130,8 @@ public final class ClientPorts {
     client.closeFuture().addListener(_ -> clients.remove(client));
     if (wire instanceof Wire.Plain) {
       if (admit(client, fixedBytes)) {
-        protocol.serve(client, () -> {}, authenticated.open(client).newMeter());
+        protocol.serve(
+            client, () -> {}, authenticated.open(client).newMovingMeter(this::isOnControl));
       }
       return;
     }
@@ -148,7 +150,11 @@ public final class ClientPorts {
             account.moveTo(authenticated);
           }
         };
-    protocol.serve(client, onSignIn, account.newMeter());
+    protocol.serve(client, onSignIn, account.newMovingMeter(this::isOnControl));
+  }
+
+  private boolean isOnControl() {
+    return loop.equals(loop.loops().current());
   }
 
   /** Closes the client if there is no room for it. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,11 @@ public final class ConnectionBudget {
 
     /** As {@link #newMeter}, for the shard that reads the connection. It reports by message. */
     LongConsumer newShardMeter() {
+      return newMovingMeter(() -> false);
+    }
+
+    /** For a layer that begins on the control loop, and may move to a shard. */
+    LongConsumer newMovingMeter(BooleanSupplier isOnControl) {
       LongConsumer meter = newMeter();
       var heldBytes = new AtomicLong();
       var reportDue = new AtomicBoolean();
@@ -119,7 +125,9 @@ public final class ConnectionBudget {
       return bytes -> {
         if (budget != null && heldBytes.get() != bytes) {
           heldBytes.set(bytes);
-          if (!reportDue.getAndSet(true)) {
+          if (isOnControl.getAsBoolean()) {
+            meter.accept(bytes);
+          } else if (!reportDue.getAndSet(true)) {
             channel.eventLoop().execute(report);
           }
         }

@@ -2,8 +2,8 @@ package dev.keelson.node.net;
 
 import dev.keelson.node.memory.Memory;
 import dev.keelson.security.Tls;
+import dev.keelson.socket.LoopSocket;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -23,8 +23,7 @@ public sealed interface Wire {
 
   /** Closes at once, bypassing any TLS handler, which would first try to send close_notify. */
   static void abort(Channel channel) {
-    ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
-    (tls == null ? channel : tls).close();
+    LoopSocket.abort(channel);
   }
 
   /** In the clear. */

@@ -10,8 +10,9 @@ class HttpWorkersTest {
   void errorInAWorkerFailsItsRequestAlone() {
     var failures = new ArrayList<RuntimeException>();
 
-    new HttpWorkers(Runnable::run, Runnable::run)
+    new HttpWorkers(Runnable::run)
         .run(
+            Runnable::run,
             () -> {
               throw new StackOverflowError();
             },

@@ -1,4 +1,4 @@
-package dev.keelson.kafka.produce;
+package dev.keelson.metrics;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /** Collects the ends of one loop's publishes, and sends them to a listener on the control loop. */
-final class PublishReports {
+public final class PublishReports {
   /** All loops send at the same moments, so that the control loop is seldom woken. */
   private static final long PERIOD_NANOS = Nanos.millis(50);
 
@@ -20,12 +20,12 @@ final class PublishReports {
   private Outcome[] outcomes = new Outcome[16];
   private int count;
 
-  PublishReports(Loop loop, PublishListener listener) {
+  public PublishReports(Loop loop, PublishListener listener) {
     this.loop = loop;
     this.listener = listener;
   }
 
-  void add(Outcome outcome, int messages, int bytes, long latencyNanos) {
+  public void add(Outcome outcome, int messages, int bytes, long latencyNanos) {
     if (count == 0) {
       loop.schedule(PERIOD_NANOS - loop.nanos() % PERIOD_NANOS, this::send);
     } else if (count == outcomes.length) {

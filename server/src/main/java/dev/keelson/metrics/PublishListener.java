@@ -1,10 +1,10 @@
-package dev.keelson.kafka.produce;
+package dev.keelson.metrics;
 
 import dev.keelson.partition.Outcome;
 
 /**
- * Hears of every batch that the Kafka listener has published. It runs on the control loop, a moment
- * later, and must be quick.
+ * Hears of every batch that the Kafka or HTTP listener has published. It runs on the control loop,
+ * a moment later, and must be quick.
  */
 public interface PublishListener {
   /** {@code latencyNanos} runs from the start of the request to the batch's outcome. */
