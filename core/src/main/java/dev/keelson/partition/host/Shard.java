@@ -131,7 +131,7 @@ final class Shard {
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
     repairs = new DamageRepair(loop, node.store, links, this::replica, node.events);
     conflicts = new CommitConflicts(loop, node.events);
-    forCleanup = new Cleanup.Shared(loop, node.store, links, node.directory, quorum);
+    forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);
     links.onNewIncarnation(
