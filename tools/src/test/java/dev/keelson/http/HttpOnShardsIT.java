@@ -110,7 +110,7 @@ class HttpOnShardsIT {
     JsonNode answer(int status) throws IOException {
       String statusLine = in.readLine();
       char[] body = {};
-      for (String header; !(header = in.readLine()).isEmpty(); ) {
+      for (String header = in.readLine(); !header.isEmpty(); header = in.readLine()) {
         if (header.startsWith(LENGTH)) {
           body = new char[Integer.parseInt(header.substring(LENGTH.length()))];
         }
