@@ -27,6 +27,8 @@ little, and the load average is given.
 | after | 60,000 | 60,000 | 100 | 116 | 4 | 159 |
 | before | 100,000 | 72,500 | 656 | 84 | 76 | 110 |
 | after | 100,000 | 100,000 | 21 | 98 | 5 | 63 |
+| before | 100,000 | 91,900 | 425 | 67 | 86 | 53 |
+| after | 100,000 | 97,500 | 569 | 82 | under 5 | 92 |
 
 A message costs more CPU than before. The likely reason is that a node which is behind works in larger batches, but that was not checked.
 
