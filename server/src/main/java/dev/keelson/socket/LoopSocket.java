@@ -143,7 +143,7 @@ public final class LoopSocket {
     owner = shard;
     post(this::watch);
     if (isFirstMove) {
-      control.execute(this::leaveNetty);
+      leaveNettySoon();
     }
   }
 
@@ -276,9 +276,15 @@ public final class LoopSocket {
           }
           if (isChannelIdle()) {
             blockedSinceNanos = NOT_BLOCKED;
-            control.execute(this::leaveNetty);
+            leaveNettySoon();
           }
         });
+  }
+
+  private void leaveNettySoon() {
+    if (!owner.equals(control)) {
+      control.execute(this::leaveNetty);
+    }
   }
 
   private boolean isChannelIdle() {

@@ -46,7 +46,7 @@ public final class Wal {
    * A quick volume may allow only 3,000 operations a second, and count two for each sync. Without
    * this gap the log would spend them all, and then stand still until the volume allowed more.
    */
-  private static final long MIN_GAP_NANOS = Nanos.micros(Integer.getInteger("x.gap", 1000));
+  private static final long MIN_GAP_NANOS = Nanos.millis(1);
 
   private static final long MAX_GAP_NANOS = Nanos.millis(2);
 
@@ -92,13 +92,13 @@ public final class Wal {
 
   // Written by the log's disk threads, under this object's lock.
   private volatile long gapNanos;
-  private long reportedAtNanos = -BETWEEN_REPORTS_NANOS;
+
   private final Queue<PendingSync> unreported = new ConcurrentLinkedQueue<>();
 
   // Written by the control loop.
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final List<LongConsumer> syncListeners = new ArrayList<>();
-  private boolean reportDue;
+  private volatile boolean reportDue;
   private volatile long firstAwaitedPosition = Long.MAX_VALUE;
   private volatile long reportAtPosition = Long.MAX_VALUE;
 
@@ -273,11 +273,9 @@ public final class Wal {
       writer.confirm(reached.position());
       appenders.all().forEach(Appender::tellOfSync);
     }
-    long nowNanos = control.nanos();
     if (enteredFiles
         || reached.position() >= Math.min(firstAwaitedPosition, reportAtPosition)
-        || nowNanos - reportedAtNanos >= BETWEEN_REPORTS_NANOS) {
-      reportedAtNanos = nowNanos;
+        || !reportDue) {
       control.execute(this::report);
     }
   }
@@ -292,11 +290,11 @@ public final class Wal {
         syncListeners.forEach(listener -> listener.accept(eachNanos));
       }
     }
-    // The last syncs of a burst would otherwise wait for the next one.
+
     if (!reportDue && hadNews) {
       reportDue = true;
       control.schedule(
-          2 * BETWEEN_REPORTS_NANOS,
+          BETWEEN_REPORTS_NANOS,
           () -> {
             reportDue = false;
             report();

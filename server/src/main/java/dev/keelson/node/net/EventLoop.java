@@ -23,7 +23,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -42,7 +41,7 @@ public final class EventLoop implements Loop {
 
   private static final long MAX_WAIT_NANOS = Nanos.seconds(1);
   private static final long MAX_GATHER_NANOS = Nanos.micros(500);
-  private static final int CYCLES_PER_SYNC = 5;
+  private static final int TURNS_PER_SYNC = 5;
 
   private final Thread thread = Thread.currentThread();
   private final boolean epoll = Epoll.isAvailable();
@@ -55,12 +54,10 @@ public final class EventLoop implements Loop {
   private final Consumer<Throwable> onFailure;
 
   private long nowNanos;
-  private long earlierCycleNanos;
+
   private boolean clockIsStale;
   private long timersMade;
   private long longestCycleNanos;
-  private volatile boolean wokenByTask;
-  private long gatherNanos;
 
   /** {@code onFailure} must end the process: after an exception, no state can be trusted. */
   public EventLoop(Consumer<Throwable> onFailure) {
@@ -106,12 +103,7 @@ public final class EventLoop implements Loop {
   void cycle() {
     shardThreads.start();
     longestCycleNanos = Math.max(longestCycleNanos, clock() - nanos());
-    // Sleeping and then waiting wakes the thread twice, which pays only if cycles follow closely.
-    if (cycleEnd.isEmpty() && nanos() - earlierCycleNanos < 2 * gatherNanos) {
-      sleepUntil(nanos() + gatherNanos);
-    }
-    earlierCycleNanos = nanos();
-    wokenByTask = false;
+
     clockIsStale = true;
     long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - clock();
     if (waitNanos > 0 && cycleEnd.isEmpty()) {
@@ -131,23 +123,12 @@ public final class EventLoop implements Loop {
   }
 
   /**
-   * Keeps the starts of cycles, and of each thread's turns, a fraction of an fsync apart. Requests
-   * that arrive in between would mostly have waited for the disk anyway, and now share one wake-up
-   * and one set of packets. An idle loop is never held back.
+   * Keeps the starts of each shard thread's turns a fraction of an fsync apart. Requests that
+   * arrive in between would mostly have waited for the disk anyway, and now share one wake-up and
+   * one set of packets. An idle thread is never held back.
    */
   public void paceFor(long syncNanos) {
-    gatherNanos =
-        Math.min(
-            syncNanos / Integer.getInteger("x.cycles", CYCLES_PER_SYNC),
-            Nanos.micros(Integer.getInteger("x.gather", 500)));
-    shardThreads.setGatherNanos(gatherNanos);
-  }
-
-  /** Sleeps without polling sockets. A task from another thread ends the sleep. */
-  private void sleepUntil(long untilNanos) {
-    for (long now; (now = clock()) < untilNanos && !wokenByTask; ) {
-      LockSupport.parkNanos(untilNanos - now);
-    }
+    shardThreads.setGatherNanos(Math.min(syncNanos / TURNS_PER_SYNC, MAX_GATHER_NANOS));
   }
 
   /** For code that Netty calls, since Netty would log an exception and carry on. */
@@ -167,8 +148,6 @@ public final class EventLoop implements Loop {
             fail(failure);
           }
         });
-    wokenByTask = true;
-    LockSupport.unpark(thread);
   }
 
   @Override
