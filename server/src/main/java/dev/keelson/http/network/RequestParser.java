@@ -48,8 +48,8 @@ final class RequestParser {
   /** Copies {@code arrived}, and releases it. */
   void add(ByteBuf arrived) {
     ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(arrived));
-    arrived.release();
     unread = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(arrived.alloc(), unread, copy);
+    arrived.release();
   }
 
   boolean hasInput() {
