@@ -3,7 +3,6 @@ package dev.keelson.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.PerLoop;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -41,9 +40,10 @@ public final class Passwords {
   private final Accounts accounts;
   private final Executor hashers;
   private final Loop control;
-  private final PerLoop<MessageDigest> digests;
   private final byte[] secret = new byte[16];
   private final Map<String, Verified> verified = new ConcurrentHashMap<>();
+
+  // These belong to the control loop.
   private final Map<String, Check> newestChecks = new HashMap<>();
   private int waiting;
 
@@ -52,7 +52,6 @@ public final class Passwords {
     this.hashers = hashers;
     this.control = control;
     new SecureRandom().nextBytes(secret);
-    digests = control.loops().each(_ -> newDigest());
   }
 
   private static MessageDigest newDigest() {
@@ -65,7 +64,7 @@ public final class Passwords {
 
   /** Calls {@code done} once: at once, or later on the control loop. Any loop may call. */
   public void check(String user, String password, Consumer<Finding> done) {
-    MessageDigest sha256 = digests.get();
+    MessageDigest sha256 = newDigest();
     sha256.update(secret);
     byte[] digest = sha256.digest(password.getBytes(UTF_8));
     Verified known = verified.get(user);
