@@ -54,11 +54,11 @@ class HttpOnShardsIT {
       throws Exception {
     var clients = new ArrayList<Callable<Boolean>>();
     for (int i = 0; i < CLIENTS; i++) {
-      String stream = "/v1/streams/scans-" + i;
+      int number = i;
       clients.add(
           () -> {
             try (Socket socket = sockets.createSocket(node.host(), node.port())) {
-              converse(new Client(socket, authorization), stream);
+              converse(new Client(socket, authorization), number);
               return true;
             }
           });
@@ -70,12 +70,18 @@ class HttpOnShardsIT {
     }
   }
 
-  /** Each round's requests are pipelined, and go to a shard and to the control loop in turn. */
-  private static void converse(Client client, String stream) throws IOException {
+  /**
+   * Each round's requests are pipelined, and go to a shard and to the control loop in turn. Some
+   * clients begin with a long publish, so that they move to a shard in the middle of its body.
+   */
+  private static void converse(Client client, int number) throws IOException {
+    String stream = "/v1/streams/scans-" + number;
     client.send("PUT " + stream, "{\"replicas\":1}");
     client.answer(201);
     List<String> values =
-        IntStream.range(0, ROUNDS).mapToObj(i -> i + "x".repeat(i % 8 == 7 ? 300_000 : i)).toList();
+        IntStream.range(0, ROUNDS)
+            .mapToObj(i -> i + "x".repeat(i % 8 == number % 8 ? 300_000 : i))
+            .toList();
     for (int i = 0; i < ROUNDS; i++) {
       client.send("POST " + stream + "/messages", values.get(i));
       client.send("GET /v1/node", "");
