@@ -90,7 +90,7 @@ public final class Poller {
     }
     if ((publishersReady || publishers.hasEvent()) && !holdsPublishers()) {
       read(publishers);
- publishersReadAtNanos = shard.nanos();
+      publishersReadAtNanos = shard.nanos();
     }
     promptReady = false;
     publishersReady = false;
