@@ -143,7 +143,7 @@ public final class LoopSocket {
     owner = shard;
     post(this::watch);
     if (isFirstMove) {
-      control.execute(this::leaveNetty);
+      leaveNettySoon();
     }
   }
 
@@ -221,6 +221,17 @@ public final class LoopSocket {
     onControl(channel::close);
   }
 
+  /** As {@link #close}, but without waiting for the client to read TLS's close_notify. */
+  public void abort() {
+    onControl(() -> abort(channel));
+  }
+
+  /** Closes at once, bypassing any TLS handler, which would first try to send close_notify. */
+  public static void abort(Channel channel) {
+    ChannelHandlerContext handshaker = channel.pipeline().context(SslHandler.class);
+    (handshaker == null ? channel : handshaker).close();
+  }
+
   private void onControl(Runnable task) {
     if (control.equals(control.loops().current())) {
       task.run();
@@ -265,9 +276,15 @@ public final class LoopSocket {
           }
           if (isChannelIdle()) {
             blockedSinceNanos = NOT_BLOCKED;
-            control.execute(this::leaveNetty);
+            leaveNettySoon();
           }
         });
+  }
+
+  private void leaveNettySoon() {
+    if (!owner.equals(control)) {
+      control.execute(this::leaveNetty);
+    }
   }
 
   private boolean isChannelIdle() {
