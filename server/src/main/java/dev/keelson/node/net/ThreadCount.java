@@ -6,10 +6,10 @@ package dev.keelson.node.net;
  */
 final class ThreadCount {
   /** Queues are short up to about this share of a thread's time. */
-  private static final double SPLIT_ABOVE = 0.85;
+  private static final double SPLIT_ABOVE = 0.75;
 
   /** Threads are merged only when the rest would be this idle, and have been for a while. */
-  private static final double MERGE_BELOW = 0.75;
+  private static final double MERGE_BELOW = 0.7;
 
   private static final int PERIODS_BEFORE_MERGING = 30;
 
