@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
  */
 public abstract class PortFuzzing {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final String JAZZER_STATE = "com.code_intelligence.jazzer.runtime.JazzerInternal";
 
   private static @Nullable PortFuzzing searched;
 
@@ -59,8 +61,15 @@ public abstract class PortFuzzing {
     }
   }
 
-  public static void fuzzerTestOneInput(byte[] input) {
-    requireNonNull(searched).check(input);
+  public static void fuzzerTestOneInput(byte[] input) throws ReflectiveOperationException {
+    PortFuzzing test = requireNonNull(searched);
+    if (test.seemsCostly(input)) {
+      // Jazzer's hooks allocate too: 500 bytes for each key that a map lacks.
+      Field hooksEnabled = Class.forName(JAZZER_STATE).getField("hooksEnabled");
+      hooksEnabled.set(null, false);
+      test.checkCost(input);
+      hooksEnabled.set(null, true);
+    }
   }
 
   /** The bytes that this thread has allocated since it began. */
@@ -69,9 +78,17 @@ public abstract class PortFuzzing {
   }
 
   private void check(byte[] input) {
-    // The first run of an input may load classes, which the fuzzer rewrites at great expense.
-    if (input.length >= 2 && bytesAllocatedFor(input) > maxAllocatedBytes) {
-      assertThat(bytesAllocatedFor(input)).isLessThan(maxAllocatedBytes);
+    if (seemsCostly(input)) {
+      checkCost(input);
     }
+  }
+
+  /** The first run of an input may load classes, which the fuzzer rewrites at great expense. */
+  private boolean seemsCostly(byte[] input) {
+    return input.length >= 2 && bytesAllocatedFor(input) > maxAllocatedBytes;
+  }
+
+  private void checkCost(byte[] input) {
+    assertThat(bytesAllocatedFor(input)).isLessThan(maxAllocatedBytes);
   }
 }
