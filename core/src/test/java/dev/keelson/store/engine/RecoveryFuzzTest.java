@@ -16,6 +16,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.disk.SimDisk.Kind;
 import dev.keelson.store.disk.SimFile;
+import dev.keelson.store.segment.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -48,6 +49,16 @@ public class RecoveryFuzzTest {
     }
   }
 
+  @Test
+  void survivesAPositionThatIsForgedJustBelowItsLimit() throws IOException {
+    var input = ByteBuffer.allocate(1 + EDIT_BYTES).put((byte) 1);
+    byte checkpoint = 8;
+    char positionAt = 40;
+
+    fuzzerTestOneInput(
+        input.put(checkpoint).putChar(positionAt).put((byte) 7).putLong((1L << 62) - 1).array());
+  }
+
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
     StoreRig rig = new StoreRig(1);
     rig.disk.revertTo(USED);
@@ -71,9 +82,26 @@ public class RecoveryFuzzTest {
     assertThat(THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore)
         .isLessThan(MAX_ALLOCATED_BYTES);
     use(rig);
+    // Whatever the limit on counts, one that is forged just below it can grow past it. A start must
+    // then take that for damage.
+    while (hasImplausibleCount(rig)) {
+      rig.cutPowerAndStart();
+      use(rig);
+    }
     int incarnation = rig.store.incarnation();
     rig.cutPowerAndStart();
     assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+  }
+
+  private static boolean hasImplausibleCount(StoreRig rig) throws IOException {
+    var counts = LongStream.builder().add(rig.store.appendedPosition());
+    rig.store.logs().forEach(log -> counts.add(log.lastIndex() + 1).add(log.endOffset()));
+    for (String name : rig.disk.list()) {
+      if (Segment.isFileName(name) && Segment.named(name) instanceof Segment segment) {
+        counts.add(segment.serial() + 1);
+      }
+    }
+    return !Checksum.arePlausible(counts.build().toArray());
   }
 
   /** Overwrites 1 to 8 bytes. */
