@@ -157,7 +157,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       return;
     }
     if (!caller.equals(owner)) {
-      budget.charge(payload.remaining());
+      budget.charge(ProduceBudget.bytesFor(payload));
       owner.execute(new PostedPublish(caller, partitionId, payload, done));
       return;
     }
@@ -192,7 +192,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
         done.accept(Objects.requireNonNull(outcome));
       } else {
         payload = null;
-        budgets.get().charge(-taken.remaining());
+        budgets.get().charge(-ProduceBudget.bytesFor(taken));
         shardOf(partitionId).produce().publish(partitionId, taken, this);
       }
     }

@@ -28,7 +28,6 @@ final class PendingProduce {
   }
 
   private static final ByteBuffer RELEASED = ByteBuffer.allocate(0);
-  private static final int OVERHEAD_BYTES = 256;
   private static final int MAX_ATTEMPTS = 20;
 
   /** Its place among the partition's publishes on this node. */
@@ -71,7 +70,7 @@ final class PendingProduce {
     this.arrivedNanos = nowNanos;
     this.kind = kind;
     this.payload = payload;
-    this.sizeBytes = payload.remaining() + OVERHEAD_BYTES;
+    this.sizeBytes = ProduceBudget.bytesFor(payload);
     this.epoch = epoch;
     this.sendBack = sendBack;
     this.done = done;

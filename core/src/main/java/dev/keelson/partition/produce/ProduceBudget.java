@@ -11,6 +11,7 @@ import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.LoopLinks;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ProduceBudget {
   private static final long STUCK_AFTER_NANOS = Nanos.seconds(1);
   private static final int STUCK_AFTER_SYNCS = 4;
+  private static final int OVERHEAD_BYTES = 256;
 
   /** Times that all shards share move in steps of this size, to spare their cache line. */
   private static final long SHARED_STEP_NANOS = Nanos.millis(1);
@@ -114,6 +116,11 @@ public final class ProduceBudget {
   /** Whether even their oldest publishes must go. */
   boolean mustShedAll() {
     return stalledBytes.get() > stalledShareBytes() + stalledShareBytes() / 2;
+  }
+
+  /** What a publish is charged, from the moment that it is taken. */
+  public static int bytesFor(ByteBuffer payload) {
+    return payload.remaining() + OVERHEAD_BYTES;
   }
 
   public void charge(long bytes) {

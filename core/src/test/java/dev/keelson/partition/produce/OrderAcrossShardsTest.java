@@ -51,6 +51,18 @@ class OrderAcrossShardsTest {
     assertThat(burst.getLast().outcome()).isEqualTo(new Outcome.Refused(Outcome.Reason.OVERLOADED));
   }
 
+  @Test
+  void smallPublishesOnTheirWayToTheShardAreChargedInFull() {
+    Simulation small = Simulation.setup(3).unansweredBytes(200_000).start().withStream("scans");
+    SimNode leader = small.leaderOf("scans");
+
+    for (int i = 0; i < 5_000; i++) {
+      small.publish(leader, "scans", "x");
+    }
+
+    small.runFor(seconds(1)); // The simulator checks the budget after each cycle.
+  }
+
   /** Some start in one task, some in the next, and some while the partition's shard is stalled. */
   private void publishFrom(Loop caller, SimNode node) {
     var outcomes = new ArrayList<Outcome>();
