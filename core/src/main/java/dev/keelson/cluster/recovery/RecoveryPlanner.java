@@ -235,11 +235,11 @@ final class RecoveryPlanner {
     if (logs.stream().anyMatch(log -> log.savedOffset() > survivor.endOffset())) {
       return Loss.CERTAIN;
     }
-    return survivor.lastIndex() == 0
-            || membership.voters().isEmpty()
-            || membership.isMajority(voter -> !hasEntries(ReplicaSlot.nodeOf(voter), logs))
-        ? Loss.UNKNOWN
-        : Loss.NONE_KNOWN;
+    // Half of the voters are not enough: the other half may be a majority of the next membership.
+    return survivor.lastIndex() > 0
+            && membership.isMajority(voter -> hasEntries(ReplicaSlot.nodeOf(voter), logs))
+        ? Loss.NONE_KNOWN
+        : Loss.UNKNOWN;
   }
 
   private static boolean hasEntries(int node, List<LogSummary> logs) {

@@ -78,6 +78,30 @@ class RecoveryTest {
     assertThat(cluster.readAll("scans")).hasSize(200);
   }
 
+  /** The two that are left hold one vote of the old voters, or of the new. */
+  @Test
+  void lossIsUnknownIfTheMissingReplicasMayHaveFinishedASwap() {
+    cluster = Simulation.ofNodes(4).withStream("scans");
+    operator = new Operator(cluster);
+    cluster.runFor(seconds(5));
+    SimNode leader = cluster.leaderOf("scans");
+    List<SimNode> behind = cluster.followersOf("scans");
+    Raft raft = requireNonNull(leader.core().raftOf(partitionId()));
+    cluster.submit(leader, new Command.DrainNode(behind.getFirst().id()));
+    cluster.await("the swap", () -> raft.membership().swapping());
+    cluster.await("the swap's end", () -> !raft.membership().swapping());
+    behind.forEach(SimNode::crash);
+    operator.save("scans", "parcel 1");
+    cluster.nodes().stream().filter(node -> !behind.contains(node)).forEach(SimNode::crash);
+    behind.forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+
+    RecoveryPlan.Partition planned = partOf(operator.plan(behind.getLast()), "scans");
+
+    assertThat(planned.endOffset()).isZero();
+    assertThat(planned.loss()).isEqualTo(Loss.UNKNOWN);
+  }
+
   @Test
   void aChangeThatIsOnlyInTheControllersLogIsKept() {
     cluster.runFor(seconds(2));
