@@ -5,9 +5,11 @@ import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.core.Core;
+import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.host.ReplicaPeek;
+import dev.keelson.peer.node.Links;
 import dev.keelson.sim.checks.DurabilityChecker;
 import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.checks.WatchedLog;
@@ -34,7 +36,11 @@ public final class SimNode {
   private static final long OVERSHOOT_BYTES = 256 << 10;
 
   private record Running(
-      SimLoop loop, DiskStore disk, WatchedStore store, Core core, LinkedProcesses linked) {}
+      SimLoop loop,
+      DiskStore disk,
+      WatchedStore store,
+      Core core,
+      PerLoop<LinkedProcesses> linked) {}
 
   public final Simulation simulation;
   public final DurabilityChecker promises = new DurabilityChecker(this);
@@ -327,7 +333,9 @@ public final class SimNode {
     WatchedStore store = promises.passTo(opened);
     Core.Settings settings = setup.settingsOf(id, machine, why -> exitSoon(loop, why));
     var core = new Core(loop, host.start(loop), store, settings);
-    process = new Running(loop, opened, store, core, new LinkedProcesses(simulation, core.peers()));
+    var links = (Links) core.peers();
+    var linked = loop.loops().each(each -> new LinkedProcesses(simulation, links.of(each)));
+    process = new Running(loop, opened, store, core, linked);
     core.partitions().onLeadership(this::leadershipBegan);
     core.replicaManager().onEvent(this::happened);
     loop.afterEachCycle(this::checkBounds);
@@ -423,7 +431,14 @@ public final class SimNode {
   }
 
   public boolean isLinkedToProcess(long other) {
-    return running().linked.isTo(other);
+    return running().linked.of(loop()).isTo(other);
+  }
+
+  /**
+   * A shard hears of a link's end later than the control loop, after the frames that it has read.
+   */
+  public boolean isShardLinkedToProcess(long partitionId, long other) {
+    return running().linked.of(loop().loops().shardOf(partitionId)).isTo(other);
   }
 
   public void trace(Supplier<String> what) {

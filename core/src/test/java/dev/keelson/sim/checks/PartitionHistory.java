@@ -318,16 +318,18 @@ public final class PartitionHistory {
   }
 
   /**
-   * Whether the member had fsynced the entry before its disk was rolled back, and the leader is
-   * still linked to the process that acknowledged it. No leader could tell this case from a
-   * rollback just after the commit.
+   * Whether the member had fsynced the entry before its disk was rolled back, and the leader's
+   * shard is still linked to the process that acknowledged it. No leader could tell this case from
+   * a rollback just after the commit.
    */
   private boolean acknowledgedBeforeRollback(long member, WrittenEntry entry, SimNode leader) {
     return rollbacks.getOrDefault(member, List.of()).stream()
         .filter(rollback -> rollback.lost.includes(entry))
         .flatMap(rollback -> rollback.earlier.stream())
         .anyMatch(
-            ended -> ended.fsynced.includes(entry) && leader.isLinkedToProcess(ended.process));
+            ended ->
+                ended.fsynced.includes(entry)
+                    && leader.isShardLinkedToProcess(partitionId, ended.process));
   }
 
   private boolean holds(long member, WrittenEntry entry) {
