@@ -8,6 +8,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.sim.network.SimNetwork;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -202,9 +203,7 @@ class HealthyMajorityTest {
   @Test
   void nodeWithNoReplicaThatIsCutOnlyFromTheLeaderTakesWrites() {
     cluster = Simulation.ofNodes(4).withStream("scans");
-    List<SimNode> replicas = cluster.replicasOf("scans");
-    SimNode outsider =
-        cluster.nodes().stream().filter(node -> !replicas.contains(node)).findFirst().orElseThrow();
+    SimNode outsider = nodeWithNoReplica();
     SimProducer producer = writeThrough(outsider);
 
     outsider.cutFrom(cluster.leaderOf("scans"));
@@ -212,11 +211,55 @@ class HealthyMajorityTest {
     assertThatWritesGoOn(producer);
   }
 
+  @Test
+  void nodeThatHasLostAllItsLinksFindsARelayAmongTheOtherNodes() {
+    cluster = Simulation.ofNodes(8).withStream("scans");
+    cluster.runFor(seconds(15));
+    SimNode outsider = nodeWithNoReplica();
+    var cutOff = new ArrayList<>(cluster.replicasOf("scans"));
+    outsider.core().peers().up().forEach(id -> cutOff.add(cluster.node(id)));
+
+    cutOff.forEach(outsider::cutFrom);
+    cluster.runFor(seconds(1));
+
+    assertThatWritesGoOn(writeThrough(outsider));
+  }
+
+  /** The called node sends a handshake's last frame, and cannot tell whether that arrived. */
+  @Test
+  void linkThatComesUpAtOneEndOnlyDoesNotHideTheNeedForARelay() {
+    cluster.withStreams("s", 8);
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode follower = cluster.followersOf("scans").getFirst();
+    follower.cutFrom(leader);
+    cluster.runFor(seconds(3));
+
+    follower.host().mendTo(leader.host());
+    leader.host().mendTo(follower.host());
+    follower.host().blockDataTo(leader.host());
+    // With this lag the block takes hold while the last frame is on its way.
+    cluster.nodes().forEach(node -> node.host().setLagNanos(millis(10)));
+
+    assertThatWritesGoOn(writeThrough(follower, 10));
+  }
+
+  private SimNode nodeWithNoReplica() {
+    List<SimNode> replicas = cluster.replicasOf("scans");
+    return cluster.nodes().stream()
+        .filter(node -> !replicas.contains(node))
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Like an HTTP client, the producer knows only one node. */
   private SimProducer writeThrough(SimNode node) {
+    return writeThrough(node, 100);
+  }
+
+  private SimProducer writeThrough(SimNode node, int perSecond) {
     SimProducer producer =
         cluster.producer("scans").via(() -> node).patience(seconds(30), millis(50));
-    producer.sendSteadily(100, MESSAGE_BYTES);
+    producer.sendSteadily(perSecond, MESSAGE_BYTES);
     cluster.runFor(seconds(1));
     return producer;
   }

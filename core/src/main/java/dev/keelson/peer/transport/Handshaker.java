@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * connection. So no vote or acknowledgment is sent from a disk that the other end knows to have
  * been rolled back.
  *
- * <p>If the last link to a node stalled, the new data connection must first carry several large
- * frames each way. While the fault lasts the link then stays down, rather than come up and stall
- * again.
+ * <p>If the last link to a node stalled, or was never heard from, the new data connection must
+ * first carry several large frames each way. While the fault lasts the link then stays down, rather
+ * than come up and stall again.
  */
 final class Handshaker {
   /** Takes over the two connections of a handshake that has succeeded. */

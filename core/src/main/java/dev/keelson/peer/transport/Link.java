@@ -139,6 +139,11 @@ final class Link {
     }
   }
 
+  /** Until a second heartbeat comes, the other end may lack the handshake's last frame. */
+  boolean mayBeUpAtThisEndOnly() {
+    return latest.sentAtNanos() < 0;
+  }
+
   /** Whether the other end has gone silent, or has stopped reading. */
   boolean hasFailed(long nowNanos) {
     return nowNanos - heardAtNanos.get() > peer.silenceTimeout().nanos(promisedGapNanos)

@@ -231,7 +231,7 @@ public final class LinkManager implements Relays.Dialer {
             progress);
     owner.link = link;
     table.setLink(peer, link);
-    relays.forget(node);
+    relays.onLinkUp(node);
     link.data().onCredit(first.creditLimit());
     onLinksChanged.run();
     link.startReading(() -> drop(peer));
@@ -266,6 +266,9 @@ public final class LinkManager implements Relays.Dialer {
       link.discountPause(lateNanos);
       if (link.hasFailed(nowNanos)) {
         LOG.info("node {} has gone silent", node);
+        if (link.mayBeUpAtThisEndOnly()) {
+          handshaker.requireLargeFrameTrials(node);
+        }
         drop(peer);
       } else if (link.hasStalled(nowNanos)) {
         LOG.warn(

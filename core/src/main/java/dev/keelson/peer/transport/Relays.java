@@ -42,6 +42,9 @@ final class Relays {
   private static final long SEARCH_TIMEOUT_NANOS = Nanos.seconds(1);
   private static final int ASKED_AT_ONCE = 8;
 
+  /** Shorter than a node stays wanted once it has been dialled, so that some always are. */
+  private static final long DIAL_GAP_WHILE_ALONE_NANOS = Nanos.seconds(5);
+
   private static final long NO_LINK = 0;
 
   /**
@@ -83,6 +86,11 @@ final class Relays {
   private final PeerRpc rpc;
   private final Map<Integer, Search> searches = new HashMap<>();
 
+  /**
+   * A node that has had no link may just have started first, and would burden those that follow.
+   */
+  private long dialWhileAloneAtNanos = Long.MAX_VALUE;
+
   Relays(Loop loop, PeerTable table, Dialer dialer, PeerRpc rpc) {
     this.loop = loop;
     this.table = table;
@@ -123,6 +131,11 @@ final class Relays {
     }
   }
 
+  void onLinkUp(int node) {
+    dialWhileAloneAtNanos = 0;
+    forget(node);
+  }
+
   /** The node has a link again, or is no longer wanted. */
   void forget(int target) {
     searches.remove(target);
@@ -134,11 +147,21 @@ final class Relays {
     return shuffled.subList(0, Math.min(shuffled.size(), ASKED_AT_ONCE));
   }
 
+  /**
+   * If no linked node reaches the target, others may. They are tried in rounds 4, 8, 16 and so on.
+   */
+  private boolean shouldDialOthers(Search search) {
+    if (!table.up().isEmpty()) {
+      return ++search.rounds > 2 && Integer.bitCount(search.rounds) == 1;
+    } else if (loop.nanos() < dialWhileAloneAtNanos) {
+      return false;
+    }
+    dialWhileAloneAtNanos = loop.nanos() + DIAL_GAP_WHILE_ALONE_NANOS;
+    return true;
+  }
+
   private void ask(int target, Search search) {
-    // If no linked node reaches the target, other nodes may. Try those in rounds 4, 8, 16 and so
-    // on. A node with no link at all may just have started first, and would burden those that
-    // follow.
-    if (!table.up().isEmpty() && ++search.rounds > 2 && Integer.bitCount(search.rounds) == 1) {
+    if (shouldDialOthers(search)) {
       someOf(table.known().stream().filter(node -> !table.isUp(node)).toList())
           .forEach(dialer::reach);
     }
