@@ -24,11 +24,13 @@ public final class Lane {
 
   private static final int MIN_TIMERS_TO_PURGE = 64;
 
+  private record Batch(List<Runnable> tasks, long postedNanos) {}
+
   private final Lanes lanes;
   private final int index;
 
   /** Batches of tasks from other lanes and other threads. No other field is shared. */
-  private final Queue<List<Runnable>> mailbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Batch> mailbox = new ConcurrentLinkedQueue<>();
 
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
@@ -39,6 +41,9 @@ public final class Lane {
 
   /** A bit for each outbox that is not empty. */
   private long usedOutboxes;
+
+  /** When the first task was posted of those that have kept the queue from being empty. */
+  private long queuedNanos;
 
   private boolean pauseWanted;
   private long timersMade;
@@ -109,7 +114,7 @@ public final class Lane {
     if (from == this) {
       queue.addLast(task);
     } else if (from == null) {
-      mailbox.add(List.of(task));
+      mailbox.add(new Batch(List.of(task), lanes.nanos()));
       lanes.runner().wake(this, true);
     } else {
       from.addToOutbox(index, task);
@@ -169,6 +174,15 @@ public final class Lane {
     return !queue.isEmpty() || !mailbox.isEmpty();
   }
 
+  /** When the oldest waiting task was posted, or the present time if none waits. */
+  long oldestPostedNanos() {
+    if (!queue.isEmpty()) {
+      return queuedNanos;
+    }
+    Batch first = mailbox.peek();
+    return first == null ? lanes.nanos() : first.postedNanos;
+  }
+
   /** When the next timer is due, or {@code Long.MAX_VALUE}. */
   public long nextTimerNanos() {
     Timer first = timers.peek();
@@ -182,9 +196,10 @@ public final class Lane {
   public void runRound(BooleanSupplier mustEnd) {
     CURRENT.set(this);
     try {
-      for (List<Runnable> batch; (batch = mailbox.poll()) != null; ) {
-        for (int i = 0; i < batch.size(); i++) {
-          queue.addLast(batch.get(i));
+      queuedNanos = oldestPostedNanos();
+      for (Batch batch; (batch = mailbox.poll()) != null; ) {
+        for (int i = 0; i < batch.tasks.size(); i++) {
+          queue.addLast(batch.tasks.get(i));
         }
       }
       for (long nowNanos = lanes.nanos(); nextTimerNanos() <= nowNanos; ) {
@@ -220,7 +235,8 @@ public final class Lane {
     for (; usedOutboxes != 0; usedOutboxes &= usedOutboxes - 1) {
       Lane to = lanes.get(Long.numberOfTrailingZeros(usedOutboxes));
       List<Runnable> outbox = outboxes.get(to.index);
-      to.mailbox.add(Arrays.asList(outbox.toArray(new Runnable[outbox.size()])));
+      Runnable[] tasks = outbox.toArray(new Runnable[outbox.size()]);
+      to.mailbox.add(new Batch(Arrays.asList(tasks), lanes.nanos()));
       outbox.clear();
       lanes.runner().wake(to, false);
     }

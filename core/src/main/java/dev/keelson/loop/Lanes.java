@@ -130,6 +130,11 @@ public final class Lanes {
     }
   }
 
+  /** The age of the oldest task that waits in any lane, or 0. Only for serial code. */
+  public long oldestTaskNanos() {
+    return nanos() - lanes.stream().mapToLong(Lane::oldestPostedNanos).min().orElseThrow();
+  }
+
   /** No further task starts, as when the process is killed. */
   public void stop() {
     stopped = true;

@@ -117,10 +117,12 @@ public final class Metrics {
     counter(name, help, "", () -> Map.of("", value.getAsLong()));
   }
 
-  void counter(String name, String help, String label, Supplier<Map<String, Long>> values) {
+  /** A series for each key. The map must not change after it is supplied. */
+  public void counter(
+      String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
     meters.add(
         () -> {
-          Map<String, Long> now = values.get();
+          Map<String, ? extends Number> now = values.get();
           return () -> {
             var counter = CounterSnapshot.builder().name("keelson_" + name).help(help);
             now.forEach(

@@ -146,6 +146,21 @@ final class Listeners {
         "loop_longest_cycle_seconds",
         "The longest that the event loop has been busy at a stretch, in the last minute.",
         () -> cycles.nanos() / 1e9);
+    metrics.counter(
+        "loop_pauses",
+        "Pauses of all lanes, by what woke the event loop.",
+        "cause",
+        loop::pausesByCause);
+    metrics.counter(
+        "loop_pause_seconds",
+        "Time spent waiting for the lanes to stop, and then running serial code.",
+        "phase",
+        loop::pauseSecondsByPhase);
+    metrics.gauge("lane_threads", "Threads that the lanes are spread over.", loop::laneThreads);
+    metrics.gauge(
+        "lane_oldest_task_seconds",
+        "How long the oldest task in any lane has waited.",
+        () -> loop.lanes().oldestTaskNanos() / 1e9);
     metrics.gauge(
         "kafka_connections",
         "Open connections to the Kafka port.",

@@ -22,6 +22,8 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -58,6 +60,9 @@ public final class EventLoop implements Loop, Executor {
 
   private final AtomicLong nowNanos = new AtomicLong();
   private final AtomicBoolean pauseAsked = new AtomicBoolean();
+  private final Map<String, Long> pausesByCause = new HashMap<>();
+  private long totalStoppingNanos;
+  private long totalSerialNanos;
   private boolean paused = true;
   private long stoppingAtNanos;
   private long pausedAtNanos;
@@ -77,7 +82,10 @@ public final class EventLoop implements Loop, Executor {
     IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     sockets =
         new ManualIoEventLoop(
-            thread, executor -> new PausingIoHandler(handlers.newHandler(executor), this::pause));
+            thread,
+            executor ->
+                new PausingIoHandler(
+                    handlers.newHandler(executor), this::pause, () -> pause(true)));
     laneThreads = new LaneThreads(this, shards, minThreads, maxThreads, new LaneOwner());
     every(LaneThreads.REVIEW_NANOS, () -> laneThreads.review(nanos()));
   }
@@ -100,6 +108,7 @@ public final class EventLoop implements Loop, Executor {
   /** Runs cycles until one fails. */
   public void run() {
     pausedAtNanos = advanceClock();
+    stoppingAtNanos = pausedAtNanos;
     try {
       while (true) {
         cycle();
@@ -113,6 +122,8 @@ public final class EventLoop implements Loop, Executor {
     long endedNanos = clock();
     long tookNanos = endedNanos - pausedAtNanos;
     longestCycleNanos = Math.max(longestCycleNanos, tookNanos);
+    totalStoppingNanos += pausedAtNanos - stoppingAtNanos;
+    totalSerialNanos += tookNanos;
     paused = false;
     if (laneThreads.resume()) {
       // However much serial work there is, the lanes get their share of the time.
@@ -143,9 +154,14 @@ public final class EventLoop implements Loop, Executor {
   }
 
   private void pause() {
+    pause(false);
+  }
+
+  private void pause(boolean forSocket) {
     if (!paused) {
       paused = true;
       stoppingAtNanos = clock();
+      pausesByCause.merge(forSocket ? "socket" : causeOfWaking(), 1L, Long::sum);
       laneThreads.pause();
       pausedAtNanos = advanceClock();
       pauseAsked.set(false);
@@ -155,6 +171,26 @@ public final class EventLoop implements Loop, Executor {
         fail(failure);
       }
     }
+  }
+
+  private String causeOfWaking() {
+    if (pauseAsked.get()) {
+      return "lane";
+    }
+    if (!timers.isEmpty() && timers.first().dueNanos <= stoppingAtNanos) {
+      return "timer";
+    }
+    return "task";
+  }
+
+  /** How many pauses there have been. One with several causes counts under the first found. */
+  public Map<String, Long> pausesByCause() {
+    return Map.copyOf(pausesByCause);
+  }
+
+  /** The time spent waiting for the lanes to stop, and then in serial code. */
+  public Map<String, Double> pauseSecondsByPhase() {
+    return Map.of("stopping", totalStoppingNanos / 1e9, "serial", totalSerialNanos / 1e9);
   }
 
   /**

@@ -17,11 +17,13 @@ import java.nio.channels.SelectableChannel;
 final class PausingIoHandler implements IoHandler {
   private final IoHandler handler;
   private final Runnable pause;
+  private final Runnable pauseForSocket;
 
-  /** {@code pause} must do nothing if the lanes are paused already. */
-  PausingIoHandler(IoHandler handler, Runnable pause) {
+  /** Both tasks must do nothing if the lanes are paused already. */
+  PausingIoHandler(IoHandler handler, Runnable pause, Runnable pauseForSocket) {
     this.handler = handler;
     this.pause = pause;
+    this.pauseForSocket = pauseForSocket;
   }
 
   @Override
@@ -72,7 +74,7 @@ final class PausingIoHandler implements IoHandler {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-      pause.run();
+      pauseForSocket.run();
       channel.handle(registration, event);
     }
 
