@@ -123,6 +123,20 @@ class SickNodeTest {
   }
 
   @Test
+  void nodeWhoseShardsKeepStallingIsFoundStallingThoughItsControlLoopIsOnTime() {
+    OpenLoad load = warmLoad(3, 1_500);
+    SimNode sick = load.cluster.node(2);
+
+    for (int i = 0; i < 10; i++) {
+      sick.loop().loops().shards().forEach(shard -> sick.loop().stall(shard, millis(80)));
+      load.runFor(millis(300));
+    }
+
+    assertThat(sick.core().replicaManager().sickness()).isEqualTo(Sickness.STALLING);
+    assertThat(load.partitionsLedBy(sick)).isEmpty();
+  }
+
+  @Test
   void newReplicaDoesNotExcuseHeavyLoss() {
     OpenLoad load = warmLoad(6, 1_500);
     load.cluster.withStream("new");

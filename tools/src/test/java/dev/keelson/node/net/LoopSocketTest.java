@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.security.NodeSecrets;
 import dev.keelson.security.Tls;
@@ -24,6 +25,7 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -178,6 +180,33 @@ class LoopSocketTest {
           near.socket.send(parts);
           near.socket.flush();
         });
+
+    real.runUntil(() -> far.records.get() == 1);
+  }
+
+  @Test
+  void shardWhoseMailboxStaysFarBehindStillReadsItsPublishers() throws IOException {
+    assumeTrue(Epoll.isAvailable());
+    connect();
+    far.moves = false;
+    far.socket.setPublisher(true);
+    ShardLoop shard = real.shard(0);
+    far.socket.moveTo(shard);
+    real.runUntil(() -> !far.channel.isRegistered());
+    var backlog =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (far.records.get() == 0) {
+              shard.execute(this);
+            }
+          }
+        };
+    shard.execute(() -> Collections.nCopies(500_000, backlog).forEach(shard::execute));
+    real.runUntil(() -> shard.waitNanos() > Nanos.millis(2));
+
+    near.socket.send(record(0, 0, 100));
+    near.socket.flush();
 
     real.runUntil(() -> far.records.get() == 1);
   }
