@@ -92,13 +92,15 @@ public final class Wal {
 
   // Written by the log's disk threads, under this object's lock.
   private volatile long gapNanos;
-
   private final Queue<PendingSync> unreported = new ConcurrentLinkedQueue<>();
 
   // Written by the control loop.
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final List<LongConsumer> syncListeners = new ArrayList<>();
+
+  /** Set while a timer will report, so that the disk threads need not ask for a report. */
   private volatile boolean reportDue;
+
   private volatile long firstAwaitedPosition = Long.MAX_VALUE;
   private volatile long reportAtPosition = Long.MAX_VALUE;
 
@@ -290,7 +292,6 @@ public final class Wal {
         syncListeners.forEach(listener -> listener.accept(eachNanos));
       }
     }
-
     if (!reportDue && hadNews) {
       reportDue = true;
       control.schedule(

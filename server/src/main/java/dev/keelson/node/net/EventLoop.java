@@ -54,7 +54,6 @@ public final class EventLoop implements Loop {
   private final Consumer<Throwable> onFailure;
 
   private long nowNanos;
-
   private boolean clockIsStale;
   private long timersMade;
   private long longestCycleNanos;
