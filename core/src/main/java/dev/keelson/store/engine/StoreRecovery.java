@@ -320,6 +320,8 @@ final class StoreRecovery {
         if (checked.damaged()) {
           onDamage(segment.fileName() + " is damaged, and no snapshot covers it");
           log.cutAt(segment, checked.upTo());
+          // A replay may now enter the segment at an earlier point, and meet other damage.
+          checkReplayable(log);
           return;
         }
       }

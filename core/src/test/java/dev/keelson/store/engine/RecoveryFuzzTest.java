@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -57,6 +58,16 @@ public class RecoveryFuzzTest {
 
     fuzzerTestOneInput(
         input.put(checkpoint).putChar(positionAt).put((byte) 7).putLong((1L << 62) - 1).array());
+  }
+
+  /** The index lets the first check skip the earlier damage, but not once the segment is cut. */
+  @Test
+  void survivesDamageOnBothSidesOfASnapshotInOneSegment() throws IOException {
+    fuzzerTestOneInput(
+        HexFormat.of()
+            .parseHex(
+                "52081e3e3e00000000000006006e2d2d2d2d0000a95d000000"
+                    + "64616d616765642d314c8140db0000000000000000000000"));
   }
 
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
