@@ -282,7 +282,7 @@ final class ProduceRouter implements PendingProduce.Owner {
       return leader == links.self() || links.isUp(leader) ? leader : -1;
     }
     int guess = hint >= 0 ? hint : directory.leaderOf(partitionId);
-    if (guess >= 0 && guess == knewNoLeader && replica == null) {
+    if (guess >= 0 && guess == knewNoLeader) {
       // Gossip may be cut off together with that node, so the other replicas are asked first.
       for (int other : directory.replicasOf(partitionId)) {
         if (other != knewNoLeader && canCall(other)) {
