@@ -4,10 +4,13 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.sim.network.SimNetwork;
+import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -241,6 +244,39 @@ class HealthyMajorityTest {
     cluster.nodes().forEach(node -> node.host().setLagNanos(millis(10)));
 
     assertThatWritesGoOn(writeThrough(follower, 10));
+  }
+
+  /** The controller calls the leader away, so the directory names a replica that is cut off too. */
+  @Test
+  void replicaLooksBeyondAnotherThatKnowsNoLeader() {
+    var scans = new NewTopic("scans", 1, 5, TopicSettings.DEFAULT, List.of(List.of(4, 1, 2, 5, 6)));
+    cluster = Simulation.ofNodes(7).withTopics(List.of(scans));
+    cluster.runFor(seconds(3));
+    for (int near : List.of(1, 2, 3)) {
+      List.of(4, 5, 6).forEach(far -> cluster.node(near).cutFrom(cluster.node(far)));
+    }
+    cluster.runFor(seconds(5));
+
+    assertThatWritesGoOn(writeThrough(cluster.node(2)));
+  }
+
+  /** The followers' small memories let so little be in flight that no hand-off ends in time. */
+  @Test
+  void sickLeaderThatCannotHandOffStepsDown() {
+    cluster =
+        Simulation.setup(3).store(id -> SimDisk.settings(id, 32 << 10)).start().withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    cluster.runFor(seconds(15));
+    cluster.producer("scans").via(() -> leader).window(100).sendSteadily(50, 100);
+
+    // The lag grows slowly, so that no link goes silent.
+    for (int lagMillis = 20; lagMillis <= 280; lagMillis += 20) {
+      leader.host().setLagNanos(millis(lagMillis));
+      cluster.runFor(millis(50));
+    }
+    cluster.runFor(seconds(4));
+
+    assertThat(cluster.leaderOf("scans")).isNotEqualTo(leader);
   }
 
   private SimNode nodeWithNoReplica() {

@@ -47,6 +47,7 @@ public final class LeaderBalancer {
   private static final long BETWEEN_YIELDS_NANOS = Nanos.seconds(5);
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
   private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
+  private static final long MAX_FAILED_HAND_OFFS = HAND_OFF_WITHIN_NANOS / RETRY_WHEN_SICK_NANOS;
 
   /**
    * Each tick, one partition goes back to its preferred leader, and one more for each this many
@@ -134,7 +135,9 @@ public final class LeaderBalancer {
     couldLead = own.canLead();
     var movable = new ArrayList<Replica>(0);
     for (Replica replica : led) {
-      if (blocksHealthyMajority(replica) || yieldsToOthersOutOfReach(replica)) {
+      if (blocksHealthyMajority(replica)
+          || cannotHandOff(replica)
+          || yieldsToOthersOutOfReach(replica)) {
         events.accept(new NodeEvent(Kind.LOST_QUORUM, replica.partitionId(), -1));
         replica.raft().stepDownAndAbstain();
       } else if (loop.nanos() >= handOffAfterNanos.getOrDefault(replica.partitionId(), 0L)
@@ -196,6 +199,17 @@ public final class LeaderBalancer {
     return stuckNanos > STUCK_NANOS / 2
         && (stuckNanos > STUCK_NANOS || hasSlowDisk(replica))
         && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
+        && replica.raft().membership().isMajority(m -> m != replica.raft().self() && mayBeWell(m));
+  }
+
+  /**
+   * Whether this node is sick and its hand-offs keep failing, as when its links are too slow to
+   * bring a successor up to date in time. Its followers can elect a leader without it.
+   */
+  private boolean cannotHandOff(Replica replica) {
+    return links.health().fitness() == Fitness.SICK
+        && replica.raft().followers().stream().mapToInt(Progress::failedTransfers).sum()
+            >= MAX_FAILED_HAND_OFFS
         && replica.raft().membership().isMajority(m -> m != replica.raft().self() && mayBeWell(m));
   }
 
