@@ -249,15 +249,18 @@ class HealthyMajorityTest {
   /** The controller calls the leader away, so the directory names a replica that is cut off too. */
   @Test
   void replicaLooksBeyondAnotherThatKnowsNoLeader() {
-    var scans = new NewTopic("scans", 1, 5, TopicSettings.DEFAULT, List.of(List.of(4, 1, 2, 5, 6)));
-    cluster = Simulation.ofNodes(7).withTopics(List.of(scans));
+    var scans = new NewTopic("scans", 1, 5, TopicSettings.DEFAULT, List.of(List.of(3, 1, 4, 5, 6)));
+    cluster = Simulation.setup(6).rebuildAfterNanos(millis(500)).start().withTopics(List.of(scans));
     cluster.runFor(seconds(3));
-    for (int near : List.of(1, 2, 3)) {
-      List.of(4, 5, 6).forEach(far -> cluster.node(near).cutFrom(cluster.node(far)));
+    for (int near : List.of(1, 2, 5)) {
+      List.of(3, 4, 6).forEach(far -> cluster.node(near).cutFrom(cluster.node(far)));
     }
-    cluster.runFor(seconds(5));
+    cluster.runFor(seconds(3));
 
-    assertThatWritesGoOn(writeThrough(cluster.node(2)));
+    SimNode relay = cluster.addNode();
+    cluster.await("the relay", () -> cluster.node(5).metadata().node(relay.id()) != null);
+
+    assertThatWritesGoOn(writeThrough(cluster.node(5)));
   }
 
   /** The followers' small memories let so little be in flight that no hand-off ends in time. */
