@@ -1,5 +1,7 @@
 # More than one core, again: lanes that run freely
 
+This design was replaced by [shards](shards.md).
+
 **The problem.** [Lanes in rounds](lanes.md) (e307279) saturated near 120,000 publishes a second on three nodes, and a message cost twice the CPU that it
 did on one thread. The profile had two causes. Nearly half of the loop's second was serial: epoll, peers' sockets, fetches. And every round woke
 threads and then waited for the slowest. The goal is 350,000.
