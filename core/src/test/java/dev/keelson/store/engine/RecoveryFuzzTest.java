@@ -108,7 +108,8 @@ public class RecoveryFuzzTest {
     var counts = LongStream.builder().add(rig.store.appendedPosition());
     rig.store.logs().forEach(log -> counts.add(log.lastIndex() + 1).add(log.endOffset()));
     for (String name : rig.disk.list()) {
-      if (Segment.isFileName(name) && Segment.named(name) instanceof Segment segment) {
+      Segment segment = Segment.isFileName(name) ? Segment.named(name) : null;
+      if (segment != null) {
         counts.add(segment.serial() + 1);
       }
     }
