@@ -1,6 +1,6 @@
 # The first long search on shards
 
-Once each shard owned its partitions, the simulator ran 100,000 seeds and 10,000 more with `--recoveries`, and each fuzzer ran for half an hour.
+Once each shard owned its partitions, the simulator ran 100,000 seeds and 10,000 more with `--recoveries`, and each fuzzer ran for up to half an hour.
 At b089072 ten of the former failed, and nine of the latter. With those understood, two more failed at a0306a7.
 
 ## What was wrong in the nodes
