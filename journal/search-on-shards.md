@@ -1,6 +1,6 @@
 # The first long search on shards
 
-Once each shard owned its partitions, the simulator ran 100,000 seeds and 10,000 more with `--recoveries`, and each fuzzer ran for half an hour.
+Once each shard owned its partitions, the simulator ran 100,000 seeds and 10,000 more with `--recoveries`, and each fuzzer ran for up to half an hour.
 At b089072 ten of the former failed, and nine of the latter. With those understood, two more failed at a0306a7.
 
 ## What was wrong in the nodes
@@ -28,6 +28,9 @@ A wrong guess: that 91484 came of the growing gaps between a search's dials. Dia
 | 97574, at b089072 | `COMMITTED_IS_DURABLE_ON_MAJORITY` | An acknowledgment from before a rollback counts while the leader still has the link. The check asked the control loop, which hears of a link's end before the shard that commits. | It asks that shard. |
 
 ## What still fails
+
+At 7ee9e10, with all these fixes, 99,998 of the first 100,000 seeds pass. Seeds 25955 and 56436 fail with `PROGRESS` while a node loses over a fifth of its packets.
+[Such waits were known](simulator-bugs.md#a-leader-that-loses-packets), and are not fixed.
 
 About one `--recoveries` seed in 1,500 fails with `LOGS_MATCH` in the controller's log: 2822, 3388, 5564, 7344, 8754 and 9348 of the first 10,000. Each wipes all three seed nodes at once,
 which then form a second cluster, as [the guarantees](../docs/guarantees.md) say they can.
