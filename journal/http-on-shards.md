@@ -34,3 +34,8 @@ A message costs more CPU than before. The likely reason is that a node which is 
 
 **What the tests showed.** The simulator runs a shard's cycles back to back within one step of the process. A test that counted steps, to see a body in tiny chunks
 spread over cycles, saw none once the body was read on a shard. It now counts the shards' own cycles.
+
+## On a quiet machine
+
+At 100,000 a second from 30,000 connections, the worst node's p99 was 16.0, 13.4 and 13.9 ms in three runs, at 92, 91 and 114 µs of CPU a message.
+The client checked each answer's status, and read nothing back.
