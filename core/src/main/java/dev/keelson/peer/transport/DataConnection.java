@@ -5,8 +5,6 @@ import dev.keelson.loop.Loops;
 import dev.keelson.loop.ShardLoop;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A link's data connection, which all loops share. Each loop sends its own frames. One shard reads
@@ -34,18 +32,12 @@ final class DataConnection {
   /** A frame of this size takes milliseconds to send, and holds up the pings behind it. */
   private static final int LARGE_FRAME_BYTES = 1 << 20;
 
-  /** A trial: each shard has a connection of its own. Frames may be reordered as a link opens. */
-  static final boolean PER_SHARD = Boolean.getBoolean("keelson.connectionPerShard");
-
-  private final AtomicReferenceArray<@Nullable FrameChannel> ofShard =
-      new AtomicReferenceArray<>(Loops.MAX_SHARDS + 1);
-  private Runnable whenBroken = () -> {};
   private final ShardLoop reader;
   private final FrameChannel channel;
   private final Owner owner;
   private final AtomicLong sentBytes = new AtomicLong();
   private final AtomicLong finishedBytes = new AtomicLong();
-  private final AtomicLong receivedBytes = new AtomicLong();
+  private volatile long receivedBytes;
   private volatile long finishedWhenGranted;
   private volatile long sendLimit;
   private volatile long durablePosition;
@@ -59,27 +51,8 @@ final class DataConnection {
 
   /** Every loop must have been sent word of the link first, or it would drop the first messages. */
   void startReading(Runnable whenBroken) {
-    this.whenBroken = whenBroken;
-    channel.readWith(FrameBuilder::check, frame -> receive(reader, frame), whenBroken);
+    channel.readWith(FrameBuilder::check, this::receive, whenBroken);
     channel.moveTo(reader);
-  }
-
-  void add(int shard, FrameChannel own) {
-    ShardLoop loop = reader.loops().shards().get(shard);
-    own.trust();
-    own.readWith(FrameBuilder::check, frame -> receive(loop, frame), whenBroken);
-    own.moveTo(loop);
-    ofShard.set(shard, own);
-  }
-
-  void close() {
-    channel.close();
-    for (int i = 0; i < ofShard.length(); i++) {
-      FrameChannel own = ofShard.get(i);
-      if (own != null) {
-        own.close();
-      }
-    }
   }
 
   ShardLoop reader() {
@@ -97,8 +70,7 @@ final class DataConnection {
   void send(FrameBuilder frame) {
     noteSize(frame.sizeBytes());
     sentBytes.addAndGet(frame.sizeBytes());
-    FrameChannel own = ofShard.get(reader.loops().indexOf(reader.loops().current()));
-    (own == null ? channel : own).send(frame.seal(owner.durablePosition(), grantCredit()));
+    channel.send(frame.seal(owner.durablePosition(), grantCredit()));
     frame.clear();
   }
 
@@ -128,7 +100,7 @@ final class DataConnection {
   }
 
   long receivedBytes() {
-    return receivedBytes.get();
+    return receivedBytes;
   }
 
   /** The highest that a frame has given. After the close it covers every frame that is acted on. */
@@ -151,7 +123,7 @@ final class DataConnection {
 
   /** Messages in a row that are for the same loop are passed on together. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the reader writes these.
-  private void receive(Loop reading, ByteBuffer frame) {
+  private void receive(ByteBuffer frame) {
     durablePosition = Math.max(durablePosition, FrameBuilder.durablePosition(frame));
     if (!channel.isOpen()) {
       return; // The control loop may already have taken the last position.
@@ -160,14 +132,14 @@ final class DataConnection {
     onCredit(FrameBuilder.creditLimit(frame));
     owner.onFrame();
     int from = frame.position() + FrameBuilder.FRAME_HEADER_BYTES;
-    receivedBytes.addAndGet(frame.limit() - from);
+    receivedBytes += frame.limit() - from;
     while (from < frame.limit()) {
       Loop handler = handlerOf(frame, from);
       int to = FrameBuilder.next(frame, from);
       while (to < frame.limit() && handler.equals(handlerOf(frame, to))) {
         to = FrameBuilder.next(frame, to);
       }
-      if (handler.equals(reading)) {
+      if (handler.equals(reader)) {
         deliver(handler, frame, from, to);
       } else {
         byte[] copy = new byte[to - from];

@@ -29,9 +29,6 @@ final class Handshaker {
   /** Takes over the two connections of a handshake that has succeeded. */
   interface Listener {
     void established(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first);
-
-    /** The data connection of the link that has this session, if that link is up. */
-    @Nullable DataConnection dataOf(long session);
   }
 
   private static final long TIMEOUT_NANOS = Nanos.seconds(2);
@@ -179,41 +176,12 @@ final class Handshaker {
         attach -> {
           if (attach.trials() == 0) {
             complete(handshake, hello, data, attach);
-            dialForShards(address, hello.session());
           } else {
             handshake.sendAttach(data, hello.session(), attach.trials() - 1);
           }
         },
         handshake::abandon);
     handshake.sendAttach(data, hello.session(), handshake.trialsWanted());
-  }
-
-  /** A shard's connection names the link's session plus one more than the shard's number. */
-  private void dialForShards(Address address, long session) {
-    DataConnection data = listener.dataOf(session);
-    for (int i = 0; data != null && DataConnection.PER_SHARD && i < shards(); i++) {
-      int shard = i;
-      FrameChannel channel = FrameChannel.dial(network, address, warnings);
-      channel.readWith(HandshakeMessage::decode, _ -> data.add(shard, channel), () -> {});
-      channel.send(new Attach(session + shard + 1, firstHeartbeat.get(), 0).encode());
-    }
-  }
-
-  private boolean attachForShard(Handshake handshake, Attach attach) {
-    for (int shard = 0; DataConnection.PER_SHARD && shard < shards(); shard++) {
-      DataConnection data = listener.dataOf(attach.session() - shard - 1);
-      if (data != null) {
-        pending.remove(handshake);
-        handshake.control.send(attach.encode());
-        data.add(shard, handshake.control);
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private int shards() {
-    return loop.loops().shards().size();
   }
 
   private Network.Handler accept(Network.Connection connection) {
@@ -287,9 +255,6 @@ final class Handshaker {
   }
 
   private void onAttach(Handshake second, Attach attach) {
-    if (attachForShard(second, attach)) {
-      return;
-    }
     Handshake first =
         find(other -> other.theirs != null && other.theirs.session() == attach.session());
     if (first == null || first.theirs == null) {

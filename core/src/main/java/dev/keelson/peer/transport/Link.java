@@ -155,7 +155,7 @@ final class Link {
    * of a frame counts as progress, so a large frame on a slow network is not taken for a stall.
    */
   boolean hasStalled(long nowNanos) {
-    long arrivedBytes = data.channel().arrivedBytes() + data.receivedBytes();
+    long arrivedBytes = data.channel().arrivedBytes();
     if (data.receivedBytes() >= latest.sentBytes() || arrivedBytes != arrivedBytesAtTick) {
       dataMovedAtNanos = nowNanos;
     }
@@ -210,7 +210,7 @@ final class Link {
 
   void close() {
     control.close();
-    data.close();
+    data.channel().close();
     noteDurablePosition();
   }
 

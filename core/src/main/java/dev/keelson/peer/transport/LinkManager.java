@@ -99,24 +99,7 @@ public final class LinkManager implements Relays.Dialer {
             policy,
             bootstrapRpc,
             () -> firstHeartbeat(),
-            new Handshaker.Listener() {
-              @Override
-              public void established(
-                  Hello hello, FrameChannel control, FrameChannel data, Heartbeat first) {
-                establish(hello, control, data, first);
-              }
-
-              @Override
-              public @Nullable DataConnection dataOf(long session) {
-                for (Peer peer : table.all()) {
-                  Link link = peer.link();
-                  if (link != null && link.session() == session) {
-                    return link.data();
-                  }
-                }
-                return null;
-              }
-            });
+            this::establish);
     rpcs = loop.loops().each(owner -> new PeerRpc(owner, table.self(), this));
     rpc = rpcs.of(loop);
     relays = new Relays(loop, table, this, rpc);
