@@ -26,6 +26,14 @@ public interface Loop extends Executor {
   /** Runs {@code task} once before this cycle ends. A task may add further ones to the cycle. */
   void atCycleEnd(Runnable task);
 
+/**
+   * As {@link #atCycleEnd}, but only once the loops that share this one's thread have had their
+   * cycles too. So they can share a packet or a sync.
+   */
+  default void atTurnEnd(Runnable task) {
+    atCycleEnd(task);
+  }
+
   /**
    * Runs {@code task} on the loop, and never within this call. Tasks run in the order of the calls,
    * whichever threads made them.

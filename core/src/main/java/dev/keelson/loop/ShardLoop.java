@@ -23,7 +23,8 @@ public final class ShardLoop implements Loop {
   private final Queue<Posted> mailbox = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<ScheduledTask> timers = new PriorityQueue<>();
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
-  private long cycleNanos;
+  private final ArrayDeque<Runnable> turnEnd = new ArrayDeque<>();
+private long cycleNanos;
   private long timersMade;
   private int purgeAtTimers = MIN_TIMERS_TO_PURGE;
   private long tasksRun;
@@ -94,6 +95,15 @@ public final class ShardLoop implements Loop {
     runner.wake(this);
   }
 
+
+@Override public void atTurnEnd(Runnable task) {
+    if (equals(runner.current())) {
+      turnEnd.add(task);
+    } else {
+      atCycleEnd(task); // During start-up there is no turn.
+    }
+  }
+
   /** How long the oldest task in the mailbox has waited. Any thread may ask. */
   public long waitNanos() {
     Posted oldest = mailbox.peek();
@@ -111,8 +121,7 @@ public final class ShardLoop implements Loop {
 
   /** When a cycle next has something to do, sockets aside: 0 for now, or Long.MAX_VALUE. */
   public long dueNanos() {
-    if (!mailbox.isEmpty() || !cycleEnd.isEmpty()) {
-      return 0;
+    if (!mailbox.isEmpty() || !cycleEnd.isEmpty() ) { return 0;
     }
     ScheduledTask first = timers.peek();
     return first == null ? Long.MAX_VALUE : first.dueNanos;
@@ -140,6 +149,13 @@ public final class ShardLoop implements Loop {
     }
     cyclesRun++;
     return tasks < maxTasks;
+  }
+
+  /** Called after the last cycle of a thread's turn. */
+  public void endTurn() {
+    for (Runnable task; (task = turnEnd.poll()) != null; ) {
+      run(task);
+    }
   }
 
   private boolean isTimerDue(long madeBefore) {

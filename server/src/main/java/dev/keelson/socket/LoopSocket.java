@@ -12,7 +12,9 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.Native;
+import io.netty.channel.unix.IovArray;
 import io.netty.channel.unix.Socket;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -64,13 +66,21 @@ public final class LoopSocket {
   /** Sending waits for the end of the thread's turn only while there is less than this. */
   private static final int MAX_GATHERED_BYTES = 256 << 10;
 
-  private static final int MAX_PIECES_PER_WRITE = 256;
+private static final int MAX_PIECES_PER_WRITE = 256;
+
+private static final FastThreadLocal<IovArray> PIECES = new FastThreadLocal<>() {
+    @Override
+    protected IovArray initialValue() {
+      return new IovArray(MAX_PIECES_PER_WRITE);
+    }
+  };
 
   private final Channel channel;
   private final Loop control;
   private final List<Poller> pollers;
   private final Handler handler;
-  private volatile Loop owner;
+  private final Runnable flush = this::flush;
+private volatile Loop owner;
   private volatile boolean reading = true;
   private volatile boolean closing;
 
@@ -185,12 +195,10 @@ public final class LoopSocket {
     }
   }
 
-  /** As {@link #flush}, but shards that share a thread then share a packet too. */
-  public void flushAfterTurn() {
-    if (direct != null
-        && control.loops().current() instanceof ShardLoop shard
-        && unsentBytes.get() < MAX_GATHERED_BYTES) {
-      pollers.get(shard.index()).flushAfterTurn(this);
+/** As {@link #flush}, but shards that share a thread then share a packet too. */
+  public void flushAtTurnEnd() {
+    if (control.loops().current() instanceof ShardLoop shard && unsentBytes.get() < MAX_GATHERED_BYTES) {
+      shard.atTurnEnd(flush);
     } else {
       flush();
     }
@@ -554,10 +562,11 @@ public final class LoopSocket {
       unsentBytes.addAndGet(records.readableBytes() - plainBytes);
       return records;
     }
+    if (plain.isDirect()) { return plain; }
     // A replay's parts are on the heap.
-    return plain instanceof CompositeByteBuf parts && !parts.isDirect()
-        ? parts.consolidate()
-        : plain;
+    ByteBuf copy = channel.alloc().directBuffer(plain.readableBytes()).writeBytes(plain);
+    plain.release();
+    return copy;
   }
 
   /** Returns whether the socket took everything. */
@@ -583,13 +592,14 @@ public final class LoopSocket {
     return true;
   }
 
-  private long writeGathering(Socket socket) throws IOException {
-    var pieces = new ArrayList<ByteBuffer>();
-    for (Iterator<ByteBuf> each = encoded.iterator();
-        each.hasNext() && pieces.size() < MAX_PIECES_PER_WRITE; ) {
-      Collections.addAll(pieces, each.next().nioBuffers());
+private long writeGathering(Socket socket) throws IOException {
+    IovArray pieces = PIECES.get();
+    pieces.clear();
+    for (ByteBuf next : encoded) {
+      if (!pieces.add(next, next.readerIndex(), next.readableBytes())) {
+        break;
+      }
     }
-    int count = Math.min(pieces.size(), MAX_PIECES_PER_WRITE);
-    return socket.writev(pieces.toArray(ByteBuffer[]::new), 0, count, Integer.MAX_VALUE);
+    return pieces.count() == 0 ? 0 : socket.writevAddresses(pieces.memoryAddress(0), pieces.count());
   }
 }

@@ -34,49 +34,43 @@ public final class PollWait {
   private final MemorySegment timeout = Arena.ofAuto().allocate(JAVA_LONG, 2);
   private final MemorySegment entries =
       Arena.ofAuto().allocate(ENTRY_BYTES * (2 * Loops.MAX_SHARDS + 1), 8);
-  private final List<Poller> pollers = new ArrayList<>();
+  private int count;
 
-  public PollWait() {
-    await(0);
+public PollWait() {
+    await(0); // Links the call, so that the first real one need not.
   }
 
-  /** Includes a poller in the next wait. */
+/** Includes a poller's sockets in the next wait. */
   public void add(Poller poller, boolean withPublishers) {
-    pollers.add(poller);
-    want(2 * pollers.size() - 1, poller.prompt.descriptor());
-    want(2 * pollers.size(), withPublishers ? poller.publishers.descriptor() : -1);
+    want(poller.prompt.descriptor());
+    if (withPublishers) {
+      want(poller.publishers.descriptor());
+    }
   }
 
-  /** Tells each poller what is ready. It may return before the time is up. */
+/** Returns when there is something to read, when the time is up, or sooner. */
   public void await(long timeoutNanos) {
-    want(0, wakeUp.intValue());
+    want(wakeUp.intValue());
     timeout.setAtIndex(JAVA_LONG, 1, Math.clamp(timeoutNanos, 0, MAX_WAIT_NANOS));
-    long count = 2L * pollers.size() + 1;
     int found;
     try {
-      found = (int) POLL.invokeExact(entries.address(), count, timeout.address(), 0L);
+      found = (int) POLL.invokeExact(entries.address(), (long) count, timeout.address(), 0L);
     } catch (Throwable e) {
       throw new LinkageError("cannot call ppoll in the C library", e);
     }
-    for (int i = 0; found > 0 && i < count; i++) {
-      if (entries.get(JAVA_SHORT, i * ENTRY_BYTES + FOUND_OFFSET) == 0) {
-        continue;
-      }
-      if (i == 0) {
-        Native.eventFdRead(wakeUp.intValue());
-      } else {
-        pollers.get((i - 1) / 2).onReady(i % 2 == 0);
-      }
+    if (found > 0 && entries.get(JAVA_SHORT, (count - 1) * ENTRY_BYTES + FOUND_OFFSET) != 0) {
+      Native.eventFdRead(wakeUp.intValue());
     }
-    pollers.clear();
+    count = 0;
   }
 
   public void wake() {
     Native.eventFdWrite(wakeUp.intValue(), 1);
   }
 
-  private void want(int entry, int descriptor) {
-    entries.set(JAVA_INT, entry * ENTRY_BYTES, descriptor);
-    entries.set(JAVA_SHORT, entry * ENTRY_BYTES + WANTED_OFFSET, READABLE);
+private void want(int descriptor) {
+    long at = count++ * ENTRY_BYTES;
+    entries.set(JAVA_INT, at, descriptor);
+    entries.set(JAVA_SHORT, at + WANTED_OFFSET, READABLE);
   }
 }

@@ -35,13 +35,11 @@ public final class Poller {
   final EpollSet prompt = new EpollSet();
   final EpollSet publishers = new EpollSet();
   private final Int2ObjectHashMap<LoopSocket> sockets = new Int2ObjectHashMap<>();
-  private final List<LoopSocket> unflushed = new ArrayList<>();
+
   private final Runnable read = this::read;
   private BooleanSupplier isCongested = () -> false;
   private @Nullable ByteBuf readBuffer;
-  private boolean promptReady;
-  private boolean publishersReady;
-  private boolean hasMore;
+  private boolean hasRead; private boolean hasMore;
   private long publishersReadAtNanos;
 
   public Poller(ShardLoop shard) {
@@ -53,52 +51,48 @@ public final class Poller {
     isCongested = test;
   }
 
-  public boolean holdsPublishers() {
-    return isCongested.getAsBoolean()
-        || (shard.waitNanos() > MAX_BACKLOG_NANOS
-            && shard.nanos() - publishersReadAtNanos < MAX_UNREAD_NANOS);
+/** Whether the publishers are to be left unread, however little else there is to do. */
+  public boolean isCongested() {
+    return isCongested.getAsBoolean();
   }
 
-  /** Notes what a {@link PollWait} has found. */
-  void onReady(boolean isPublishers) {
-    promptReady |= !isPublishers;
-    publishersReady |= isPublishers;
-  }
 
-  /** Whether {@link #reader} has sockets to read. */
-  public boolean isReady() {
-    return promptReady || publishersReady || prompt.hasEvent() || publishers.hasEvent();
-  }
+
+
 
   /** What the shard's cycle runs to read its sockets. */
   public Runnable reader() {
     return read;
   }
 
-  /**
-   * Whether, since the last call, a read has left input behind, so that sleeping would be wrong.
-   */
-  public boolean takeHasMore() {
-    boolean had = hasMore;
-    hasMore = false;
-    return had;
+/** Whether the last cycle found any input. */
+  public boolean hasRead() {
+    return hasRead;
   }
 
-  private void read() {
-    if (promptReady || prompt.hasEvent()) {
-      read(prompt);
-    }
-    if ((publishersReady || publishers.hasEvent()) && !holdsPublishers()) {
+  /** Whether the last cycle has left input behind, so that sleeping would be wrong. */
+  public boolean hasMore() {
+    return hasMore;
+  }
+
+private void read() {
+    hasRead = false;
+    hasMore = false;
+    read(prompt);
+    boolean isBehind = hasMore || shard.waitNanos() > MAX_BACKLOG_NANOS;
+    if (isBehind && shard.nanos() - publishersReadAtNanos < MAX_UNREAD_NANOS) {
+      hasMore = true;
+    } else if (!isCongested()) {
       read(publishers);
       publishersReadAtNanos = shard.nanos();
     }
-    promptReady = false;
-    publishersReady = false;
   }
 
   /** An event that is left for the next cycle may be stale by then, which costs one empty read. */
   private void read(EpollSet set) {
     set.fill();
+if (!set.hasEvent()) { return; }
+ hasRead = true;
     long untilNanos = System.nanoTime() + MAX_READING_NANOS;
     for (int i = 1; set.hasEvent(); i++) {
       int flags = set.flags();
@@ -121,17 +115,9 @@ public final class Poller {
     sockets.remove(descriptor);
   }
 
-  void flushAfterTurn(LoopSocket socket) {
-    unflushed.add(socket);
-  }
 
-  /** Called once all the shards on this thread have had their cycles. */
-  public void flush() {
-    for (int i = 0; i < unflushed.size(); i++) {
-      unflushed.get(i).flush();
-    }
-    unflushed.clear();
-  }
+
+
 
   /** The shard's own buffer, empty. The caller must release it before its task ends. */
   ByteBuf borrowReadBuffer(ByteBufAllocator allocator) {

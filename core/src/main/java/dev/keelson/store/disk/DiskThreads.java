@@ -11,15 +11,15 @@ import java.util.concurrent.locks.LockSupport;
  * loop shares a lock with those threads.
  */
 public final class DiskThreads implements DiskQueue.Factory {
-  private record Submitted(DiskQueue.Job job, long dueNanos, Executor completions) {}
+  private record Submitted(DiskQueue.Job job,  Executor completions) {}
 
   @Override
   public DiskQueue open(String name) {
     Queue<Submitted> jobs = new ConcurrentLinkedQueue<>();
     Thread thread = Thread.ofPlatform().name("disk-" + name).daemon().unstarted(() -> work(jobs));
     var started = new AtomicBoolean();
-    return (job, delayNanos, completions) -> {
-      jobs.add(new Submitted(job, System.nanoTime() + delayNanos, completions));
+    return (job, completions) -> {
+      jobs.add(new Submitted(job,  completions));
       if (!started.get() && started.compareAndSet(false, true)) {
         thread.start();
       }
@@ -29,14 +29,12 @@ public final class DiskThreads implements DiskQueue.Factory {
 
   private static void work(Queue<Submitted> jobs) {
     while (true) {
-      Submitted next = jobs.peek();
-      long startNanos = System.nanoTime();
+      Submitted next = jobs.poll();
       if (next == null) {
         LockSupport.park();
-      } else if (next.dueNanos - startNanos > 0) {
-        LockSupport.parkNanos(next.dueNanos - startNanos);
       } else {
-        DiskQueue.Completion completion = jobs.remove().job.run();
+ long startNanos = System.nanoTime();
+ DiskQueue.Completion completion = next.job.run();
         long tookNanos = System.nanoTime() - startNanos;
         next.completions.execute(() -> completion.run(tookNanos));
       }

@@ -130,11 +130,8 @@ public final class DiskWorkers {
     }
 
     public <T> void time(Task<T> task, TimedCallback<T> done) {
-      timeAfter(0, task, done);
-    }
-
-    public <T> void timeAfter(long delayNanos, Task<T> task, TimedCallback<T> done) {
-      queue.submit(() -> stopped.get() ? _ -> {} : attempt(task, done), delayNanos, completions);
+      
+      queue.submit(() -> stopped.get() ? _ -> {} : attempt(task, done), completions);
     }
 
     private <T> DiskQueue.Completion attempt(Task<T> task, TimedCallback<T> done) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The write-ahead log: records go in, and are durable some time later. Each loop appends through
- * its own {@link Appender}, and asks for a sync as its cycle ends. The disk thread that made the
+ * its own {@link Appender}, and asks for a sync as its turn ends. The disk thread that made the
  * sync tells the shards directly.
  *
  * <p>Any thread may ask for positions. The other methods are for the control loop.
@@ -88,7 +88,7 @@ public final class Wal {
 
   // Only for the loop that has just set syncQueued.
   private int nextThread;
-  private long nextSyncNanos;
+  private volatile long nextSyncNanos;
 
   // Written by the log's disk threads, under this object's lock.
   private volatile long gapNanos;
@@ -219,32 +219,23 @@ public final class Wal {
     }
   }
 
-  /**
-   * Queues a job, unless one is queued that will cover this loop's records. So a busy thread goes
-   * from sync to sync. Overlapping syncs shorten the wait only if they are spread evenly, and
-   * without the gap they would start together.
-   */
-  private void requestSync() {
-    if (syncQueued.get() || end() <= takenPosition || syncQueued.getAndSet(true)) {
-      return;
-    }
-    var sync = new PendingSync(control.nanos());
-    long delayNanos = Math.max(0, nextSyncNanos - sync.queuedAtNanos);
+/** Only for the loop that has just set {@link #syncQueued}. */
+  private void queueSync(long nowNanos) {
+    var sync = new PendingSync(nowNanos);
     int thread = nextThread;
     nextThread = (thread + 1) % workers.size();
-    nextSyncNanos = sync.queuedAtNanos + delayNanos + Math.max(MIN_GAP_NANOS, gapNanos);
+    nextSyncNanos = nowNanos + Math.max(MIN_GAP_NANOS, gapNanos);
     pendingSyncs.add(sync);
     workers
         .get(thread)
-        .timeAfter(
-            delayNanos,
+        .time(
             () -> writer.writeAndSync(thread, this::takeFilled),
             (synced, tookNanos) -> onSynced(sync, synced, tookNanos));
   }
 
   /**
    * The position before which no loop is still copying a record in. A loop that holds it back asks
-   * for another sync as its cycle ends.
+   * for another sync as its turn ends.
    */
   private long takeFilled() {
     // In this order, a loop either finds the flag clear or has its records taken here.
@@ -262,7 +253,7 @@ public final class Wal {
   private synchronized void onSynced(PendingSync sync, WalWriter.Synced synced, long tookNanos) {
     sync.synced = synced;
     sync.tookNanos = tookNanos;
-    gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
+    gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / (workers.size() + 1)) - gapNanos) / 8;
     Place reached = durable;
     boolean enteredFiles = false;
     for (PendingSync first; (first = pendingSyncs.peek()) != null && first.synced != null; ) {
@@ -273,8 +264,8 @@ public final class Wal {
     if (reached.position() > durable.position()) {
       durable = reached;
       writer.confirm(reached.position());
-      appenders.all().forEach(Appender::tellOfSync);
-    }
+      }
+appenders.all().forEach(Appender::tellOfSync);
     if (enteredFiles
         || reached.position() >= Math.min(firstAwaitedPosition, reportAtPosition)
         || !reportDue) {
@@ -295,8 +286,7 @@ public final class Wal {
     if (!reportDue && hadNews) {
       reportDue = true;
       control.schedule(
-          BETWEEN_REPORTS_NANOS,
-          () -> {
+          BETWEEN_REPORTS_NANOS - control.nanos() % BETWEEN_REPORTS_NANOS, () -> {
             reportDue = false;
             report();
           });
@@ -315,7 +305,7 @@ public final class Wal {
         ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
     private final List<Watcher> watchers = new ArrayList<>();
     private final Runnable advance = this::advance;
-    private final Runnable endCycle = this::endCycle;
+    private final Runnable startSync = this::startSync;
     private boolean syncDue;
     private long advancedTo;
     private @Nullable Cut passedCut;
@@ -324,6 +314,7 @@ public final class Wal {
     private final AtomicLong appendingFrom = new AtomicLong(Long.MAX_VALUE);
 
     private volatile boolean hasWritesUnderWay;
+private volatile boolean awaitsFreeThread;
 
     private Appender(Loop loop) {
       this.loop = loop;
@@ -375,10 +366,7 @@ public final class Wal {
       if (latest != passedCut && latest != null && position >= latest.position()) {
         pass(latest);
       }
-      if (!syncDue) {
-        syncDue = true;
-        loop.atCycleEnd(endCycle);
-      }
+      askForSync();
     }
 
     private void pass(Cut reached) {
@@ -390,20 +378,44 @@ public final class Wal {
       }
     }
 
-    private void endCycle() {
+private void askForSync() {
+      if (!syncDue) {
+        syncDue = true;
+        loop.atTurnEnd(startSync);
+      }
+    }
+
+    /**
+     * A sync starts only as a turn ends, when the loops have read all that has come. Started by a
+     * clock or by its thread, it would miss what was waiting in the sockets. Overlapping syncs
+     * shorten the wait only if they are spread out, hence the gap.
+     */
+    private void startSync() {
       syncDue = false;
-      // A job that starts after the flag has been read must see that this loop has done copying.
-      VarHandle.fullFence();
-      requestSync();
+      // Set first, so that a thread that becomes free cannot miss it. The write also lets a job that
+      // starts from now on see that this loop has done copying.
+      awaitsFreeThread = true;
+      boolean isCovered = syncQueued.get() || memory.end() <= takenPosition;
+      if (!isCovered && pendingSyncs.size() >= workers.size()) {
+        return;
+      }
+      awaitsFreeThread = false;
+      long waitNanos = nextSyncNanos - loop.nanos();
+      if (!isCovered && waitNanos > 0) {
+        syncDue = true;
+        loop.schedule(waitNanos, () -> loop.atTurnEnd(startSync));
+      } else if (!isCovered && !syncQueued.getAndSet(true)) {
+        queueSync(loop.nanos());
+      }
     }
 
     private void tellOfSync() {
-      if (hasWritesUnderWay) {
-        loop.execute(advance);
+      if (hasWritesUnderWay || awaitsFreeThread) { loop.execute(advance);
       }
     }
 
     private void advance() {
+if (awaitsFreeThread) { askForSync(); }
       long position = durable.position();
       if (position == advancedTo) {
         return;

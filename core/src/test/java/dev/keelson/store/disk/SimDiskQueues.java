@@ -78,7 +78,7 @@ final class SimDiskQueues {
     return new SimDiskQueue();
   }
 
-  private record Submitted(DiskQueue.Job job, long dueNanos, Executor completions) {}
+  private record Submitted(DiskQueue.Job job,  Executor completions) {}
 
   private final class SimDiskQueue implements DiskQueue {
 
@@ -88,21 +88,21 @@ final class SimDiskQueues {
     private boolean busy;
 
     @Override
-    public void submit(Job job, long delayNanos, Executor completions) {
-      jobs.add(new Submitted(job, world.nanos() + delayNanos, completions));
+    public void submit(Job job,  Executor completions) {
+      jobs.add(new Submitted(job,  completions));
       if (!busy) {
         busy = true;
-        startWhenDue();
+        startNext();
       }
     }
 
-    private void startWhenDue() {
+    private void startNext() {
       Submitted next = jobs.poll();
       if (next == null) {
         busy = false;
       } else {
-        long startNanos = Math.max(next.dueNanos, world.nanos());
-        world.schedule(startNanos - world.nanos(), () -> at(0, () -> start(next, startNanos)));
+        long startNanos = world.nanos();
+ world.schedule(0, () -> at(0, () -> start(next, startNanos)));
       }
     }
 
@@ -117,7 +117,7 @@ final class SimDiskQueues {
           () -> {
             long tookNanos = world.nanos() - startNanos;
             next.completions.execute(() -> completion.run(tookNanos));
-            startWhenDue();
+            startNext();
           });
     }
 

@@ -181,6 +181,17 @@ public final class EventLoop implements Loop {
     return timer;
   }
 
+/** Runs are due at multiples of the period, so that most periodic tasks share one wake-up. */
+  @Override
+  public void every(long periodNanos, Runnable task) {
+    schedule(
+        periodNanos - nanos() % periodNanos,
+        () -> {
+          every(periodNanos, task);
+          task.run();
+        });
+  }
+
   @Override
   public void atCycleEnd(Runnable task) {
     requireCurrent();

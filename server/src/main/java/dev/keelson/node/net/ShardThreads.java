@@ -75,7 +75,7 @@ final class ShardThreads implements Loops.Runner {
 
   /** See {@link EventLoop#paceFor}. */
   void setGatherNanos(long nanos) {
-    gatherNanos = nanos;
+    gatherNanos = Long.getLong("x.gather", nanos / 1000) * 1000;
   }
 
   /** Ends the start-up. */
@@ -155,7 +155,9 @@ final class ShardThreads implements Loops.Runner {
     private final AtomicLong busyNanos = new AtomicLong();
     private final List<ShardLoop> own = new ArrayList<>();
     private @Nullable ShardLoop running;
-    private volatile Sleep sleep = Sleep.NONE;
+    private boolean hasWorked;
+private boolean hasMore;
+private volatile Sleep sleep = Sleep.NONE;
     private volatile boolean woken;
     private volatile boolean wokenAtOnce;
 
@@ -191,54 +193,61 @@ final class ShardThreads implements Loops.Runner {
       }
     }
 
-    private void turn() {
+private void turn() {
       woken = false;
       wokenAtOnce = false;
       long startNanos = clock();
-      boolean hasMore = runCycles(startNanos);
-      for (int i = 0; i < own.size() && sockets != null; i++) {
+      hasWorked = false;
+      hasMore = false;
+      runCycles(startNanos);
+      for (int i = 0; i < own.size(); i++) {
         running = own.get(i);
-        Poller poller = pollers.get(running.index());
-        poller.flush();
-        hasMore |= poller.takeHasMore();
+        running.endTurn();
       }
       running = null;
-      hasMore |= takeStock();
+      takeStock();
       busyNanos.addAndGet(clock() - startNanos);
-      await(hasMore ? 0 : startNanos + gatherNanos, hasMore);
+      if (!hasWorked && !hasMore) {
+        awaitWork();
+      } else if (!hasMore) {
+        gatherUntil(startNanos + gatherNanos);
+      }
+      sleep = Sleep.NONE;
     }
 
-    /** Returns whether there may be more to do. */
-    private boolean runCycles(long startNanos) {
-      long nowNanos = startNanos;
-      boolean isBehind = false;
-      for (int pass = 0; pass < MAX_PASSES; pass++) {
-        boolean ranAny = false;
-        for (int i = 0; i < own.size(); i++) {
-          ShardLoop shard = own.get(i);
-          Poller poller = pass > 0 || sockets == null ? null : pollers.get(shard.index());
-          if (shard.dueNanos() <= startNanos || (poller != null && poller.isReady())) {
-            running = shard;
-            isBehind |=
-                !shard.runCycle(
-                    nowNanos, MAX_TASKS_PER_CYCLE, poller == null ? () -> {} : poller.reader());
-            nowNanos = clock();
-            ranAny = true;
-          }
+private void runCycles(long startNanos) {
+      for (int i = 0; i < own.size(); i++) {
+        ShardLoop shard = own.get(i);
+        if (sockets == null) {
+          runCycle(shard, () -> {});
+        } else {
+          Poller poller = pollers.get(shard.index());
+          runCycle(shard, poller.reader());
+          hasWorked |= poller.hasRead();
+          hasMore |= poller.hasMore();
         }
-        // Work from other threads keeps coming, and can wait for the next turn.
-        if (!ranAny || own.size() == 1) {
-          break;
+      }
+      // What a lone shard has been sent meanwhile came from other threads, and can wait.
+      for (int pass = 1; pass < MAX_PASSES && own.size() > 1; pass++) {
+        for (int i = 0; i < own.size(); i++) {
+          if (own.get(i).dueNanos() <= startNanos) {
+            runCycle(own.get(i), () -> {});
+          }
         }
       }
       // The first to read may use up the credit or the budget, so each has that place in turn.
       Collections.rotate(own, 1);
-      return isBehind;
     }
 
-    /** Hands over the shards that belong elsewhere, and returns whether it has been handed any. */
-    private boolean takeStock() {
-      boolean gained = false;
+    private void runCycle(ShardLoop shard, Runnable readSockets) {
+      running = shard;
+      long tasksBefore = shard.tasksRun();
+      hasMore |= !shard.runCycle(clock(), MAX_TASKS_PER_CYCLE, readSockets);
+      hasWorked |= shard.tasksRun() != tasksBefore;
+    }
+
+    /** Hands over the shards that belong elsewhere, and takes those that it has been handed. */
+private void takeStock() {
       for (int i = 0; i < workerOfShard.length(); i++) {
         if (equals(workerOfShard.get(i))) {
           Worker home = homeOf(i);
@@ -249,42 +258,41 @@ final class ShardThreads implements Loops.Runner {
             home.wake(true);
           } else if (!own.contains(shard)) {
             own.add(shard);
-            gained = true;
+            hasMore = true;
           }
         }
       }
-      return gained;
+      
     }
 
-    private void await(long gatherUntilNanos, boolean hasMore) {
-      long timerNanos = Long.MAX_VALUE;
-      for (int i = 0; i < own.size(); i++) {
-        timerNanos = Math.min(timerNanos, own.get(i).dueNanos());
-      }
-      long nowNanos = clock();
+private void gatherUntil(long untilNanos) {
       sleep = Sleep.GATHERING;
-      while (nowNanos < gatherUntilNanos && !wokenAtOnce) {
-        LockSupport.parkNanos(gatherUntilNanos - nowNanos);
-        nowNanos = clock();
+      for (long nowNanos; !wokenAtOnce && (nowNanos = clock()) < untilNanos; ) {
+        LockSupport.parkNanos(untilNanos - nowNanos);
       }
-      for (int i = 0; i < own.size() && sockets != null; i++) {
-        running = own.get(i);
-        Poller poller = pollers.get(running.index());
-        boolean holds = poller.holdsPublishers();
-        sockets.add(poller, !holds);
-        if (holds || poller.isReady()) {
-          timerNanos = Math.min(timerNanos, nowNanos + (holds ? RECHECK_CONGESTION_NANOS : 0));
+    }
+
+    private void awaitWork() {
+      long nowNanos = clock();
+      long dueNanos = Long.MAX_VALUE;
+      for (ShardLoop shard : own) {
+        dueNanos = Math.min(dueNanos, shard.dueNanos());
+        if (sockets != null) {
+          running = shard;
+          Poller poller = pollers.get(shard.index());
+          boolean isCongested = poller.isCongested();
+          sockets.add(poller, !isCongested);
+          dueNanos = isCongested ? Math.min(dueNanos, nowNanos + RECHECK_CONGESTION_NANOS) : dueNanos;
         }
       }
       running = null;
       sleep = Sleep.IDLE;
-      long waitNanos = woken || hasMore ? 0 : Math.max(0, timerNanos - nowNanos);
+      long waitNanos = woken ? 0 : Math.max(0, dueNanos - nowNanos);
       if (sockets == null) {
         LockSupport.parkNanos(waitNanos);
       } else {
         sockets.await(waitNanos);
       }
-      sleep = Sleep.NONE;
     }
   }
 }
