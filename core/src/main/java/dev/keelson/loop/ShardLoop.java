@@ -1,4 +1,5 @@
 package dev.keelson.loop;
+import java.util.concurrent.Executor;
 
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Loops.Runner} calls {@link #runCycle}, from one thread at a time.
  */
 public final class ShardLoop implements Loop {
-  private static final int MIN_TIMERS_TO_PURGE = 64;
+
 
   private record Posted(Runnable task, long atNanos) {}
 
@@ -21,12 +22,13 @@ public final class ShardLoop implements Loop {
   private final int index;
   private final RandomGenerator random;
   private final Queue<Posted> mailbox = new ConcurrentLinkedQueue<>();
-  private final PriorityQueue<ScheduledTask> timers = new PriorityQueue<>();
+private final Timers timers = new Timers(this);
+private final Executor run = this::run;
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEnd = new ArrayDeque<>();
 private long cycleNanos;
-  private long timersMade;
-  private int purgeAtTimers = MIN_TIMERS_TO_PURGE;
+
+
   private long tasksRun;
   private volatile long cyclesRun;
   private volatile boolean stopped;
@@ -73,20 +75,9 @@ private long cycleNanos;
     runner.wake(this);
   }
 
-  @Override
-  public Timer schedule(long delayNanos, Runnable task) {
-    requireCurrent();
-    if (timers.size() >= purgeAtTimers) {
-      // A client can have a long wait cancelled with each request, so those must not pile up.
-      timers.removeIf(timer -> timer.task == null);
-      purgeAtTimers = MIN_TIMERS_TO_PURGE + 2 * timers.size();
-    }
-    long dueNanos = nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2);
-    var timer = new ScheduledTask(dueNanos, timersMade++, task);
-    timers.add(timer);
-    runner.wake(this);
-    return timer;
-  }
+
+@Override public Timer schedule(long delayNanos, Runnable task) {
+ Timer timer = timers.add(delayNanos, task); runner.wake(this); return timer; }
 
   @Override
   public void atCycleEnd(Runnable task) {
@@ -121,10 +112,7 @@ private long cycleNanos;
 
   /** When a cycle next has something to do, sockets aside: 0 for now, or Long.MAX_VALUE. */
   public long dueNanos() {
-    if (!mailbox.isEmpty() || !cycleEnd.isEmpty() ) { return 0;
-    }
-    ScheduledTask first = timers.peek();
-    return first == null ? Long.MAX_VALUE : first.dueNanos;
+    return mailbox.isEmpty() && cycleEnd.isEmpty() ? timers.dueNanos() : 0;
   }
 
   /**
@@ -139,10 +127,7 @@ private long cycleNanos;
     for (Posted posted; tasks < maxTasks && (posted = mailbox.poll()) != null; tasks++) {
       run(posted.task);
     }
-    // A timer made here waits for the next cycle, or one with no delay could starve the sockets.
-    for (long madeBefore = timersMade; isTimerDue(madeBefore); ) {
-      run(timers.remove().task);
-    }
+    timers.runDue(nowNanos, run);
     readSockets.run();
     while (!cycleEnd.isEmpty()) {
       run(cycleEnd.remove());
@@ -158,13 +143,9 @@ private long cycleNanos;
     }
   }
 
-  private boolean isTimerDue(long madeBefore) {
-    ScheduledTask first = timers.peek();
-    return first != null && first.dueNanos <= cycleNanos && first.number < madeBefore;
-  }
 
-  private void run(@Nullable Runnable task) {
-    if (task != null && !stopped) {
+
+  private void run(Runnable task) { if (!stopped) {
       tasksRun++;
       task.run();
     }
@@ -180,28 +161,5 @@ private long cycleNanos;
     return "shard " + index;
   }
 
-  /** Once cancelled it lets go of its task, and leaves the heap later. */
-  private final class ScheduledTask implements Timer, Comparable<ScheduledTask> {
-    private final long dueNanos;
-    private final long number;
-    private @Nullable Runnable task;
 
-    ScheduledTask(long dueNanos, long number, Runnable task) {
-      this.dueNanos = dueNanos;
-      this.number = number;
-      this.task = task;
-    }
-
-    @Override
-    public void cancel() {
-      requireCurrent();
-      task = null;
-    }
-
-    @Override
-    public int compareTo(ScheduledTask other) {
-      int byTime = Long.compare(dueNanos, other.dueNanos);
-      return byTime != 0 ? byTime : Long.compare(number, other.number);
-    }
-  }
 }

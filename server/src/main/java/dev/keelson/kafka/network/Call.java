@@ -45,10 +45,8 @@ public final class Call {
   private long startWeightBytes;
   private int throttleMillis;
 
-  // These belong to the connection's loop.
-  private boolean finished;
-  private @Nullable ByteBuf answer;
-  private @Nullable Call next;
+  // These belong to the connection's Pipeline.
+ boolean isFinished; @Nullable ByteBuf answer; @Nullable Call next;
 
   /** Null unless the request changes something. */
   private @Nullable Audit audit;
@@ -74,61 +72,7 @@ public final class Call {
     }
   }
 
-  /**
-   * One connection's calls, in the order of their requests. They are linked through the calls
-   * themselves, so that an idle connection holds no array.
-   */
-  static final class Pipeline {
-    private @Nullable Call oldest;
-    private @Nullable Call newest;
-    private int size;
-    private int frameBytes;
 
-    @Nullable Call oldest() {
-      return oldest;
-    }
-
-    int size() {
-      return size;
-    }
-
-    /** The size of all the calls' requests, as they were sent. */
-    int frameBytes() {
-      return frameBytes;
-    }
-
-    void add(Call call) {
-      if (newest == null) {
-        oldest = call;
-      } else {
-        newest.next = call;
-      }
-      newest = call;
-      size++;
-      frameBytes += call.frameBytes;
-    }
-
-    /** Removes the oldest call, which there must be, and hands over its response if it has one. */
-    @Nullable ByteBuf removeOldest() {
-      Call call = Objects.requireNonNull(oldest);
-      oldest = call.next;
-      if (oldest == null) {
-        newest = null;
-      }
-      size--;
-      frameBytes -= call.frameBytes;
-      ByteBuf answer = call.answer;
-      call.answer = null;
-      call.next = null;
-      return answer;
-    }
-
-    void interruptAll() {
-      for (Call call = oldest; call != null; call = call.next) {
-        call.interrupt();
-      }
-    }
-  }
 
   /** {@code frame} is all that follows the request's length. */
   Call(KafkaConnection connection, Loop loop, ApiKeys api, ByteBuffer frame) {
@@ -455,15 +399,9 @@ public final class Call {
     return api == ApiKeys.PRODUCE ? frameBytes : 0;
   }
 
-  /** Keeps the encoded response, if any, until all earlier calls have been answered. */
-  void finish(@Nullable ByteBuf frame) {
-    finished = true;
-    answer = frame;
-  }
 
-  boolean isFinished() {
-    return finished;
-  }
+
+
 
   public int correlationId() {
     return correlationId;
@@ -473,7 +411,7 @@ public final class Call {
   void interrupt() {
     if (isOnConnection()) {
       runOnInterrupt();
-    } else if (!finished) {
+    } else if (!isFinished) {
       loop.execute(this::runOnInterrupt);
     }
   }

@@ -31,20 +31,14 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   private static final Logger log = LoggerFactory.getLogger(KafkaConnection.class);
 
   public static final int MAX_CALLS = 256;
-  private static final int MAX_CALL_BYTES = 8 << 20;
-  private static final int MAX_UNSENT_BYTES = 256 << 10;
 
-  /** The heap that an answer takes until it is sent, beside its bytes. */
-  private static final int ANSWER_OVERHEAD_BYTES = 256;
 
-  /**
-   * Responses wait behind an earlier call that is not yet answered. With more than this waiting,
-   * the connection counts as backed up, as if its client were not reading.
-   */
-  private static final int MAX_PARKED_BYTES = 64 << 10;
 
-  /** How many batches in a row must go to one other shard before the connection follows them. */
-  private static final int BATCHES_BEFORE_MOVE = 16;
+
+
+
+
+
 
   private enum State {
     OPEN,
@@ -69,14 +63,15 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   private final ClientContext client;
   private final ConnectionQuota quota;
   private final RequestBuffer requests;
-  private final Call.Pipeline calls = new Call.Pipeline();
+  private final Pipeline pipeline;
+private final ShardAffinity affinity = new ShardAffinity();
   private final Runnable flush = this::flush;
   private final Runnable start = this::start;
   private final boolean isEncrypted;
   private final AtomicLong decodedBytes = new AtomicLong();
   private volatile State state = State.OPEN;
-  private volatile int unsentBytes;
-  private volatile long parkedSinceNanos = NEVER;
+
+
 
   /** The next request, while the control loop has it. */
   private volatile @Nullable ControlRequest onControl;
@@ -85,13 +80,11 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   private @Nullable Call holder;
 
   private Habit habit = Habit.NONE;
-  private @Nullable ShardLoop batchesWentTo;
 
-  /** The first batch is enough: a device may send only one a second. */
-  private int batchesUntilMove = 1;
 
-  /** The part of {@link #unsentBytes} that the socket has been given. */
-  private int flushedBytes;
+
+
+
 
   private boolean starting;
   private boolean flushDue;
@@ -111,6 +104,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
             shared.quotas.newMeter(), shared.quotas.largePublishes().newClient(), client);
     requests = new RequestBuffer(shared.requestBudget);
     socket = new LoopSocket(channel, shared.control, shared.pollers, this);
+pipeline = new Pipeline(socket, shared.responseBudget);
   }
 
   /** Any loop may use it to reach this connection. */
@@ -142,12 +136,12 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   @Override
   protected long unsentBytes() {
-    return unsentBytes;
+    return pipeline.unsentBytes();
   }
 
   @Override
   protected long backedUpSinceNanos() {
-    return Math.min(parkedSinceNanos, socket.blockedSinceNanos());
+    return pipeline.backedUpSinceNanos();
   }
 
   // Reading and starting requests.
@@ -218,7 +212,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       if (holder != null && requests.apiKey() != ApiKeys.FETCH.id) {
         holder.requestArrivedBehind();
       }
-      if (!hasRoom() || mustLeaveControl()) {
+      if (holder != null || !pipeline.hasRoom() || mustLeaveControl()) {
         budget.stoppedReading(this);
         return false;
       }
@@ -245,12 +239,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     return true;
   }
 
-  private boolean hasRoom() {
-    return holder == null
-        && calls.size() < MAX_CALLS
-        && calls.frameBytes() < MAX_CALL_BYTES
-        && unsentBytes < MAX_UNSENT_BYTES;
-  }
+
 
   /**
    * Produce and Fetch need not wait for the {@link ResponseBudget}: the response to the first is
@@ -295,7 +284,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   /** Puts a call that is starting in the pipeline. */
   void add(Call call) {
-    calls.add(call);
+    pipeline.add(call);
     quota.started(call.api().id, call.frameBytes());
     if (lastPublishRefused && call.api() == ApiKeys.PRODUCE) {
       shared.throttles.get().spend(RequestThrottle.REFUSED_PUBLISH_BYTES + call.startWeightBytes());
@@ -344,12 +333,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   /** Notes where a batch has gone: see {@link Connections}. */
   void publishedTo(long partitionId) {
-    ShardLoop theirs = shared.control.loops().shardOf(partitionId);
-    if (batchesWentTo != null && !theirs.equals(batchesWentTo)) {
-      batchesUntilMove = BATCHES_BEFORE_MOVE;
-    }
-    batchesWentTo = theirs;
-    batchesUntilMove -= theirs.equals(socket.owner()) || batchesUntilMove == 0 ? 0 : 1;
+    affinity.onBatch(shared.control.loops().shardOf(partitionId), socket.owner());
   }
 
   private boolean mustLeaveControl() {
@@ -361,17 +345,12 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
    * still on its way from here could be overtaken, so none may be unanswered, or sent with acks=0.
    */
   private void moveIfDue() {
-    if (state != State.OPEN || calls.size() > 0 || flushDue || onControl != null) {
+    if (state != State.OPEN || pipeline.hasCalls() || flushDue || onControl != null) {
       return;
     }
-    ShardLoop to = null;
-    if (mustLeaveControl()) {
-      to = shared.emptiestShard();
-    } else if (batchesUntilMove == 0 && habit == Habit.PUBLISHES && !outlivesClient) {
-      batchesUntilMove = BATCHES_BEFORE_MOVE;
-      to = batchesWentTo != null && shared.hasRoom(batchesWentTo) ? batchesWentTo : null;
-    }
-    if (to != null && !to.equals(socket.owner())) {
+    boolean mayFollow = habit == Habit.PUBLISHES && !outlivesClient;
+    ShardLoop to = mustLeaveControl() ? shared.emptiestShard() : mayFollow ? affinity.takeMove() : null;
+    if (to != null && !to.equals(socket.owner()) && shared.hasRoom(to)) {
       leaveLines();
       shared.onMoved(socket.owner(), to);
       socket.moveTo(to);
@@ -391,19 +370,17 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     return state == State.OPEN || state == State.CLOSING;
   }
 
-  /** Ends a call, and takes its response if it has one. */
+/** Ends a call, and takes its response if it has one. */
   void finish(Call call, @Nullable ByteBuf frame) {
     if (frame != null && canRespond()) {
       quota.worked(frame.readableBytes());
-      chargeUnsent(frame.readableBytes() + ANSWER_OVERHEAD_BYTES);
     } else if (frame != null) {
       frame.release();
     }
-    call.finish(canRespond() ? frame : null);
-    release(call);
-    if (call.equals(calls.oldest()) || unsentBytes > MAX_PARKED_BYTES) {
+    if (pipeline.finish(call, canRespond() ? frame : null)) {
       flushAtCycleEnd();
     }
+    release(call);
   }
 
   private void flushAtCycleEnd() {
@@ -418,8 +395,8 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     if (state == State.CLOSED) {
       return;
     }
-    sendAnswers();
-    if (state == State.CLOSING && calls.size() == 0 && flushedBytes == 0) {
+    pipeline.send();
+    if (state == State.CLOSING && !pipeline.hasCalls() && !pipeline.awaitsSocket()) {
       dispose();
     } else if (requests.hasPrefix() || state == State.ORPHANED) {
       socket.post(start); // In another cycle, or a flood of requests would never let this one end.
@@ -428,41 +405,16 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     }
   }
 
-  /** Sends every response that is next in order, in one system call. */
-  private void sendAnswers() {
-    for (Call call; (call = calls.oldest()) != null && call.isFinished(); ) {
-      ByteBuf answer = calls.removeOldest();
-      if (answer != null) {
-        flushedBytes += answer.readableBytes() + ANSWER_OVERHEAD_BYTES;
-        socket.send(answer);
-      }
-    }
-    socket.flush();
-    if (socket.unsentBytes() == 0) {
-      chargeUnsent(-flushedBytes);
-      flushedBytes = 0;
-    }
-    boolean isParked = unsentBytes - flushedBytes > MAX_PARKED_BYTES;
-    if (isParked != (parkedSinceNanos != NEVER)) {
-      parkedSinceNanos = isParked ? shared.control.nanos() : NEVER;
-    }
-    if (isParked || flushedBytes > 0) {
-      shared.responseBudget.onBackedUp();
-    }
-  }
+
 
   @Override
   public void onSent() {
-    if (flushedBytes > 0) {
+    if (pipeline.awaitsSocket()) {
       flushAtCycleEnd();
     }
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Other loops only read it.
-  private void chargeUnsent(int bytes) {
-    unsentBytes += bytes;
-    shared.responseBudget.charge(bytes);
-  }
+
 
   // Closing.
 
@@ -512,8 +464,8 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     socket.execute(
         () -> {
           if (state != State.CLOSED) {
-            calls.interruptAll();
-            sendAnswers();
+            pipeline.interruptAll();
+            pipeline.send();
             dispose();
           }
         });
@@ -547,16 +499,8 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       return;
     }
     state = State.CLOSED;
-    chargeUnsent(-unsentBytes);
-    flushedBytes = 0;
-    for (Call call; (call = calls.oldest()) != null; ) {
-      ByteBuf answer = calls.removeOldest();
-      if (answer != null) {
-        answer.release();
-      }
-      release(call);
-      call.interrupt();
-    }
+    if (holder != null) { release(holder); }
+pipeline.discard();
     if (!starting) {
       requests.discard();
     }

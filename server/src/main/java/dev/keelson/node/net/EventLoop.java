@@ -1,4 +1,5 @@
 package dev.keelson.node.net;
+import dev.keelson.loop.Timers;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
@@ -39,7 +40,7 @@ public final class EventLoop implements Loop {
    */
   public record Threads(int shards, int min, int max, boolean shuffles) {}
 
-  private static final long MAX_WAIT_NANOS = Nanos.seconds(1);
+
   private static final long MAX_GATHER_NANOS = Nanos.micros(500);
   private static final int TURNS_PER_SYNC = 5;
 
@@ -47,7 +48,7 @@ public final class EventLoop implements Loop {
   private final boolean epoll = Epoll.isAvailable();
   private final ManualIoEventLoop sockets;
   private final ShardThreads shardThreads;
-  private final TreeSet<ScheduledTask> timers = new TreeSet<>();
+private final Timers timers = new Timers(this);
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final long originNanos = System.nanoTime();
@@ -55,7 +56,7 @@ public final class EventLoop implements Loop {
 
   private long nowNanos;
   private boolean clockIsStale;
-  private long timersMade;
+
   private long longestCycleNanos;
 
   /** {@code onFailure} must end the process: after an exception, no state can be trusted. */
@@ -104,18 +105,13 @@ public final class EventLoop implements Loop {
     longestCycleNanos = Math.max(longestCycleNanos, clock() - nanos());
 
     clockIsStale = true;
-    long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - clock();
+    long waitNanos = timers.dueNanos() - clock(); // The shards' review is always due.
     if (waitNanos > 0 && cycleEnd.isEmpty()) {
       sockets.run(waitNanos);
     } else {
       sockets.runNow();
     }
-    // A timer made here waits for the next cycle, or one with no delay could starve the sockets.
-    long now = nanos();
-    long madeBefore = timersMade;
-    while (!timers.isEmpty() && timers.first().isDue(now, madeBefore)) {
-      timers.removeFirst().task.run();
-    }
+    timers.runDue(nanos(), Runnable::run);
     for (Runnable task; (task = cycleEnd.poll()) != null; ) {
       task.run();
     }
@@ -173,13 +169,8 @@ public final class EventLoop implements Loop {
     return random;
   }
 
-  @Override
-  public Timer schedule(long delayNanos, Runnable task) {
-    requireCurrent();
-    var timer = new ScheduledTask(nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), task);
-    timers.add(timer);
-    return timer;
-  }
+
+@Override public Timer schedule(long delayNanos, Runnable task) { return timers.add(delayNanos, task); }
 
 /** Runs are due at multiples of the period, so that most periodic tasks share one wake-up. */
   @Override
@@ -233,30 +224,5 @@ public final class EventLoop implements Loop {
     return System.nanoTime() - originNanos;
   }
 
-  private final class ScheduledTask implements Timer, Comparable<ScheduledTask> {
-    final long dueNanos;
-    private final Runnable task;
-    private final long number = timersMade++;
 
-    ScheduledTask(long dueNanos, Runnable task) {
-      this.dueNanos = dueNanos;
-      this.task = task;
-    }
-
-    boolean isDue(long nowNanos, long madeBefore) {
-      return dueNanos <= nowNanos && number < madeBefore;
-    }
-
-    @Override
-    public void cancel() {
-      requireCurrent();
-      timers.remove(this);
-    }
-
-    @Override
-    public int compareTo(ScheduledTask other) {
-      int byTime = Long.compare(dueNanos, other.dueNanos);
-      return byTime != 0 ? byTime : Long.compare(number, other.number);
-    }
-  }
 }
