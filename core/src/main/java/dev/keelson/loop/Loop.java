@@ -34,6 +34,14 @@ public interface Loop extends Executor {
     atCycleEnd(task);
   }
 
+/**
+   * As {@link #atTurnEnd}, but after all those tasks. It is for answers to clients, which take a
+   * system call each, and would hold up the one packet or sync that many publishes wait for.
+   */
+  default void afterTurn(Runnable task) {
+    atCycleEnd(task);
+  }
+
   /**
    * Runs {@code task} on the loop, and never within this call. Tasks run in the order of the calls,
    * whichever threads made them.

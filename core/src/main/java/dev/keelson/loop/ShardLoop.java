@@ -26,12 +26,14 @@ private final Timers timers = new Timers(this);
 private final Executor run = this::run;
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEnd = new ArrayDeque<>();
+private final ArrayDeque<Runnable> afterTurn = new ArrayDeque<>();
 private long cycleNanos;
 
 
   private long tasksRun;
   private volatile long cyclesRun;
-  private volatile boolean stopped;
+  private volatile double threadLoad;
+private volatile boolean stopped;
 
   ShardLoop(Loops loops, Loops.Runner runner, int index, RandomGenerator random) {
     this.loops = loops;
@@ -87,9 +89,18 @@ private long cycleNanos;
   }
 
 
-@Override public void atTurnEnd(Runnable task) {
+public void atTurnEnd(Runnable task) {
+    addInTurn(turnEnd, task);
+  }
+
+  @Override
+  public void afterTurn(Runnable task) {
+    addInTurn(afterTurn, task);
+  }
+
+  private void addInTurn(Queue<Runnable> tasks, Runnable task) {
     if (equals(runner.current())) {
-      turnEnd.add(task);
+      tasks.add(task);
     } else {
       atCycleEnd(task); // During start-up there is no turn.
     }
@@ -104,6 +115,16 @@ private long cycleNanos;
   /** Any thread may ask. A shard whose count stands still while tasks wait is stuck. */
   public long cyclesRun() {
     return cyclesRun;
+  }
+
+  /** The share of the recent past for which this shard's thread was busy. Any thread may ask. */
+  public double threadLoad() {
+    return threadLoad;
+  }
+
+  /** For the {@link Loops.Runner}. */
+  public void setThreadLoad(double share) {
+    threadLoad = share;
   }
 
   public long tasksRun() {
@@ -129,16 +150,27 @@ private long cycleNanos;
     }
     timers.runDue(nowNanos, run);
     readSockets.run();
-    while (!cycleEnd.isEmpty()) {
-      run(cycleEnd.remove());
-    }
+    runAll(cycleEnd);
     cyclesRun++;
     return tasks < maxTasks;
   }
 
-  /** Called after the last cycle of a thread's turn. */
+/** Called after the last cycle of a thread's turn. */
   public void endTurn() {
-    for (Runnable task; (task = turnEnd.poll()) != null; ) {
+    runAll(turnEnd);
+  }
+
+  /** Called after {@link #endTurn}. It leaves nothing that was to be done in this turn. */
+  public void finishTurn() {
+    do {
+      runAll(afterTurn);
+      runAll(cycleEnd);
+      runAll(turnEnd);
+    } while (!afterTurn.isEmpty() || !cycleEnd.isEmpty());
+  }
+
+  private void runAll(Queue<Runnable> tasks) {
+    for (Runnable task; (task = tasks.poll()) != null; ) {
       run(task);
     }
   }

@@ -113,6 +113,7 @@ public final class SimLoop implements Loop {
         if (next instanceof ShardLoop shard) {
           shard.runCycle(nanos(), order.nextInt(4) == 0 ? 1 + order.nextInt(4) : 256, () -> {});
 shard.endTurn();
+shard.finishTurn();
         } else {
           runControlCycle();
         }

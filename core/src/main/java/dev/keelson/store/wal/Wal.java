@@ -53,7 +53,8 @@ public final class Wal {
   /** The control loop is not woken for each sync of a busy log, unless it waits for that sync. */
   private static final long BETWEEN_REPORTS_NANOS = Nanos.millis(25);
 
-  private record Waiter(long position, Runnable task) {}
+  private static final int GAP = Integer.getInteger("x.gap", 33);
+private record Waiter(long position, Runnable task) {}
 
   /**
    * One write and sync that is queued or under way. Its result counts only once all earlier syncs
@@ -253,7 +254,7 @@ public final class Wal {
   private synchronized void onSynced(PendingSync sync, WalWriter.Synced synced, long tookNanos) {
     sync.synced = synced;
     sync.tookNanos = tookNanos;
-    gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / (workers.size() + 1)) - gapNanos) / 8;
+    gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos * GAP / 100) - gapNanos) / 8;
     Place reached = durable;
     boolean enteredFiles = false;
     for (PendingSync first; (first = pendingSyncs.peek()) != null && first.synced != null; ) {

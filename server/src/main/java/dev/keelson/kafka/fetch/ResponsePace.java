@@ -39,7 +39,7 @@ final class ResponsePace {
       long perSecond = batches.getAndSet(0) * Nanos.seconds(1) / elapsedNanos;
       intervalNanos =
           Math.clamp(
-              LONGEST_NANOS * perSecond / BUSY_BATCHES_PER_SECOND, SHORTEST_NANOS, LONGEST_NANOS);
+              LONGEST_NANOS * perSecond / BUSY_BATCHES_PER_SECOND, Nanos.millis(Integer.getInteger("x.pace", 2)), LONGEST_NANOS);
     }
     return intervalNanos;
   }

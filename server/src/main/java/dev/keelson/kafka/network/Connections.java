@@ -22,17 +22,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 
-/**
- * A listener's connections, and what they share. The set belongs to the control loop, and any loop
- * may use the rest.
- *
- * <p>New connections are dealt out among the shards. A producer that keeps to one partition then
- * moves to that partition's shard, so that its publishes never leave one core. It does not if that
- * shard is crowded already: one hot partition's sockets must be served by all shards.
- */
+/** A listener's connections, and what they share. The set belongs to the control loop, and any loop may use the rest. */
 public final class Connections {
-  /** How many connections a shard may have beyond one and a half times its share. */
-  private static final int SLACK = 4;
+
 
   final Loop control;
   final List<Poller> pollers;
@@ -43,9 +35,10 @@ public final class Connections {
   final RequestHeap heap;
   final PerLoop<RequestThrottle> throttles;
   final PerLoop<PublishLine> publishLines;
+final ShardSeats seats;
 
   private final Set<KafkaConnection> open = new LinkedHashSet<>();
-  private final AtomicIntegerArray countByLoop;
+
 
   /** See {@code KafkaListener} for the limit and the account. */
   public Connections(
@@ -67,7 +60,8 @@ public final class Connections {
     throttles =
         loops.each(loop -> new RequestThrottle(loop, quotas.largePublishes()::hasBystanders));
     publishLines = loops.each(loop -> new PublishLine(loop, partitions));
-    countByLoop = new AtomicIntegerArray(loops.count());
+    seats = new ShardSeats(loops);
+control.every(ShardSeats.REVIEW_NANOS, seats::review);
     for (int i = 0; i < pollers.size(); i++) {
       pollers.get(i).holdPublishersWhile(publishLines.of(loops.get(i))::isClosed);
     }
@@ -77,7 +71,7 @@ public final class Connections {
     var connection = new KafkaConnection(this, channel);
     open.add(connection);
     channel.config().setRecvByteBufAllocator(new ReadSizes(connection, requestBudget));
-    countByLoop.incrementAndGet(control.loops().indexOf(control));
+    seats.take(control);
     connection.resume();
   }
 
@@ -115,24 +109,14 @@ public final class Connections {
     return heap.heldBytes();
   }
 
-  ShardLoop emptiestShard() {
-    return Collections.min(
-        control.loops().shards(), Comparator.comparingInt(shard -> countByLoop.get(shard.index())));
-  }
 
-  boolean hasRoom(ShardLoop shard) {
-    int shards = control.loops().shards().size();
-    int total = IntStream.range(0, shards).map(countByLoop::get).sum();
-    return countByLoop.get(shard.index()) < SLACK + (total + total / 2) / shards;
-  }
 
-  void onMoved(Loop from, ShardLoop to) {
-    countByLoop.decrementAndGet(control.loops().indexOf(from));
-    countByLoop.incrementAndGet(to.index());
-  }
+
+
+
 
   void onClosed(KafkaConnection connection, Loop loop) {
-    countByLoop.decrementAndGet(control.loops().indexOf(loop));
+    seats.leave(loop);
     control.execute(
         () -> {
           open.remove(connection);

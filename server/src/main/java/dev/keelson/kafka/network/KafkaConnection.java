@@ -314,7 +314,7 @@ pipeline = new Pipeline(socket, shared.responseBudget);
     if (call.equals(holder)) {
       holder = null;
       shared.requestBudget.chargeKept(-call.keptBytes());
-      flushAtCycleEnd();
+      flushSoon();
     }
   }
 
@@ -331,7 +331,7 @@ pipeline = new Pipeline(socket, shared.responseBudget);
 
   // Moving.
 
-  /** Notes where a batch has gone: see {@link Connections}. */
+  /** Notes where a batch has gone: see {@link ShardAffinity}. */
   void publishedTo(long partitionId) {
     affinity.onBatch(shared.control.loops().shardOf(partitionId), socket.owner());
   }
@@ -348,14 +348,22 @@ pipeline = new Pipeline(socket, shared.responseBudget);
     if (state != State.OPEN || pipeline.hasCalls() || flushDue || onControl != null) {
       return;
     }
-    boolean mayFollow = habit == Habit.PUBLISHES && !outlivesClient;
-    ShardLoop to = mustLeaveControl() ? shared.emptiestShard() : mayFollow ? affinity.takeMove() : null;
-    if (to != null && !to.equals(socket.owner()) && shared.hasRoom(to)) {
+    ShardLoop to = mustLeaveControl() ? shared.seats.emptiest() : betterShard();
+    if (to != null) {
       leaveLines();
-      shared.onMoved(socket.owner(), to);
+      shared.seats.leave(socket.owner());
+      shared.seats.take(to);
       socket.moveTo(to);
       socket.post(start);
     }
+  }
+
+private @Nullable ShardLoop betterShard() {
+    if (habit != Habit.PUBLISHES || outlivesClient || !(socket.owner() instanceof ShardLoop here)) {
+      return null;
+    }
+    ShardLoop to = shared.seats.isCrowded(here) ? shared.seats.emptiest() : affinity.takeMove();
+    return to != null && !to.equals(here) && shared.seats.free(to) > 0 ? to : null;
   }
 
   // Answering.
@@ -378,15 +386,15 @@ pipeline = new Pipeline(socket, shared.responseBudget);
       frame.release();
     }
     if (pipeline.finish(call, canRespond() ? frame : null)) {
-      flushAtCycleEnd();
+      flushSoon();
     }
     release(call);
   }
 
-  private void flushAtCycleEnd() {
+  private void flushSoon() {
     if (!flushDue && state != State.CLOSED) {
       flushDue = true;
-      socket.owner().atCycleEnd(flush);
+      socket.owner().afterTurn(flush);
     }
   }
 
@@ -410,7 +418,7 @@ pipeline = new Pipeline(socket, shared.responseBudget);
   @Override
   public void onSent() {
     if (pipeline.awaitsSocket()) {
-      flushAtCycleEnd();
+      flushSoon();
     }
   }
 
@@ -445,7 +453,7 @@ pipeline = new Pipeline(socket, shared.responseBudget);
     if (state == State.OPEN) {
       state = State.CLOSING;
       stopWaiting();
-      flushAtCycleEnd();
+      flushSoon();
     } else if (state == State.ORPHANED) {
       dispose();
     }

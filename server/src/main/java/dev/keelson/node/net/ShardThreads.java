@@ -1,4 +1,5 @@
 package dev.keelson.node.net;
+import java.util.Arrays;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
@@ -89,10 +90,11 @@ final class ShardThreads implements Loops.Runner {
   /** Called on the control loop, every {@link #REVIEW_NANOS}. */
   void review() {
     long nowNanos = clock();
-    long busiestNanos =
-        workers.stream().mapToLong(worker -> worker.busyNanos.getAndSet(0)).max().orElse(0);
-    count.review(Math.min(1, busiestNanos / (double) Math.max(1, nowNanos - reviewedAtNanos)));
+    double periodNanos = (double) Math.max(1, nowNanos - reviewedAtNanos);
     reviewedAtNanos = nowNanos;
+    double[] loads = workers.stream().mapToDouble(worker -> Math.min(1, worker.busyNanos.getAndSet(0) / periodNanos)).toArray();
+    loops.shards().forEach(shard -> shard.setThreadLoad(loads[shard.index() % threads]));
+    count.review(Arrays.stream(loads).max().orElse(0));
     int wanted = shuffles ? 1 + control.random().nextInt(workers.size()) : count.get();
     if (wanted != threads) {
       use(wanted);
@@ -132,13 +134,13 @@ final class ShardThreads implements Loops.Runner {
     return Thread.currentThread().equals(controlThread) && !started;
   }
 
-  /** Shards post to each other for every publish, so that does not end a thread's gathering. */
+  /** Loops post to each other all the time, so only a disk thread ends a thread's gathering. */
   @Override
   public void wake(ShardLoop shard) {
     Worker worker = workerOfShard.get(shard.index());
     Thread caller = Thread.currentThread();
     if (!worker.equals(caller)) {
-      worker.wake(!(caller instanceof Worker));
+      worker.wake(!(caller instanceof Worker) && !caller.equals(controlThread));
     }
   }
 
@@ -202,8 +204,8 @@ private void turn() {
       runCycles(startNanos);
       for (int i = 0; i < own.size(); i++) {
         running = own.get(i);
-        running.endTurn();
-      }
+        running.endTurn(); }
+for (int i = 0; i < own.size(); i++) { running = own.get(i); running.finishTurn(); }
       running = null;
       takeStock();
       busyNanos.addAndGet(clock() - startNanos);

@@ -32,8 +32,8 @@ final class ThreadCount {
   /** Takes the share of the last period for which the busiest thread was busy. */
   void review(double busiest) {
     load = (load + busiest) / 2;
-    idlePeriods = 2 * load < MERGE_BELOW ? idlePeriods + 1 : 0;
-    if (load > SPLIT_ABOVE && threads < max) {
+    idlePeriods = 2 * load < (threads == 2 ? MERGE_BELOW : Integer.getInteger("x.split", 75) / 100.0 - 0.05) ? idlePeriods + 1 : 0;
+    if (load > (threads == 1 ? SPLIT_ABOVE : Integer.getInteger("x.split", 75) / 100.0) && threads < max) {
       threads = Math.min(2 * threads, max);
       load /= 2;
     } else if (idlePeriods > PERIODS_BEFORE_MERGING && threads > min) {

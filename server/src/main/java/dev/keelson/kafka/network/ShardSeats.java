@@ -1,0 +1,83 @@
+package dev.keelson.kafka.network;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
+import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ShardLoop;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/**
+ * How many connections each shard has, and may have. A shard's partitions are fixed, and so is the
+ * work that they bring. Reading and writing sockets can be done anywhere, so that is what evens out
+ * the threads. A shard whose thread is clearly the busier loses seats, and gets them back slowly.
+ *
+ * <p>Any loop may call. The counts may be a little off while connections move.
+ */
+final class ShardSeats {
+  static final long REVIEW_NANOS = Nanos.millis(100);
+
+  /** How many seats a shard may have beyond one and a half times its share. */
+  private static final int SLACK = 4;
+
+  /** A thread is too busy when its load is above this, and this far above the mean. */
+  private static final double BUSY = 0.5;
+
+  private static final double ABOVE_MEAN = Integer.getInteger("x.above", 8) / 100.0;
+
+  private final Loops loops;
+  private final AtomicIntegerArray takenByLoop;
+  private final AtomicIntegerArray seats;
+
+  ShardSeats(Loops loops) {
+    this.loops = loops;
+    takenByLoop = new AtomicIntegerArray(loops.count());
+    seats = new AtomicIntegerArray(loops.shards().size());
+    loops.shards().forEach(shard -> seats.set(shard.index(), Integer.MAX_VALUE));
+  }
+
+  void take(Loop loop) {
+    takenByLoop.incrementAndGet(loops.indexOf(loop));
+  }
+
+  void leave(Loop loop) {
+    takenByLoop.decrementAndGet(loops.indexOf(loop));
+  }
+
+  /** Negative for a shard that has too many connections. */
+  int free(ShardLoop shard) {
+    return Math.min(seats.get(shard.index()), mostSeats()) - takenByLoop.get(shard.index());
+  }
+
+  /** Whether the shard is so busy that some of its connections should leave. */
+  boolean isCrowded(ShardLoop shard) {
+    return takenByLoop.get(shard.index()) > seats.get(shard.index());
+  }
+
+  ShardLoop emptiest() {
+    return Collections.max(loops.shards(), Comparator.comparingInt(this::free));
+  }
+
+  /** Called on the control loop, every {@link #REVIEW_NANOS}. */
+  void review() {
+    double mean = loops.shards().stream().mapToDouble(ShardLoop::threadLoad).average().orElse(0);
+    for (ShardLoop shard : loops.shards()) {
+      int had = seats.get(shard.index());
+      if (shard.threadLoad() > Math.max(BUSY, mean + ABOVE_MEAN)) {
+        seats.set(shard.index(), takenByLoop.get(shard.index()) * 9 / 10);
+      } else if (had >= mostSeats()) {
+        seats.set(shard.index(), Integer.MAX_VALUE);
+      } else if (shard.threadLoad() < Math.max(BUSY, mean)) {
+        seats.set(shard.index(), had + had / 20 + 1);
+      }
+    }
+  }
+
+  private int mostSeats() {
+    int total = 0;
+    for (int i = 0; i < seats.length(); i++) {
+      total += takenByLoop.get(i);
+    }
+    return SLACK + (total + total / 2) / seats.length();
+  }
+}
