@@ -22,14 +22,20 @@ public final class Loops {
 
   /** Gives the loops their threads. Any thread may call. */
   public interface Runner {
-    /** The present time, which {@link Loop#nanos} need not have reached. */
-    long clock();
+/** See {@link Loops#nanos}. */
+ long nanos();
 
     /** The loop whose task the calling thread is running, if any. */
     @Nullable Loop current();
 
     /** Whether no loop is running, so that the caller may touch any. That is so during start-up. */
     boolean isAtRest();
+
+    /** The number of the caller's thread, below {@link Loops#count}. Only a loop may ask. */
+    int thread();
+
+    /** If the caller's thread is the shard's, runs {@code task} there as the shard. */
+    boolean tryRunAs(ShardLoop shard, Runnable task);
 
     /** The shard has been given a task. */
     void wake(ShardLoop shard);
@@ -86,6 +92,14 @@ public final class Loops {
 
   public int indexOf(Loop loop) {
     return loop instanceof ShardLoop shard ? shard.index() : shards.size();
+  }
+
+  /**
+   * The number of the caller's thread, below {@link #count}. Loops on one thread may share what
+   * they let go of by {@link Loop#atTurnEnd}, since a shard changes threads only between turns.
+   */
+  public int thread() {
+    return runner.thread();
   }
 
   /** Makes one object for each loop. */
@@ -146,11 +160,7 @@ public final class Loops {
 
   /** The time of the caller's cycle. A thread that runs no loop reads the clock. */
   public long nanos() {
-    Loop current = runner.current();
-    if (current instanceof ShardLoop shard) {
-      return shard.cycleNanos();
-    }
-    return current == null ? runner.clock() : current.nanos();
+    return runner.nanos();
   }
 
   void require(Loop owner) {

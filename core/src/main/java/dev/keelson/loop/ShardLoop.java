@@ -27,7 +27,7 @@ private final Executor run = this::run;
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEnd = new ArrayDeque<>();
 private final ArrayDeque<Runnable> afterTurn = new ArrayDeque<>();
-private long cycleNanos;
+
 
 
   private long tasksRun;
@@ -56,9 +56,7 @@ private volatile boolean stopped;
     return loops.nanos();
   }
 
-  long cycleNanos() {
-    return cycleNanos;
-  }
+
 
   @Override
   public long wallMillis() {
@@ -75,6 +73,14 @@ private volatile boolean stopped;
   public void execute(Runnable task) {
     mailbox.add(new Posted(task, nanos()));
     runner.wake(this);
+  }
+
+/**
+   * Runs {@code task} within this call, if the caller shares this shard's thread and no earlier task
+   * would be overtaken. The caller must not be a task that was itself run in this way.
+   */
+  public boolean tryRunNow(Runnable task) {
+    return mailbox.isEmpty() && !stopped && runner.tryRunAs(this, task);
   }
 
 
@@ -137,19 +143,17 @@ public void atTurnEnd(Runnable task) {
   }
 
   /**
-   * Runs one cycle: up to {@code maxTasks} from the mailbox, the timers that are due, {@code
-   * readSockets}, and the cycle-end tasks. Work that is under way thus comes before new work.
-   * Returns false if it has left tasks for lack of time.
+   * Runs one cycle: up to {@code maxTasks} from the mailbox, the timers that are due, and the cycle-end tasks. Returns false if it has left tasks for lack of time.
    */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Other threads only read the count.
-  public boolean runCycle(long nowNanos, int maxTasks, Runnable readSockets) {
-    cycleNanos = nowNanos;
+  public boolean runCycle(int maxTasks) {
+    
     int tasks = 0;
     for (Posted posted; tasks < maxTasks && (posted = mailbox.poll()) != null; tasks++) {
       run(posted.task);
     }
-    timers.runDue(nowNanos, run);
-    readSockets.run();
+    timers.runDue(nanos(), run);
+    
     runAll(cycleEnd);
     cyclesRun++;
     return tasks < maxTasks;

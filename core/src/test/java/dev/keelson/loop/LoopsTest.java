@@ -25,9 +25,13 @@ class LoopsTest implements Loops.Runner {
   private long nowNanos;
 
   @Override
-  public long clock() {
-    return nowNanos;
-  }
+  public long nanos() { return nowNanos; }
+
+  @Override
+  public int thread() { return 0; }
+
+  @Override
+  public boolean tryRunAs(ShardLoop shard, Runnable task) { task.run(); return true; }
 
   @Override
   public @Nullable Loop current() {
@@ -50,13 +54,13 @@ class LoopsTest implements Loops.Runner {
 
   private void cycle(ShardLoop... shards) {
     for (ShardLoop shard : shards) {
-      cycle(shard, Integer.MAX_VALUE, () -> {});
+      cycle(shard, Integer.MAX_VALUE);
     }
   }
 
-  private void cycle(ShardLoop shard, int maxTasks, Runnable readSockets) {
+  private void cycle(ShardLoop shard, int maxTasks) {
     current = shard;
-    shard.runCycle(nowNanos, maxTasks, readSockets);
+    shard.runCycle(maxTasks);
     current = null;
   }
 
@@ -66,7 +70,7 @@ class LoopsTest implements Loops.Runner {
   }
 
   @Test
-  void cycleRunsMessagesThenTimersThenSocketsThenItsEnd() {
+  void cycleRunsMessagesThenTimersThenItsEnd() {
     runOn(first, () -> first.schedule(1, note("timer")));
     first.execute(
         () -> {
@@ -75,9 +79,9 @@ class LoopsTest implements Loops.Runner {
         });
     nowNanos = 1;
 
-    cycle(first, 10, note("sockets"));
+    cycle(first);
 
-    assertThat(events).containsExactly("message", "timer", "sockets", "end");
+    assertThat(events).containsExactly("message", "timer",  "end");
   }
 
   @Test
@@ -85,11 +89,39 @@ class LoopsTest implements Loops.Runner {
     first.execute(() -> first.atCycleEnd(note("end")));
     first.execute(note("left over"));
 
-    cycle(first, 1, () -> {});
+    cycle(first, 1);
     assertThat(first.dueNanos()).isZero();
     runOn(first, note("later"));
 
     assertThat(events).containsExactly("end", "left over", "later");
+  }
+
+@Test
+  void turnEndsWithWhatPeersWaitForAndThenWithAnswers() {
+    runOn(first, () -> {
+      first.afterTurn(() -> first.atCycleEnd(() -> first.atTurnEnd(note("left by an answer"))));
+      first.afterTurn(note("answer"));
+      first.atTurnEnd(note("frame"));
+      first.atCycleEnd(note("cycle"));
+    });
+    assertThat(events).containsExactly("cycle");
+
+    current = first;
+    first.endTurn();
+    first.finishTurn();
+
+    assertThat(events).containsExactly("cycle", "frame", "answer", "left by an answer");
+  }
+
+  @Test
+  void taskThatWouldOvertakeAMessageIsNotRunAtOnce() {
+    second.execute(note("earlier"));
+    assertThat(second.tryRunNow(note("too soon"))).isFalse();
+
+    cycle(second);
+
+    assertThat(second.tryRunNow(note("later"))).isTrue();
+    assertThat(events).containsExactly("earlier", "later");
   }
 
   @Test
@@ -138,8 +170,7 @@ class LoopsTest implements Loops.Runner {
     runOn(
         first,
         () -> {
-          first.schedule(Nanos.seconds(10), note("cancelled")).cancel();
-          for (int i = 0; i < 1_000; i++) {
+          first.schedule(Nanos.seconds(10), note("cancelled")).cancel(); for (int i = 0; i < 1_000; i++) {
             first.schedule(Nanos.seconds(30), note("cancelled")).cancel();
           }
           first.schedule(Nanos.seconds(20), note("wanted"));

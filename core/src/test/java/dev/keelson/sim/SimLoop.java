@@ -111,15 +111,25 @@ public final class SimLoop implements Loop {
       current = next;
       try {
         if (next instanceof ShardLoop shard) {
-          shard.runCycle(nanos(), order.nextInt(4) == 0 ? 1 + order.nextInt(4) : 256, () -> {});
-shard.endTurn();
-shard.finishTurn();
+          shard.runCycle(order.nextInt(4) == 0 ? 1 + order.nextInt(4) : 256);
+          loops.shards().forEach(each -> runAs(each, each::endTurn));
+          loops.shards().forEach(each -> runAs(each, each::finishTurn));
         } else {
           runControlCycle();
         }
       } finally {
         current = null;
       }
+    }
+  }
+
+  private void runAs(ShardLoop shard, Runnable task) {
+    Loop caller = current;
+    current = shard;
+    try {
+      task.run();
+    } finally {
+      current = caller;
     }
   }
 
@@ -168,8 +178,22 @@ shard.finishTurn();
 
   private final class ShardRunner implements Loops.Runner {
     @Override
-    public long clock() {
-      return nanos();
+    public long nanos() { return SimLoop.this.nanos(); }
+
+    /** Shards share their frames as on one thread, but nothing else makes them wait for each other. */
+    @Override
+    public int thread() {
+      return current instanceof ShardLoop ? 0 : loops.indexOf(SimLoop.this);
+    }
+
+    @Override
+    public boolean tryRunAs(ShardLoop shard, Runnable task) {
+      Loop caller = current;
+      if (!(caller instanceof ShardLoop) || stalledUntilNanos[shard.index()] > nanos() || order.nextBoolean()) {
+        return false;
+      }
+      runAs(shard, task);
+      return true;
     }
 
     @Override

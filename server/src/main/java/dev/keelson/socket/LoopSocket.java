@@ -63,8 +63,7 @@ public final class LoopSocket {
 
   public static final long NOT_BLOCKED = Long.MAX_VALUE;
 
-  /** Sending waits for the end of the thread's turn only while there is less than this. */
-  private static final int MAX_GATHERED_BYTES = 256 << 10;
+
 
 private static final int MAX_PIECES_PER_WRITE = 256;
 
@@ -79,7 +78,7 @@ private static final FastThreadLocal<IovArray> PIECES = new FastThreadLocal<>() 
   private final Loop control;
   private final List<Poller> pollers;
   private final Handler handler;
-  private final Runnable flush = this::flush;
+
 private volatile Loop owner;
   private volatile boolean reading = true;
   private volatile boolean closing;
@@ -113,7 +112,7 @@ private volatile Loop owner;
   /**
    * Serves a channel, behind the handlers that it has. Only for the control loop.
    *
-   * @param pollers one for each shard, or none
+   * @param pollers one for each thread, or none
    */
   public LoopSocket(Channel channel, Loop control, List<Poller> pollers, Handler handler) {
     this.channel = channel;
@@ -195,14 +194,7 @@ private volatile Loop owner;
     }
   }
 
-/** As {@link #flush}, but shards that share a thread then share a packet too. */
-  public void flushAtTurnEnd() {
-    if (control.loops().current() instanceof ShardLoop shard && unsentBytes.get() < MAX_GATHERED_BYTES) {
-      shard.atTurnEnd(flush);
-    } else {
-      flush();
-    }
-  }
+
 
   /** Any loop may call. */
   public void flush() {
@@ -438,26 +430,35 @@ private volatile Loop owner;
 
   // Without Netty: reading, on the owner.
 
-  private void watch() {
+private void watch() {
     Socket socket = direct;
-    if (socket != null && !closing && owner instanceof ShardLoop shard) {
+    if (socket != null && !closing && owner instanceof ShardLoop) {
       int flags =
           Native.EPOLLRDHUP
               | (reading ? Native.EPOLLIN : 0)
               | (blockedSinceNanos == NOT_BLOCKED ? 0 : Native.EPOLLOUT);
-      Poller poller = pollers.get(shard.index());
-      watchedIn = isPublisher ? poller.publishers : poller.prompt;
-      poller.add(socket.intValue(), this);
+      watchedIn = isPublisher ? poller().publishers : poller().prompt;
+      poller().add(socket.intValue(), this);
       watchFor(socket, watchedIn, toldOfClose ? 0 : flags);
     }
   }
 
+  private Poller poller() {
+    return pollers.get(control.loops().thread());
+  }
+
+  /** Its shard is about to leave this thread. */
+  void changeThread() {
+    unwatch();
+    post(this::watch);
+  }
+
   private void unwatch() {
     Socket socket = direct;
-    if (socket != null && watchedIn != null && owner instanceof ShardLoop shard) {
+    if (socket != null && watchedIn != null) {
       watchFor(socket, watchedIn, 0);
       watchedIn = null;
-      pollers.get(shard.index()).remove(socket.intValue());
+      poller().remove(socket.intValue());
     }
   }
 
@@ -490,7 +491,7 @@ private volatile Loop owner;
   }
 
   private boolean read(Socket socket) {
-    ByteBuf bytes = pollers.get(((ShardLoop) owner).index()).borrowReadBuffer(channel.alloc());
+    ByteBuf bytes = poller().borrowReadBuffer(channel.alloc());
     int count;
     int maxBytes = 0;
     try {

@@ -34,6 +34,10 @@ public final class DiskHealth {
   private long typicalNanos;
   private long peersNanos;
   private long secondQuickestPeerNanos;
+private long pendingAtTickNanos;
+
+/** What {@link #secondQuickestPeerNanos} was as the oldest pending write began to be the oldest. */
+private long peerAtWriteNanos;
 
   /** {@link #assess} must be called every {@code tickNanos}. */
   public DiskHealth(
@@ -90,12 +94,18 @@ public final class DiskHealth {
     long[] theirs = peers.stream().mapToLong(DiskReport::latencyNanos).sorted().toArray();
     peersNanos = theirs.length == 0 ? latencyNanos : theirs[theirs.length / 2];
     secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];
+    // When all disks recover together, one of them is the last to end its slow write.
+    if (pendingNanos <= pendingAtTickNanos || pendingNanos < tickNanos) {
+      peerAtWriteNanos = secondQuickestPeerNanos;
+    }
+    pendingAtTickNanos = pendingNanos;
+
     int speedUp = isMemoryShort() ? SPEED_UP_WHEN_MEMORY_IS_SHORT : 1;
     long waitNanos = Math.max(latencyNanos, outOfMemoryNanos());
     boolean behind = now().isFarBehindPeers(waitNanos);
-    detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, secondQuickestPeerNanos);
+    detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, Math.max(secondQuickestPeerNanos, peerAtWriteNanos));
 
-    // An idle disk gets a test write, to notice if it fails and to give a slow peer a fair
+// An idle disk gets a test write, to notice if it fails and to give a slow peer a fair
     // comparison.
     boolean inDoubt =
         behind

@@ -1,4 +1,5 @@
 package dev.keelson.peer.transport;
+import org.jspecify.annotations.Nullable;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
@@ -7,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A link's data connection, which all loops share. Each loop sends its own frames. One shard reads
+ * A link's data connection, which all loops share. Each thread sends its own frames, one for each turn. One shard reads
  * the frames that arrive, and passes every message to the loop that handles it.
  *
  * <p>Flow control is by credit: a limit on the total bytes that may be sent. The receiver keeps the
@@ -32,9 +33,15 @@ final class DataConnection {
   /** A frame of this size takes milliseconds to send, and holds up the pings behind it. */
   private static final int LARGE_FRAME_BYTES = 1 << 20;
 
-  private final ShardLoop reader;
+  private static final int FULL_FRAME_BYTES = 256 << 10;
+
+private final ShardLoop reader;
   private final FrameChannel channel;
   private final Owner owner;
+
+/** Each thread makes and uses its own. */
+private final @Nullable Outgoing[] byThread;
+
   private final AtomicLong sentBytes = new AtomicLong();
   private final AtomicLong finishedBytes = new AtomicLong();
   private volatile long receivedBytes;
@@ -47,6 +54,7 @@ final class DataConnection {
     this.reader = reader;
     this.channel = channel;
     this.owner = owner;
+byThread = new Outgoing[reader.loops().count()];
   }
 
   /** Every loop must have been sent word of the link first, or it would drop the first messages. */
@@ -61,6 +69,48 @@ final class DataConnection {
 
   FrameChannel channel() {
     return channel;
+  }
+
+/** Starts a message in this turn's frame: see {@link FrameBuilder#add}. */
+  ByteBuffer add(FrameBuilder.Kind kind, Service service, int call, int length) {
+    Outgoing outgoing = outgoing();
+    if (outgoing.frame.sizeBytes() >= FULL_FRAME_BYTES) {
+      send(outgoing.frame);
+    }
+    outgoing.sendSoon();
+    return outgoing.frame.add(kind, service, call, length);
+  }
+
+  private Outgoing outgoing() {
+    int thread = reader.loops().thread();
+    Outgoing outgoing = byThread[thread];
+    if (outgoing == null) {
+      outgoing = new Outgoing();
+      byThread[thread] = outgoing;
+    }
+    return outgoing;
+  }
+
+  /** One thread's messages, until its turn ends. */
+  private final class Outgoing implements Runnable {
+    final FrameBuilder frame = new FrameBuilder();
+    private boolean isDue;
+
+    void sendSoon() {
+      if (!isDue) {
+        isDue = true;
+        reader.loops().current().atTurnEnd(this);
+      }
+    }
+
+    /** A frame with no messages only renews the other end's credit. */
+    @Override
+    public void run() {
+      isDue = false;
+      if (frame.sizeBytes() > 0 || owesCredit()) {
+        send(frame);
+      }
+    }
   }
 
   /**
@@ -82,7 +132,7 @@ final class DataConnection {
   }
 
   /** Whether the other end may run out of credit before anything else would renew it. */
-  boolean owesCredit() {
+  private boolean owesCredit() {
     long shareBytes = owner.creditShareBytes();
     return shareBytes > 0 && finishedBytes.get() - finishedWhenGranted > shareBytes / 2;
   }
@@ -92,7 +142,7 @@ final class DataConnection {
   }
 
   long creditBytes() {
-    return sendLimit - sentBytes.get();
+    return sendLimit - sentBytes.get() - outgoing().frame.sizeBytes();
   }
 
   long sentBytes() {
@@ -139,14 +189,18 @@ final class DataConnection {
       while (to < frame.limit() && handler.equals(handlerOf(frame, to))) {
         to = FrameBuilder.next(frame, to);
       }
-      if (handler.equals(reader)) {
-        deliver(handler, frame, from, to);
-      } else {
-        byte[] copy = new byte[to - from];
-        frame.get(from, copy);
-        handler.execute(new Delivery(handler, copy));
-      }
+      pass(handler, frame, from, to);
       from = to;
+    }
+  }
+
+  private void pass(Loop handler, ByteBuffer frame, int from, int to) {
+    if (handler.equals(reader)) {
+      deliver(handler, frame, from, to);
+    } else if (!(handler instanceof ShardLoop shard && shard.tryRunNow(() -> deliver(shard, frame, from, to)))) {
+      byte[] copy = new byte[to - from];
+      frame.get(from, copy);
+      handler.execute(() -> deliver(handler, ByteBuffer.wrap(copy), 0, copy.length));
     }
   }
 
@@ -169,22 +223,9 @@ final class DataConnection {
     try {
       owner.onMessages(handler, frame, from, to);
     } catch (MalformedException e) {
-      channel.closeFor(e);
-    }
+      channel.closeFor(e); }
+if (owesCredit()) { outgoing().sendSoon(); }
   }
 
-  private final class Delivery implements Runnable {
-    private final Loop handler;
-    private final byte[] messages;
 
-    Delivery(Loop handler, byte[] messages) {
-      this.handler = handler;
-      this.messages = messages;
-    }
-
-    @Override
-    public void run() {
-      deliver(handler, ByteBuffer.wrap(messages), 0, messages.length);
-    }
-  }
 }

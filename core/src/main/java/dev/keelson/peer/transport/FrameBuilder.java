@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /**
- * One loop's messages for one node that will share a frame, whichever partitions they are about.
+ * One thread's messages for one node that will share a frame, whichever partitions they are about.
  *
  * <pre>
  * frame:   checksum(4) durablePosition(8) creditLimit(8) message...
@@ -54,7 +54,7 @@ final class FrameBuilder {
     return buffer.putInt(0, checksum(buffer.position(4))).position(0);
   }
 
-  /** There is a builder for each loop and peer, so only a busy one keeps a large buffer. */
+  /** There is a builder for each thread and peer, so only a busy one keeps a large buffer. */
   void clear() {
     recentBytes = Math.max(buffer.limit(), recentBytes - recentBytes / 256);
     if (buffer.capacity() > Math.clamp(8L * recentBytes, ALWAYS_KEPT_CAPACITY, MAX_KEPT_CAPACITY)) {

@@ -43,7 +43,7 @@ public final class PeerRpc {
   private static final int MAX_WAITING_BYTES = 4 << 20;
 
   private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
-  private static final int FULL_FRAME_BYTES = 256 << 10;
+
 
   private final PendingCalls calls;
   private final Int2ObjectHashMap<Outbox> outboxes = new Int2ObjectHashMap<>();
@@ -77,7 +77,15 @@ public final class PeerRpc {
     paths = next;
     if (next != before) {
       before.upExceptIn(next).forEach(this::abandon);
-      next.upExceptIn(before).forEach(node -> outboxOf(node).flushSoon());
+      next.upExceptIn(before).forEach(this::sendWaiting);
+    }
+  }
+
+  private void sendWaiting(int node) {
+    Outbox outbox = outboxes.remove(node);
+    Link link = paths.link(node);
+    if (outbox != null && link != null) {
+      link.data().send(outbox.frame);
     }
   }
 
@@ -86,9 +94,7 @@ public final class PeerRpc {
     dialled.clear();
     sought.clear();
     for (Outbox outbox : List.copyOf(outboxes.values())) {
-      if (paths.isUp(outbox.node)) {
-        continue;
-      }
+      
       if (loop.nanos() - outbox.sinceNanos > WAIT_FOR_LINK_NANOS
           || (outbox.wantsRoute && pathTo(outbox.node) != null)) {
         abandon(outbox.node);
@@ -115,7 +121,7 @@ public final class PeerRpc {
   }
 
   /**
-   * Copies a message into this cycle's frame for {@code node}. If the link is down it is opened,
+   * Copies a message into this turn's frame for {@code node}. If the link is down it is opened,
    * and a bounded number of bytes wait for it, briefly.
    */
   public void send(int node, Service service, ByteBuffer message) {
@@ -128,7 +134,7 @@ public final class PeerRpc {
    * As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up.
    */
   public ByteBuffer compose(int node, Service service, int length) {
-    return outboxOf(node).add(Kind.MESSAGE, service, 0, length);
+    return start(node, Kind.MESSAGE, service, 0, length);
   }
 
   /**
@@ -162,7 +168,7 @@ public final class PeerRpc {
       loop.atCycleEnd(() -> respond(node, service, copy, reply -> answerLater(id, copyOf(reply))));
     } else if (canQueue(node, request)) {
       add(node, Kind.CALL, service, id, request);
-      outboxOf(node).wantsRoute |= mayRelay;
+      if (mayRelay && !paths.isUp(node)) { outboxOf(node).wantsRoute = true; }
     } else {
       answerLater(id, null);
     }
@@ -179,7 +185,7 @@ public final class PeerRpc {
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {
     int id = calls.add(node, loop.nanos() + timeoutNanos, decoder, done);
-    return outboxOf(node).add(Kind.CALL, service, id, length);
+    return start(node, Kind.CALL, service, id, length);
   }
 
   /**
@@ -228,7 +234,7 @@ public final class PeerRpc {
    */
   public long creditBytes(int node) {
     Link link = paths.link(node);
-    return link == null ? 0 : link.data().creditBytes() - outboxOf(node).frame.sizeBytes();
+    return link == null ? 0 : link.data().creditBytes() ;
   }
 
   /** The bytes for a node that its socket has not taken yet. */
@@ -238,7 +244,11 @@ public final class PeerRpc {
   }
 
   private void add(int node, Kind kind, Service service, int call, ByteBuffer bytes) {
-    outboxOf(node).add(kind, service, call, bytes.remaining()).put(bytes.duplicate());
+    start(node, kind, service, call, bytes.remaining()).put(bytes.duplicate()); }
+
+  private ByteBuffer start(int node, Kind kind, Service service, int call, int length) {
+    Link link = paths.link(node);
+    return link == null ? outboxOf(node).frame.add(kind, service, call, length) : link.data().add(kind, service, call, length);
   }
 
   /** Drops what has not been sent to the node, and fails the calls that it has not answered. */
@@ -265,9 +275,7 @@ public final class PeerRpc {
         case CALL -> respond(node, service, bytes, new Reply(link, service, call));
       }
     }
-    if (link.data().owesCredit() && isCurrent(link)) {
-      outboxOf(node).flushSoon();
-    }
+    
   }
 
   boolean isCurrent(Link link) {
@@ -311,50 +319,15 @@ public final class PeerRpc {
     }
   }
 
-  /** The messages for one node, until the cycle ends or a link is up. It ends with that link. */
-  private final class Outbox implements Runnable {
-    private final int node;
-    private final long sinceNanos = loop.nanos();
-    private final FrameBuilder frame = new FrameBuilder();
-    private boolean flushDue;
-    private boolean wantsRoute;
+/** The messages that wait for a link to one node. */
+  private final class Outbox {
+    final int node;
+    final long sinceNanos = loop.nanos();
+    final FrameBuilder frame = new FrameBuilder();
+    boolean wantsRoute;
 
     Outbox(int node) {
       this.node = node;
-    }
-
-    ByteBuffer add(Kind kind, Service service, int call, int length) {
-      if (frame.sizeBytes() >= FULL_FRAME_BYTES) {
-        send();
-      }
-      flushSoon();
-      return frame.add(kind, service, call, length);
-    }
-
-    void flushSoon() {
-      if (!flushDue) {
-        flushDue = true;
-        loop.atCycleEnd(this);
-      }
-    }
-
-    @Override
-    public void run() {
-      flushDue = false;
-      Link link = paths.link(node);
-      // A frame with no messages only renews the other end's credit.
-      if (link != null
-          && outboxes.get(node) == this
-          && (frame.sizeBytes() > 0 || link.data().owesCredit())) {
-        send();
-      }
-    }
-
-    private void send() {
-      Link link = paths.link(node);
-      if (link != null) {
-        link.data().send(frame);
-      }
     }
   }
 }

@@ -151,9 +151,7 @@ private record Waiter(long position, Runnable task) {}
   }
 
   /**
-   * The age of the oldest pending sync. A sync is queued by the first write that the previous sync
-   * does not cover, so this is also the age of the oldest write that is not durable.
-   */
+   * The age of the oldest sync that is queued or under way, unless all is durable. */
   public long oldestPendingWriteNanos() {
     PendingSync oldest = pendingSyncs.peek();
     return oldest == null || durable.position() == end()

@@ -181,6 +181,21 @@ class SlowDiskTest {
     assertThat(depot.partitions).allMatch(name -> depot.leaderChangesOf(name) == 0);
   }
 
+@Test
+  void nobodyMovesWhenOneDiskIsTheLastToEndItsSlowWrite() {
+    var depot = new LoadedCluster(30, 2);
+
+    for (SimNode node : depot.cluster.nodes()) {
+      node.disk().setSyncNanos(seconds(3));
+      depot.cluster.runFor(millis(node.id() == 1 ? 600 : 0));
+    }
+    depot.cluster.runFor(millis(11_700));
+    depot.cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(2)));
+    depot.cluster.runFor(seconds(20));
+
+    assertThat(depot.partitions).allMatch(name -> depot.leaderChangesOf(name) == 0);
+  }
+
   @Test
   void nothingPilesUpBehindTheFrozenDiskOfAnIdleNode() {
     var cluster = Simulation.ofNodes(3);

@@ -62,9 +62,7 @@ final ShardSeats seats;
     publishLines = loops.each(loop -> new PublishLine(loop, partitions));
     seats = new ShardSeats(loops);
 control.every(ShardSeats.REVIEW_NANOS, seats::review);
-    for (int i = 0; i < pollers.size(); i++) {
-      pollers.get(i).holdPublishersWhile(publishLines.of(loops.get(i))::isClosed);
-    }
+    pollers.forEach(poller -> poller.holdPublishersWhile(() -> publishLines.get().isClosed()));
   }
 
   public void serve(Channel channel) {

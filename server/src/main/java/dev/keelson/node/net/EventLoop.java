@@ -78,7 +78,7 @@ private final Timers timers = new Timers(this);
     return shardThreads.loops();
   }
 
-  /** One for each shard, or none where there is no epoll. */
+  /** One for each of the shards' threads, or none where there is no epoll. */
   public List<Poller> pollers() {
     return shardThreads.pollers();
   }

@@ -92,7 +92,7 @@ final class PeerSocket implements Network.Connection, LoopSocket.Handler {
     ByteBuf first = channel.alloc().ioBuffer(Integer.BYTES + firstBytes).writeInt(length);
     first.writeBytes(frame.slice(frame.position(), firstBytes));
     socket.send(firstBytes == length ? first : withRest(first, frame, firstBytes));
-    socket.flushAtTurnEnd();
+    socket.flush();
   }
 
   /** The pieces are sent as one buffer, so that no other loop's frame comes between them. */

@@ -1,11 +1,11 @@
 package dev.keelson.node.net;
+import java.util.stream.Stream;
 import java.util.Arrays;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
-import dev.keelson.socket.PollWait;
 import dev.keelson.socket.Poller;
 import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -32,9 +32,10 @@ final class ShardThreads implements Loops.Runner {
   private static final int MAX_TASKS_PER_CYCLE = 256;
 
   /** Shards on one thread answer each other's messages in the same turn, this many times. */
-  private static final int MAX_PASSES = 4;
+  private static final int MAX_PASSES = 3;
 
-  private static final long RECHECK_CONGESTION_NANOS = Nanos.millis(1);
+/** A thread is behind when a task has waited this long in a mailbox. */
+private static final long MAX_BACKLOG_NANOS = Nanos.millis(2);
 
   private final Thread controlThread = Thread.currentThread();
   private final EventLoop control;
@@ -53,7 +54,7 @@ final class ShardThreads implements Loops.Runner {
     int shards = settings.shards();
     this.control = control;
     loops = new Loops(control, shards, new SplittableRandom(new SecureRandom().nextLong()), this);
-    pollers = Epoll.isAvailable() ? loops.shards().stream().map(Poller::new).toList() : List.of();
+    pollers = Epoll.isAvailable() ? Stream.generate(Poller::new).limit(shards).toList() : List.of();
     workers = IntStream.range(0, shards).mapToObj(Worker::new).toList();
     count = new ThreadCount(Math.min(settings.min(), shards), Math.min(settings.max(), shards));
     shuffles = settings.shuffles();
@@ -89,8 +90,7 @@ final class ShardThreads implements Loops.Runner {
 
   /** Called on the control loop, every {@link #REVIEW_NANOS}. */
   void review() {
-    long nowNanos = clock();
-    double periodNanos = (double) Math.max(1, nowNanos - reviewedAtNanos);
+    long nowNanos = control.clock(); double periodNanos = (double) Math.max(1, nowNanos - reviewedAtNanos);
     reviewedAtNanos = nowNanos;
     double[] loads = workers.stream().mapToDouble(worker -> Math.min(1, worker.busyNanos.getAndSet(0) / periodNanos)).toArray();
     loops.shards().forEach(shard -> shard.setThreadLoad(loads[shard.index() % threads]));
@@ -108,16 +108,36 @@ final class ShardThreads implements Loops.Runner {
       }
     }
     threads = wanted;
-    workers.forEach(worker -> worker.wake(true));
+    workers.forEach(Worker::askToTakeStock);
   }
 
   private Worker homeOf(int shard) {
     return workers.get(shard % threads);
   }
 
+public long nanos() {
+    Thread thread = Thread.currentThread();
+    if (thread instanceof Worker worker) {
+      return worker.nowNanos;
+    }
+    return thread.equals(controlThread) && started ? control.nanos() : control.clock();
+  }
+
   @Override
-  public long clock() {
-    return control.clock();
+  public int thread() {
+    return Thread.currentThread() instanceof Worker worker ? worker.number : workers.size();
+  }
+
+  @Override
+  public boolean tryRunAs(ShardLoop shard, Runnable task) {
+    if (!(Thread.currentThread() instanceof Worker worker && worker.own.contains(shard))) {
+      return false;
+    }
+    ShardLoop caller = worker.running;
+    worker.running = shard;
+    task.run(); // If it throws, the node stops.
+    worker.running = caller;
+    return true;
   }
 
   @Override
@@ -151,21 +171,26 @@ final class ShardThreads implements Loops.Runner {
     IDLE
   }
 
-  /** Netty's allocator keeps a cache for threads of this class. */
-  private final class Worker extends FastThreadLocalThread {
-    private final @Nullable PollWait sockets = pollers.isEmpty() ? null : new PollWait();
+/** Netty's allocator keeps a cache for threads of this class. */
+  private final class Worker extends FastThreadLocalThread implements Poller.Reader {
+    private final int number;
+    private final @Nullable Poller poller;
     private final AtomicLong busyNanos = new AtomicLong();
     private final List<ShardLoop> own = new ArrayList<>();
     private @Nullable ShardLoop running;
+    private long nowNanos;
     private boolean hasWorked;
-private boolean hasMore;
-private volatile Sleep sleep = Sleep.NONE;
+    private boolean hasMore;
+    private volatile Sleep sleep = Sleep.NONE;
     private volatile boolean woken;
     private volatile boolean wokenAtOnce;
+    private volatile boolean mustTakeStock = true;
 
     Worker(int number) {
       super("keelson-shards-" + number);
       setDaemon(true);
+      this.number = number;
+      poller = pollers.isEmpty() ? null : pollers.get(number);
     }
 
     void wake(boolean atOnce) {
@@ -177,123 +202,136 @@ private volatile Sleep sleep = Sleep.NONE;
       }
       woken = true;
       Sleep now = sleep;
-      if (now == Sleep.IDLE && sockets != null) {
-        sockets.wake();
+      if (now == Sleep.IDLE && poller != null) {
+        poller.wake();
       } else if (now == Sleep.IDLE || (now == Sleep.GATHERING && atOnce)) {
         LockSupport.unpark(this);
       }
+    }
+
+    void askToTakeStock() {
+      mustTakeStock = true;
+      wake(true);
+    }
+
+    @Override
+    public void enter(ShardLoop shard) {
+      running = shard;
+    }
+
+    @Override
+    public long advanceClock() {
+      nowNanos = control.clock();
+      return nowNanos;
     }
 
     @Override
     public void run() {
       try {
         while (true) {
-          turn();
+          woken = false;
+          wokenAtOnce = false;
+          long startNanos = advanceClock();
+          turn(startNanos);
+          busyNanos.addAndGet(advanceClock() - startNanos);
+          if (!hasMore && hasWorked) {
+            gatherUntil(startNanos + gatherNanos);
+          } else if (!hasMore) {
+            awaitWork();
+          }
+          sleep = Sleep.NONE;
         }
       } catch (Throwable failure) {
         control.fail(failure);
       }
     }
 
-private void turn() {
-      woken = false;
-      wokenAtOnce = false;
-      long startNanos = clock();
+    /** Work that is under way comes before new work. */
+    private void turn(long startNanos) {
       hasWorked = false;
       hasMore = false;
+      if (mustTakeStock) {
+        takeStock();
+      }
       runCycles(startNanos);
+      if (poller != null && !own.isEmpty()) {
+        enter(own.getFirst());
+        Poller.Input input = poller.read(this, hasMore && isBehind());
+        hasWorked |= input != Poller.Input.NONE;
+        hasMore |= input == Poller.Input.MORE;
+      }
+      for (int pass = 0; pass < Math.min(MAX_PASSES, own.size()); pass++) {
+        runCycles(startNanos);
+      }
       for (int i = 0; i < own.size(); i++) {
-        running = own.get(i);
-        running.endTurn(); }
-for (int i = 0; i < own.size(); i++) { running = own.get(i); running.finishTurn(); }
+        enter(own.get(i));
+        own.get(i).endTurn();
+      }
+      for (int i = 0; i < own.size(); i++) {
+        enter(own.get(i));
+        own.get(i).finishTurn();
+      }
       running = null;
-      takeStock();
-      busyNanos.addAndGet(clock() - startNanos);
-      if (!hasWorked && !hasMore) {
-        awaitWork();
-      } else if (!hasMore) {
-        gatherUntil(startNanos + gatherNanos);
-      }
-      sleep = Sleep.NONE;
-    }
-
-private void runCycles(long startNanos) {
-      for (int i = 0; i < own.size(); i++) {
-        ShardLoop shard = own.get(i);
-        if (sockets == null) {
-          runCycle(shard, () -> {});
-        } else {
-          Poller poller = pollers.get(shard.index());
-          runCycle(shard, poller.reader());
-          hasWorked |= poller.hasRead();
-          hasMore |= poller.hasMore();
-        }
-      }
-      // What a lone shard has been sent meanwhile came from other threads, and can wait.
-      for (int pass = 1; pass < MAX_PASSES && own.size() > 1; pass++) {
-        for (int i = 0; i < own.size(); i++) {
-          if (own.get(i).dueNanos() <= startNanos) {
-            runCycle(own.get(i), () -> {});
-          }
-        }
-      }
-      // The first to read may use up the credit or the budget, so each has that place in turn.
+      // The first to run may use up the credit or the budget, so each has that place in turn.
       Collections.rotate(own, 1);
     }
 
-    private void runCycle(ShardLoop shard, Runnable readSockets) {
-      running = shard;
-      long tasksBefore = shard.tasksRun();
-      hasMore |= !shard.runCycle(clock(), MAX_TASKS_PER_CYCLE, readSockets);
-      hasWorked |= shard.tasksRun() != tasksBefore;
+    private void runCycles(long startNanos) {
+      for (int i = 0; i < own.size(); i++) {
+        ShardLoop shard = own.get(i);
+        if (shard.dueNanos() <= startNanos) {
+          enter(shard);
+          hasWorked = true;
+          hasMore |= !shard.runCycle(MAX_TASKS_PER_CYCLE);
+          advanceClock();
+        }
+      }
+    }
+
+    private boolean isBehind() {
+      return own.stream().anyMatch(shard -> shard.waitNanos() > MAX_BACKLOG_NANOS);
     }
 
     /** Hands over the shards that belong elsewhere, and takes those that it has been handed. */
-private void takeStock() {
-      for (int i = 0; i < workerOfShard.length(); i++) {
-        if (equals(workerOfShard.get(i))) {
-          Worker home = homeOf(i);
-          ShardLoop shard = loops.shards().get(i);
-          if (!equals(home)) {
-            own.remove(shard);
-            workerOfShard.set(i, home);
-            home.wake(true);
-          } else if (!own.contains(shard)) {
-            own.add(shard);
-            hasMore = true;
+    private void takeStock() {
+      mustTakeStock = false;
+      own.clear();
+      for (ShardLoop shard : loops.shards()) {
+        if (!equals(workerOfShard.get(shard.index()))) {
+          continue;
+        }
+        Worker home = homeOf(shard.index());
+        if (equals(home)) {
+          own.add(shard);
+        } else {
+          enter(shard);
+          if (poller != null) {
+            poller.release(shard);
           }
+          workerOfShard.set(shard.index(), home);
+          home.askToTakeStock();
         }
       }
-      
     }
 
-private void gatherUntil(long untilNanos) {
+    private void gatherUntil(long untilNanos) {
       sleep = Sleep.GATHERING;
-      for (long nowNanos; !wokenAtOnce && (nowNanos = clock()) < untilNanos; ) {
+      while (!wokenAtOnce && advanceClock() < untilNanos) {
         LockSupport.parkNanos(untilNanos - nowNanos);
       }
     }
 
     private void awaitWork() {
-      long nowNanos = clock();
       long dueNanos = Long.MAX_VALUE;
       for (ShardLoop shard : own) {
         dueNanos = Math.min(dueNanos, shard.dueNanos());
-        if (sockets != null) {
-          running = shard;
-          Poller poller = pollers.get(shard.index());
-          boolean isCongested = poller.isCongested();
-          sockets.add(poller, !isCongested);
-          dueNanos = isCongested ? Math.min(dueNanos, nowNanos + RECHECK_CONGESTION_NANOS) : dueNanos;
-        }
       }
-      running = null;
       sleep = Sleep.IDLE;
       long waitNanos = woken ? 0 : Math.max(0, dueNanos - nowNanos);
-      if (sockets == null) {
+      if (poller == null) {
         LockSupport.parkNanos(waitNanos);
       } else {
-        sockets.await(waitNanos);
+        poller.await(waitNanos);
       }
     }
   }
