@@ -23,7 +23,7 @@ final class ShardSeats {
   /** A thread is too busy when its load is above this, and this far above the mean. */
   private static final double BUSY = 0.5;
 
-  private static final double ABOVE_MEAN = Integer.getInteger("x.above", 8) / 100.0;
+  private static final double ABOVE_MEAN = 0.08;
 
   private final Loops loops;
   private final AtomicIntegerArray takenByLoop;

@@ -5,11 +5,14 @@ package dev.keelson.node.net;
  * stays on one thread, where nothing is lost to waking others and all shards share their packets.
  */
 final class ThreadCount {
-  /** Queues are short up to about this share of a thread's time. */
-  private static final double SPLIT_ABOVE = 0.75;
+/** Queues are short up to about this share of a thread's time. */
+  private static final double SPLIT_ABOVE = 0.55;
 
-  /** Threads are merged only when the rest would be this idle, and have been for a while. */
-  private static final double MERGE_BELOW = 0.7;
+  /** A lone thread may be busier, since no publish waits in another thread's queue as well. */
+  private static final double SPLIT_ONE_ABOVE = 0.75;
+
+/** Threads are merged only when the rest would be this far from a split, and have been a while. */
+  private static final double MERGE_MARGIN = 0.05;
 
   private static final int PERIODS_BEFORE_MERGING = 30;
 
@@ -32,8 +35,8 @@ final class ThreadCount {
   /** Takes the share of the last period for which the busiest thread was busy. */
   void review(double busiest) {
     load = (load + busiest) / 2;
-    idlePeriods = 2 * load < (threads == 2 ? MERGE_BELOW : Integer.getInteger("x.split", 75) / 100.0 - 0.05) ? idlePeriods + 1 : 0;
-    if (load > (threads == 1 ? SPLIT_ABOVE : Integer.getInteger("x.split", 75) / 100.0) && threads < max) {
+    idlePeriods = 2 * load < splitAbove(threads / 2) - MERGE_MARGIN ? idlePeriods + 1 : 0;
+    if (load > splitAbove(threads) && threads < max) {
       threads = Math.min(2 * threads, max);
       load /= 2;
     } else if (idlePeriods > PERIODS_BEFORE_MERGING && threads > min) {
@@ -42,4 +45,6 @@ final class ThreadCount {
       idlePeriods = 0;
     }
   }
+
+private static double splitAbove(int threads) { return threads == 1 ? SPLIT_ONE_ABOVE : SPLIT_ABOVE; }
 }
