@@ -6,7 +6,8 @@ import java.util.random.RandomGenerator;
 /**
  * An event loop: one of a node's {@link Loops}. It owns some state, which only its own tasks touch,
  * and it works in cycles: read the clock, handle what has arrived, then run the cycle-end tasks,
- * which send and write what that produced as batches.
+ * which act on what that produced in batches. The cycles that a thread runs between two sleeps are
+ * its <i>turn</i>.
  *
  * <p>Any thread may read the clocks, {@link #execute} and {@link #fail}. The other methods are for
  * the loop's own tasks, and throw on any other thread.
@@ -26,7 +27,7 @@ public interface Loop extends Executor {
   /** Runs {@code task} once before this cycle ends. A task may add further ones to the cycle. */
   void atCycleEnd(Runnable task);
 
-/**
+  /**
    * As {@link #atCycleEnd}, but only once the loops that share this one's thread have had their
    * cycles too. So they can share a packet or a sync.
    */
@@ -34,7 +35,7 @@ public interface Loop extends Executor {
     atCycleEnd(task);
   }
 
-/**
+  /**
    * As {@link #atTurnEnd}, but after all those tasks. It is for answers to clients, which take a
    * system call each, and would hold up the one packet or sync that many publishes wait for.
    */

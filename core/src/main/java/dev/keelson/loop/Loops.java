@@ -22,8 +22,8 @@ public final class Loops {
 
   /** Gives the loops their threads. Any thread may call. */
   public interface Runner {
-/** See {@link Loops#nanos}. */
- long nanos();
+    /** See {@link Loops#nanos}. */
+    long nanos();
 
     /** The loop whose task the calling thread is running, if any. */
     @Nullable Loop current();

@@ -1,19 +1,16 @@
 package dev.keelson.loop;
-import java.util.concurrent.Executor;
 
 import java.util.ArrayDeque;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The loop of one shard: a mailbox, timers and cycle-end tasks. It has no thread of its own. Its
  * {@link Loops.Runner} calls {@link #runCycle}, from one thread at a time.
  */
 public final class ShardLoop implements Loop {
-
 
   private record Posted(Runnable task, long atNanos) {}
 
@@ -22,18 +19,16 @@ public final class ShardLoop implements Loop {
   private final int index;
   private final RandomGenerator random;
   private final Queue<Posted> mailbox = new ConcurrentLinkedQueue<>();
-private final Timers timers = new Timers(this);
-private final Executor run = this::run;
+  private final Timers timers = new Timers(this);
+  private final Executor run = this::run;
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final ArrayDeque<Runnable> turnEnd = new ArrayDeque<>();
-private final ArrayDeque<Runnable> afterTurn = new ArrayDeque<>();
-
-
+  private final ArrayDeque<Runnable> afterTurn = new ArrayDeque<>();
 
   private long tasksRun;
   private volatile long cyclesRun;
   private volatile double threadLoad;
-private volatile boolean stopped;
+  private volatile boolean stopped;
 
   ShardLoop(Loops loops, Loops.Runner runner, int index, RandomGenerator random) {
     this.loops = loops;
@@ -56,8 +51,6 @@ private volatile boolean stopped;
     return loops.nanos();
   }
 
-
-
   @Override
   public long wallMillis() {
     return loops.control().wallMillis();
@@ -75,17 +68,20 @@ private volatile boolean stopped;
     runner.wake(this);
   }
 
-/**
-   * Runs {@code task} within this call, if the caller shares this shard's thread and no earlier task
-   * would be overtaken. The caller must not be a task that was itself run in this way.
+  /**
+   * Runs {@code task} within this call, if the caller shares this shard's thread and no earlier
+   * task would be overtaken. The caller must not be a task that was itself run in this way.
    */
   public boolean tryRunNow(Runnable task) {
     return mailbox.isEmpty() && !stopped && runner.tryRunAs(this, task);
   }
 
-
-@Override public Timer schedule(long delayNanos, Runnable task) {
- Timer timer = timers.add(delayNanos, task); runner.wake(this); return timer; }
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    Timer timer = timers.add(delayNanos, task);
+    runner.wake(this);
+    return timer;
+  }
 
   @Override
   public void atCycleEnd(Runnable task) {
@@ -94,8 +90,7 @@ private volatile boolean stopped;
     runner.wake(this);
   }
 
-
-public void atTurnEnd(Runnable task) {
+  public void atTurnEnd(Runnable task) {
     addInTurn(turnEnd, task);
   }
 
@@ -143,23 +138,24 @@ public void atTurnEnd(Runnable task) {
   }
 
   /**
-   * Runs one cycle: up to {@code maxTasks} from the mailbox, the timers that are due, and the cycle-end tasks. Returns false if it has left tasks for lack of time.
+   * Runs one cycle: up to {@code maxTasks} from the mailbox, the timers that are due, and the
+   * cycle-end tasks. Returns false if it has left tasks for lack of time.
    */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Other threads only read the count.
   public boolean runCycle(int maxTasks) {
-    
+
     int tasks = 0;
     for (Posted posted; tasks < maxTasks && (posted = mailbox.poll()) != null; tasks++) {
       run(posted.task);
     }
     timers.runDue(nanos(), run);
-    
+
     runAll(cycleEnd);
     cyclesRun++;
     return tasks < maxTasks;
   }
 
-/** Called after the last cycle of a thread's turn. */
+  /** Called after the last cycle of a thread's turn. */
   public void endTurn() {
     runAll(turnEnd);
   }
@@ -179,9 +175,8 @@ public void atTurnEnd(Runnable task) {
     }
   }
 
-
-
-  private void run(Runnable task) { if (!stopped) {
+  private void run(Runnable task) {
+    if (!stopped) {
       tasksRun++;
       task.run();
     }
@@ -196,6 +191,4 @@ public void atTurnEnd(Runnable task) {
   public String toString() {
     return "shard " + index;
   }
-
-
 }

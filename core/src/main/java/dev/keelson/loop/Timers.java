@@ -1,4 +1,5 @@
 package dev.keelson.loop;
+
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;

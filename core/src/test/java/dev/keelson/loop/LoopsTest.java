@@ -25,13 +25,20 @@ class LoopsTest implements Loops.Runner {
   private long nowNanos;
 
   @Override
-  public long nanos() { return nowNanos; }
+  public long nanos() {
+    return nowNanos;
+  }
 
   @Override
-  public int thread() { return 0; }
+  public int thread() {
+    return 0;
+  }
 
   @Override
-  public boolean tryRunAs(ShardLoop shard, Runnable task) { task.run(); return true; }
+  public boolean tryRunAs(ShardLoop shard, Runnable task) {
+    task.run();
+    return true;
+  }
 
   @Override
   public @Nullable Loop current() {
@@ -81,7 +88,7 @@ class LoopsTest implements Loops.Runner {
 
     cycle(first);
 
-    assertThat(events).containsExactly("message", "timer",  "end");
+    assertThat(events).containsExactly("message", "timer", "end");
   }
 
   @Test
@@ -96,14 +103,16 @@ class LoopsTest implements Loops.Runner {
     assertThat(events).containsExactly("end", "left over", "later");
   }
 
-@Test
+  @Test
   void turnEndsWithWhatPeersWaitForAndThenWithAnswers() {
-    runOn(first, () -> {
-      first.afterTurn(() -> first.atCycleEnd(() -> first.atTurnEnd(note("left by an answer"))));
-      first.afterTurn(note("answer"));
-      first.atTurnEnd(note("frame"));
-      first.atCycleEnd(note("cycle"));
-    });
+    runOn(
+        first,
+        () -> {
+          first.afterTurn(() -> first.atCycleEnd(() -> first.atTurnEnd(note("left by an answer"))));
+          first.afterTurn(note("answer"));
+          first.atTurnEnd(note("frame"));
+          first.atCycleEnd(note("cycle"));
+        });
     assertThat(events).containsExactly("cycle");
 
     current = first;
@@ -170,7 +179,8 @@ class LoopsTest implements Loops.Runner {
     runOn(
         first,
         () -> {
-          first.schedule(Nanos.seconds(10), note("cancelled")).cancel(); for (int i = 0; i < 1_000; i++) {
+          first.schedule(Nanos.seconds(10), note("cancelled")).cancel();
+          for (int i = 0; i < 1_000; i++) {
             first.schedule(Nanos.seconds(30), note("cancelled")).cancel();
           }
           first.schedule(Nanos.seconds(20), note("wanted"));

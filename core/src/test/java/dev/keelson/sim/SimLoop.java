@@ -178,9 +178,13 @@ public final class SimLoop implements Loop {
 
   private final class ShardRunner implements Loops.Runner {
     @Override
-    public long nanos() { return SimLoop.this.nanos(); }
+    public long nanos() {
+      return SimLoop.this.nanos();
+    }
 
-    /** Shards share their frames as on one thread, but nothing else makes them wait for each other. */
+    /**
+     * Shards share their frames as on one thread, but nothing else makes them wait for each other.
+     */
     @Override
     public int thread() {
       return current instanceof ShardLoop ? 0 : loops.indexOf(SimLoop.this);
@@ -189,7 +193,9 @@ public final class SimLoop implements Loop {
     @Override
     public boolean tryRunAs(ShardLoop shard, Runnable task) {
       Loop caller = current;
-      if (!(caller instanceof ShardLoop) || stalledUntilNanos[shard.index()] > nanos() || order.nextBoolean()) {
+      if (!(caller instanceof ShardLoop)
+          || stalledUntilNanos[shard.index()] > nanos()
+          || order.nextBoolean()) {
         return false;
       }
       runAs(shard, task);

@@ -3,7 +3,6 @@ package dev.keelson.socket;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ShardLoop;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,16 +13,12 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.Native;
 import io.netty.channel.unix.IovArray;
 import io.netty.channel.unix.Socket;
-import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -63,23 +58,22 @@ public final class LoopSocket {
 
   public static final long NOT_BLOCKED = Long.MAX_VALUE;
 
+  private static final int MAX_PIECES_PER_WRITE = 256;
 
-
-private static final int MAX_PIECES_PER_WRITE = 256;
-
-private static final FastThreadLocal<IovArray> PIECES = new FastThreadLocal<>() {
-    @Override
-    protected IovArray initialValue() {
-      return new IovArray(MAX_PIECES_PER_WRITE);
-    }
-  };
+  private static final FastThreadLocal<IovArray> PIECES =
+      new FastThreadLocal<>() {
+        @Override
+        protected IovArray initialValue() {
+          return new IovArray(MAX_PIECES_PER_WRITE);
+        }
+      };
 
   private final Channel channel;
   private final Loop control;
   private final List<Poller> pollers;
   private final Handler handler;
 
-private volatile Loop owner;
+  private volatile Loop owner;
   private volatile boolean reading = true;
   private volatile boolean closing;
 
@@ -193,8 +187,6 @@ private volatile Loop owner;
       discardUnsent();
     }
   }
-
-
 
   /** Any loop may call. */
   public void flush() {
@@ -430,7 +422,7 @@ private volatile Loop owner;
 
   // Without Netty: reading, on the owner.
 
-private void watch() {
+  private void watch() {
     Socket socket = direct;
     if (socket != null && !closing && owner instanceof ShardLoop) {
       int flags =
@@ -563,7 +555,9 @@ private void watch() {
       unsentBytes.addAndGet(records.readableBytes() - plainBytes);
       return records;
     }
-    if (plain.isDirect()) { return plain; }
+    if (plain.isDirect()) {
+      return plain;
+    }
     // A replay's parts are on the heap.
     ByteBuf copy = channel.alloc().directBuffer(plain.readableBytes()).writeBytes(plain);
     plain.release();
@@ -593,7 +587,7 @@ private void watch() {
     return true;
   }
 
-private long writeGathering(Socket socket) throws IOException {
+  private long writeGathering(Socket socket) throws IOException {
     IovArray pieces = PIECES.get();
     pieces.clear();
     for (ByteBuf next : encoded) {
@@ -601,6 +595,8 @@ private long writeGathering(Socket socket) throws IOException {
         break;
       }
     }
-    return pieces.count() == 0 ? 0 : socket.writevAddresses(pieces.memoryAddress(0), pieces.count());
+    return pieces.count() == 0
+        ? 0
+        : socket.writevAddresses(pieces.memoryAddress(0), pieces.count());
   }
 }

@@ -1,9 +1,16 @@
 package dev.keelson.socket;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.os.Libc;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.epoll.Native;
+import io.netty.channel.unix.FileDescriptor;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
@@ -11,13 +18,6 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
-
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
-
-import io.netty.channel.epoll.Native;
-import io.netty.channel.unix.FileDescriptor;
 
 /**
  * The sockets of the shards on one thread. Those of publishers are in a set of their own, which is
@@ -44,7 +44,9 @@ public final class Poller {
 
   static final int READ_BUFFER_BYTES = 256 << 10;
 
-  /** A turn reads one set for no longer than this, so that its answers and acknowledgments leave. */
+  /**
+   * A turn reads one set for no longer than this, so that its answers and acknowledgments leave.
+   */
   private static final long MAX_READING_NANOS = Nanos.millis(1);
 
   /** Work from peers and other threads may never let up, and must not starve the publishers. */
@@ -55,7 +57,8 @@ public final class Poller {
   private static final int EVENTS_PER_CLOCK_READ = 8;
 
   private static final MethodHandle POLL =
-      Objects.requireNonNull(new Libc("ppoll", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG).handle());
+      Objects.requireNonNull(
+          new Libc("ppoll", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG).handle());
 
   // struct pollfd
   private static final long ENTRY_BYTES = 8;
@@ -99,7 +102,8 @@ public final class Poller {
     long nowNanos = reader.advanceClock();
     if (isCongested) {
       return urgent;
-    } else if ((isBehind || urgent == Input.MORE) && nowNanos - publishersReadAtNanos < MAX_UNREAD_NANOS) {
+    } else if ((isBehind || urgent == Input.MORE)
+        && nowNanos - publishersReadAtNanos < MAX_UNREAD_NANOS) {
       return Input.MORE;
     }
     publishersReadAtNanos = nowNanos;
@@ -135,7 +139,8 @@ public final class Poller {
     timeout.setAtIndex(JAVA_LONG, 1, Math.clamp(timeoutNanos, 0, maxNanos));
     int found;
     try {
-      found = (int) POLL.invokeExact(entries.address(), isCongested ? 2L : 3L, timeout.address(), 0L);
+      found =
+          (int) POLL.invokeExact(entries.address(), isCongested ? 2L : 3L, timeout.address(), 0L);
     } catch (Throwable e) {
       throw new LinkageError("cannot call ppoll in the C library", e);
     }
@@ -151,8 +156,11 @@ public final class Poller {
 
   /** Lets go of the sockets of a shard that is leaving. The reader must have entered it. */
   public void release(ShardLoop shard) {
-isCongested = false; // If it is the last, nothing would ever ask again.
-    sockets.values().stream().filter(socket -> shard.equals(socket.owner())).toList().forEach(LoopSocket::changeThread);
+    isCongested = false; // If it is the last, nothing would ever ask again.
+    sockets.values().stream()
+        .filter(socket -> shard.equals(socket.owner()))
+        .toList()
+        .forEach(LoopSocket::changeThread);
   }
 
   void add(int descriptor, LoopSocket socket) {

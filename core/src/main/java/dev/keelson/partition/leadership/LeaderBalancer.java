@@ -253,14 +253,17 @@ public final class LeaderBalancer {
     return links.diskOf(voter) == null ? directory.isUp(voter) : isKnownToBeFit(voter);
   }
 
-/**
+  /**
    * Followers that are short of credit would be no quicker under another leader. This node's disk
    * matters only to a follower that must be sent committed entries, since the rest are in memory.
    */
   private boolean seemsOnlyBusy(Replica replica) {
     boolean isDiskWell = isWell(links.health().report());
     return replica.raft().followers().stream()
-        .allMatch(follower -> follower.isStreaming() && (isDiskWell || follower.nextIndex() > replica.log().commitIndex()));
+        .allMatch(
+            follower ->
+                follower.isStreaming()
+                    && (isDiskWell || follower.nextIndex() > replica.log().commitIndex()));
   }
 
   private boolean mayBeWell(long member) {

@@ -34,10 +34,12 @@ public final class DiskHealth {
   private long typicalNanos;
   private long peersNanos;
   private long secondQuickestPeerNanos;
-private long pendingAtTickNanos;
+  private long pendingAtTickNanos;
 
-/** What {@link #secondQuickestPeerNanos} was as the oldest pending write began to be the oldest. */
-private long peerAtWriteNanos;
+  /**
+   * What {@link #secondQuickestPeerNanos} was as the oldest pending write began to be the oldest.
+   */
+  private long peerAtWriteNanos;
 
   /** {@link #assess} must be called every {@code tickNanos}. */
   public DiskHealth(
@@ -103,9 +105,12 @@ private long peerAtWriteNanos;
     int speedUp = isMemoryShort() ? SPEED_UP_WHEN_MEMORY_IS_SHORT : 1;
     long waitNanos = Math.max(latencyNanos, outOfMemoryNanos());
     boolean behind = now().isFarBehindPeers(waitNanos);
-    detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, Math.max(secondQuickestPeerNanos, peerAtWriteNanos));
+    detector.observe(
+        tickNanos * (behind ? speedUp : 1),
+        waitNanos,
+        Math.max(secondQuickestPeerNanos, peerAtWriteNanos));
 
-// An idle disk gets a test write, to notice if it fails and to give a slow peer a fair
+    // An idle disk gets a test write, to notice if it fails and to give a slow peer a fair
     // comparison.
     boolean inDoubt =
         behind

@@ -1,15 +1,16 @@
 package dev.keelson.peer.transport;
-import org.jspecify.annotations.Nullable;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.ShardLoop;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A link's data connection, which all loops share. Each thread sends its own frames, one for each turn. One shard reads
- * the frames that arrive, and passes every message to the loop that handles it.
+ * A link's data connection, which all loops share. Each thread sends its own frames, one for each
+ * turn. One shard reads the frames that arrive, and passes every message to the loop that handles
+ * it.
  *
  * <p>Flow control is by credit: a limit on the total bytes that may be sent. The receiver keeps the
  * limit ahead of what its loops have dealt with, by as much as it can hold in memory if its disk
@@ -35,12 +36,12 @@ final class DataConnection {
 
   private static final int FULL_FRAME_BYTES = 256 << 10;
 
-private final ShardLoop reader;
+  private final ShardLoop reader;
   private final FrameChannel channel;
   private final Owner owner;
 
-/** Each thread makes and uses its own. */
-private final @Nullable Outgoing[] byThread;
+  /** Each thread makes and uses its own. */
+  private final @Nullable Outgoing[] byThread;
 
   private final AtomicLong sentBytes = new AtomicLong();
   private final AtomicLong finishedBytes = new AtomicLong();
@@ -54,7 +55,7 @@ private final @Nullable Outgoing[] byThread;
     this.reader = reader;
     this.channel = channel;
     this.owner = owner;
-byThread = new Outgoing[reader.loops().count()];
+    byThread = new Outgoing[reader.loops().count()];
   }
 
   /** Every loop must have been sent word of the link first, or it would drop the first messages. */
@@ -71,7 +72,7 @@ byThread = new Outgoing[reader.loops().count()];
     return channel;
   }
 
-/** Starts a message in this turn's frame: see {@link FrameBuilder#add}. */
+  /** Starts a message in this turn's frame: see {@link FrameBuilder#add}. */
   ByteBuffer add(FrameBuilder.Kind kind, Service service, int call, int length) {
     Outgoing outgoing = outgoing();
     if (outgoing.frame.sizeBytes() >= FULL_FRAME_BYTES) {
@@ -197,7 +198,8 @@ byThread = new Outgoing[reader.loops().count()];
   private void pass(Loop handler, ByteBuffer frame, int from, int to) {
     if (handler.equals(reader)) {
       deliver(handler, frame, from, to);
-    } else if (!(handler instanceof ShardLoop shard && shard.tryRunNow(() -> deliver(shard, frame, from, to)))) {
+    } else if (!(handler instanceof ShardLoop shard
+        && shard.tryRunNow(() -> deliver(shard, frame, from, to)))) {
       byte[] copy = new byte[to - from];
       frame.get(from, copy);
       handler.execute(() -> deliver(handler, ByteBuffer.wrap(copy), 0, copy.length));
@@ -223,9 +225,10 @@ byThread = new Outgoing[reader.loops().count()];
     try {
       owner.onMessages(handler, frame, from, to);
     } catch (MalformedException e) {
-      channel.closeFor(e); }
-if (owesCredit()) { outgoing().sendSoon(); }
+      channel.closeFor(e);
+    }
+    if (owesCredit()) {
+      outgoing().sendSoon();
+    }
   }
-
-
 }

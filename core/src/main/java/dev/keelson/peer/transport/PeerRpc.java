@@ -44,7 +44,6 @@ public final class PeerRpc {
 
   private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
 
-
   private final PendingCalls calls;
   private final Int2ObjectHashMap<Outbox> outboxes = new Int2ObjectHashMap<>();
   private final Map<Service, Receiver<ByteBuffer>> receivers = new EnumMap<>(Service.class);
@@ -94,7 +93,7 @@ public final class PeerRpc {
     dialled.clear();
     sought.clear();
     for (Outbox outbox : List.copyOf(outboxes.values())) {
-      
+
       if (loop.nanos() - outbox.sinceNanos > WAIT_FOR_LINK_NANOS
           || (outbox.wantsRoute && pathTo(outbox.node) != null)) {
         abandon(outbox.node);
@@ -121,8 +120,8 @@ public final class PeerRpc {
   }
 
   /**
-   * Copies a message into this turn's frame for {@code node}. If the link is down it is opened,
-   * and a bounded number of bytes wait for it, briefly.
+   * Copies a message into this turn's frame for {@code node}. If the link is down it is opened, and
+   * a bounded number of bytes wait for it, briefly.
    */
   public void send(int node, Service service, ByteBuffer message) {
     if (canQueue(node, message)) {
@@ -168,7 +167,9 @@ public final class PeerRpc {
       loop.atCycleEnd(() -> respond(node, service, copy, reply -> answerLater(id, copyOf(reply))));
     } else if (canQueue(node, request)) {
       add(node, Kind.CALL, service, id, request);
-      if (mayRelay && !paths.isUp(node)) { outboxOf(node).wantsRoute = true; }
+      if (mayRelay && !paths.isUp(node)) {
+        outboxOf(node).wantsRoute = true;
+      }
     } else {
       answerLater(id, null);
     }
@@ -234,7 +235,7 @@ public final class PeerRpc {
    */
   public long creditBytes(int node) {
     Link link = paths.link(node);
-    return link == null ? 0 : link.data().creditBytes() ;
+    return link == null ? 0 : link.data().creditBytes();
   }
 
   /** The bytes for a node that its socket has not taken yet. */
@@ -244,11 +245,14 @@ public final class PeerRpc {
   }
 
   private void add(int node, Kind kind, Service service, int call, ByteBuffer bytes) {
-    start(node, kind, service, call, bytes.remaining()).put(bytes.duplicate()); }
+    start(node, kind, service, call, bytes.remaining()).put(bytes.duplicate());
+  }
 
   private ByteBuffer start(int node, Kind kind, Service service, int call, int length) {
     Link link = paths.link(node);
-    return link == null ? outboxOf(node).frame.add(kind, service, call, length) : link.data().add(kind, service, call, length);
+    return link == null
+        ? outboxOf(node).frame.add(kind, service, call, length)
+        : link.data().add(kind, service, call, length);
   }
 
   /** Drops what has not been sent to the node, and fails the calls that it has not answered. */
@@ -275,7 +279,6 @@ public final class PeerRpc {
         case CALL -> respond(node, service, bytes, new Reply(link, service, call));
       }
     }
-    
   }
 
   boolean isCurrent(Link link) {
@@ -319,7 +322,7 @@ public final class PeerRpc {
     }
   }
 
-/** The messages that wait for a link to one node. */
+  /** The messages that wait for a link to one node. */
   private final class Outbox {
     final int node;
     final long sinceNanos = loop.nanos();

@@ -19,6 +19,6 @@ public interface DiskQueue {
     DiskQueue open(String name);
   }
 
-/** Any thread may call, and it never blocks. The completion is given to {@code completions}. */
- void submit(Job job, Executor completions);
+  /** Any thread may call, and it never blocks. The completion is given to {@code completions}. */
+  void submit(Job job, Executor completions);
 }

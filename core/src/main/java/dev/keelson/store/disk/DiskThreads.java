@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * loop shares a lock with those threads.
  */
 public final class DiskThreads implements DiskQueue.Factory {
-  private record Submitted(DiskQueue.Job job,  Executor completions) {}
+  private record Submitted(DiskQueue.Job job, Executor completions) {}
 
   @Override
   public DiskQueue open(String name) {
@@ -19,7 +19,7 @@ public final class DiskThreads implements DiskQueue.Factory {
     Thread thread = Thread.ofPlatform().name("disk-" + name).daemon().unstarted(() -> work(jobs));
     var started = new AtomicBoolean();
     return (job, completions) -> {
-      jobs.add(new Submitted(job,  completions));
+      jobs.add(new Submitted(job, completions));
       if (!started.get() && started.compareAndSet(false, true)) {
         thread.start();
       }
@@ -33,8 +33,8 @@ public final class DiskThreads implements DiskQueue.Factory {
       if (next == null) {
         LockSupport.park();
       } else {
- long startNanos = System.nanoTime();
- DiskQueue.Completion completion = next.job.run();
+        long startNanos = System.nanoTime();
+        DiskQueue.Completion completion = next.job.run();
         long tookNanos = System.nanoTime() - startNanos;
         next.completions.execute(() -> completion.run(tookNanos));
       }

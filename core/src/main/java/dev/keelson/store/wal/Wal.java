@@ -10,7 +10,6 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.wal.WalFrame.Place;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,11 +49,13 @@ public final class Wal {
 
   private static final long MAX_GAP_NANOS = Nanos.millis(2);
 
+  /** A little under half a sync, so that the turn which a sync's end causes can start the next. */
+  private static final int GAP_PERCENT = 42;
+
   /** The control loop is not woken for each sync of a busy log, unless it waits for that sync. */
   private static final long BETWEEN_REPORTS_NANOS = Nanos.millis(25);
 
-  private static final int GAP = Integer.getInteger("x.gap", 33);
-private record Waiter(long position, Runnable task) {}
+  private record Waiter(long position, Runnable task) {}
 
   /**
    * One write and sync that is queued or under way. Its result counts only once all earlier syncs
@@ -150,8 +151,7 @@ private record Waiter(long position, Runnable task) {}
     return durable;
   }
 
-  /**
-   * The age of the oldest sync that is queued or under way, unless all is durable. */
+  /** The age of the oldest sync that is queued or under way, unless all is durable. */
   public long oldestPendingWriteNanos() {
     PendingSync oldest = pendingSyncs.peek();
     return oldest == null || durable.position() == end()
@@ -218,7 +218,7 @@ private record Waiter(long position, Runnable task) {}
     }
   }
 
-/** Only for the loop that has just set {@link #syncQueued}. */
+  /** Only for the loop that has just set {@link #syncQueued}. */
   private void queueSync(long nowNanos) {
     var sync = new PendingSync(nowNanos);
     int thread = nextThread;
@@ -252,7 +252,7 @@ private record Waiter(long position, Runnable task) {}
   private synchronized void onSynced(PendingSync sync, WalWriter.Synced synced, long tookNanos) {
     sync.synced = synced;
     sync.tookNanos = tookNanos;
-    gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos * GAP / 100) - gapNanos) / 8;
+    gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos * GAP_PERCENT / 100) - gapNanos) / 8;
     Place reached = durable;
     boolean enteredFiles = false;
     for (PendingSync first; (first = pendingSyncs.peek()) != null && first.synced != null; ) {
@@ -263,8 +263,8 @@ private record Waiter(long position, Runnable task) {}
     if (reached.position() > durable.position()) {
       durable = reached;
       writer.confirm(reached.position());
-      }
-appenders.all().forEach(Appender::tellOfSync);
+    }
+    appenders.all().forEach(Appender::tellOfSync);
     if (enteredFiles
         || reached.position() >= Math.min(firstAwaitedPosition, reportAtPosition)
         || !reportDue) {
@@ -285,7 +285,8 @@ appenders.all().forEach(Appender::tellOfSync);
     if (!reportDue && hadNews) {
       reportDue = true;
       control.schedule(
-          BETWEEN_REPORTS_NANOS - control.nanos() % BETWEEN_REPORTS_NANOS, () -> {
+          BETWEEN_REPORTS_NANOS - control.nanos() % BETWEEN_REPORTS_NANOS,
+          () -> {
             reportDue = false;
             report();
           });
@@ -313,7 +314,7 @@ appenders.all().forEach(Appender::tellOfSync);
     private final AtomicLong appendingFrom = new AtomicLong(Long.MAX_VALUE);
 
     private volatile boolean hasWritesUnderWay;
-private volatile boolean awaitsFreeThread;
+    private volatile boolean awaitsFreeThread;
 
     private Appender(Loop loop) {
       this.loop = loop;
@@ -377,7 +378,7 @@ private volatile boolean awaitsFreeThread;
       }
     }
 
-private void askForSync() {
+    private void askForSync() {
       if (!syncDue) {
         syncDue = true;
         loop.atTurnEnd(startSync);
@@ -391,7 +392,8 @@ private void askForSync() {
      */
     private void startSync() {
       syncDue = false;
-      // Set first, so that a thread that becomes free cannot miss it. The write also lets a job that
+      // Set first, so that a thread that becomes free cannot miss it. The write also lets a job
+      // that
       // starts from now on see that this loop has done copying.
       awaitsFreeThread = true;
       boolean isCovered = syncQueued.get() || memory.end() <= takenPosition;
@@ -409,12 +411,15 @@ private void askForSync() {
     }
 
     private void tellOfSync() {
-      if (hasWritesUnderWay || awaitsFreeThread) { loop.execute(advance);
+      if (hasWritesUnderWay || awaitsFreeThread) {
+        loop.execute(advance);
       }
     }
 
     private void advance() {
-if (awaitsFreeThread) { askForSync(); }
+      if (awaitsFreeThread) {
+        askForSync();
+      }
       long position = durable.position();
       if (position == advancedTo) {
         return;

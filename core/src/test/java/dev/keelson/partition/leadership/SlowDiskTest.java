@@ -181,7 +181,7 @@ class SlowDiskTest {
     assertThat(depot.partitions).allMatch(name -> depot.leaderChangesOf(name) == 0);
   }
 
-@Test
+  @Test
   void nobodyMovesWhenOneDiskIsTheLastToEndItsSlowWrite() {
     var depot = new LoadedCluster(30, 2);
 

@@ -78,7 +78,7 @@ final class SimDiskQueues {
     return new SimDiskQueue();
   }
 
-  private record Submitted(DiskQueue.Job job,  Executor completions) {}
+  private record Submitted(DiskQueue.Job job, Executor completions) {}
 
   private final class SimDiskQueue implements DiskQueue {
 
@@ -88,8 +88,8 @@ final class SimDiskQueues {
     private boolean busy;
 
     @Override
-    public void submit(Job job,  Executor completions) {
-      jobs.add(new Submitted(job,  completions));
+    public void submit(Job job, Executor completions) {
+      jobs.add(new Submitted(job, completions));
       if (!busy) {
         busy = true;
         startNext();
@@ -102,7 +102,7 @@ final class SimDiskQueues {
         busy = false;
       } else {
         long startNanos = world.nanos();
- world.schedule(0, () -> at(0, () -> start(next, startNanos)));
+        world.schedule(0, () -> at(0, () -> start(next, startNanos)));
       }
     }
 

@@ -316,7 +316,8 @@ public final class HttpConnection implements LoopSocket.Handler {
 
   private void start(Request request, HttpAuthorizer.Admitted user) {
     // A long body must not be left unread half way, while it holds memory that others wait for.
-    socket.setPublisher(request.route().carriesMessages() && declaredBytes > 0 && declaredBytes < MAX_READ_BYTES);
+    socket.setPublisher(
+        request.route().carriesMessages() && declaredBytes > 0 && declaredBytes < MAX_READ_BYTES);
     if (!request.route().carriesMessages()) {
       awaitBody(request, user, null);
     } else if (!pacer.tryAdmit(declaredBytes)) {

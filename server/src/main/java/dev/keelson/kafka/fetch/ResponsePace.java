@@ -10,10 +10,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * which the whole node sends recent batches, a rate that the interval itself does not change.
  */
 final class ResponsePace {
+  /** For a consumer that has more waiting. */
   static final long SHORTEST_NANOS = Nanos.millis(2);
+
+  static final long KEEPING_UP_NANOS = Nanos.millis(3);
   static final long LONGEST_NANOS = Nanos.millis(10);
 
-  /** The interval is the shortest up to a fifth of this rate, and the longest from it on. */
+  /** The interval grows in proportion to the rate, and is the longest from this rate on. */
   private static final long BUSY_BATCHES_PER_SECOND = 100_000;
 
   private static final long WINDOW_NANOS = Nanos.millis(100);
@@ -21,7 +24,7 @@ final class ResponsePace {
   private final Loop loop;
   private final AtomicLong windowStartNanos = new AtomicLong();
   private final AtomicLong batches = new AtomicLong();
-  private volatile long intervalNanos = SHORTEST_NANOS;
+  private volatile long intervalNanos = KEEPING_UP_NANOS;
 
   ResponsePace(Loop loop) {
     this.loop = loop;
@@ -39,7 +42,7 @@ final class ResponsePace {
       long perSecond = batches.getAndSet(0) * Nanos.seconds(1) / elapsedNanos;
       intervalNanos =
           Math.clamp(
-              LONGEST_NANOS * perSecond / BUSY_BATCHES_PER_SECOND, Nanos.millis(Integer.getInteger("x.pace", 2)), LONGEST_NANOS);
+              LONGEST_NANOS * perSecond / BUSY_BATCHES_PER_SECOND, KEEPING_UP_NANOS, LONGEST_NANOS);
     }
     return intervalNanos;
   }

@@ -46,7 +46,9 @@ public final class Call {
   private int throttleMillis;
 
   // These belong to the connection's Pipeline.
- boolean isFinished; @Nullable ByteBuf answer; @Nullable Call next;
+  boolean isFinished;
+  @Nullable ByteBuf answer;
+  @Nullable Call next;
 
   /** Null unless the request changes something. */
   private @Nullable Audit audit;
@@ -71,8 +73,6 @@ public final class Call {
       this.auditor = auditor;
     }
   }
-
-
 
   /** {@code frame} is all that follows the request's length. */
   Call(KafkaConnection connection, Loop loop, ApiKeys api, ByteBuffer frame) {
@@ -398,10 +398,6 @@ public final class Call {
   int keptBytes() {
     return api == ApiKeys.PRODUCE ? frameBytes : 0;
   }
-
-
-
-
 
   public int correlationId() {
     return correlationId;

@@ -9,22 +9,19 @@ import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.PerLoop;
-import dev.keelson.loop.ShardLoop;
 import dev.keelson.partition.Partitions;
 import dev.keelson.quota.Quotas;
 import dev.keelson.socket.Poller;
 import io.netty.channel.Channel;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.stream.IntStream;
 
-/** A listener's connections, and what they share. The set belongs to the control loop, and any loop may use the rest. */
+/**
+ * A listener's connections, and what they share. The set belongs to the control loop, and any loop
+ * may use the rest.
+ */
 public final class Connections {
-
 
   final Loop control;
   final List<Poller> pollers;
@@ -35,10 +32,9 @@ public final class Connections {
   final RequestHeap heap;
   final PerLoop<RequestThrottle> throttles;
   final PerLoop<PublishLine> publishLines;
-final ShardSeats seats;
+  final ShardSeats seats;
 
   private final Set<KafkaConnection> open = new LinkedHashSet<>();
-
 
   /** See {@code KafkaListener} for the limit and the account. */
   public Connections(
@@ -61,7 +57,7 @@ final ShardSeats seats;
         loops.each(loop -> new RequestThrottle(loop, quotas.largePublishes()::hasBystanders));
     publishLines = loops.each(loop -> new PublishLine(loop, partitions));
     seats = new ShardSeats(loops);
-control.every(ShardSeats.REVIEW_NANOS, seats::review);
+    control.every(ShardSeats.REVIEW_NANOS, seats::review);
     pollers.forEach(poller -> poller.holdPublishersWhile(() -> publishLines.get().isClosed()));
   }
 
@@ -106,12 +102,6 @@ control.every(ShardSeats.REVIEW_NANOS, seats::review);
   public long decodedBytes() {
     return heap.heldBytes();
   }
-
-
-
-
-
-
 
   void onClosed(KafkaConnection connection, Loop loop) {
     seats.leave(loop);

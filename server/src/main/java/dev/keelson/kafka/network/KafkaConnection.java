@@ -32,14 +32,6 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   public static final int MAX_CALLS = 256;
 
-
-
-
-
-
-
-
-
   private enum State {
     OPEN,
     /** No request starts any more. The socket closes after the last answer. */
@@ -64,14 +56,12 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   private final ConnectionQuota quota;
   private final RequestBuffer requests;
   private final Pipeline pipeline;
-private final ShardAffinity affinity = new ShardAffinity();
+  private final ShardAffinity affinity = new ShardAffinity();
   private final Runnable flush = this::flush;
   private final Runnable start = this::start;
   private final boolean isEncrypted;
   private final AtomicLong decodedBytes = new AtomicLong();
   private volatile State state = State.OPEN;
-
-
 
   /** The next request, while the control loop has it. */
   private volatile @Nullable ControlRequest onControl;
@@ -80,11 +70,6 @@ private final ShardAffinity affinity = new ShardAffinity();
   private @Nullable Call holder;
 
   private Habit habit = Habit.NONE;
-
-
-
-
-
 
   private boolean starting;
   private boolean flushDue;
@@ -104,7 +89,7 @@ private final ShardAffinity affinity = new ShardAffinity();
             shared.quotas.newMeter(), shared.quotas.largePublishes().newClient(), client);
     requests = new RequestBuffer(shared.requestBudget);
     socket = new LoopSocket(channel, shared.control, shared.pollers, this);
-pipeline = new Pipeline(socket, shared.responseBudget);
+    pipeline = new Pipeline(socket, shared.responseBudget);
   }
 
   /** Any loop may use it to reach this connection. */
@@ -239,8 +224,6 @@ pipeline = new Pipeline(socket, shared.responseBudget);
     return true;
   }
 
-
-
   /**
    * Produce and Fetch need not wait for the {@link ResponseBudget}: the response to the first is
    * short, and the second waits for room after it has started.
@@ -358,7 +341,7 @@ pipeline = new Pipeline(socket, shared.responseBudget);
     }
   }
 
-private @Nullable ShardLoop betterShard() {
+  private @Nullable ShardLoop betterShard() {
     if (habit != Habit.PUBLISHES || outlivesClient || !(socket.owner() instanceof ShardLoop here)) {
       return null;
     }
@@ -378,7 +361,7 @@ private @Nullable ShardLoop betterShard() {
     return state == State.OPEN || state == State.CLOSING;
   }
 
-/** Ends a call, and takes its response if it has one. */
+  /** Ends a call, and takes its response if it has one. */
   void finish(Call call, @Nullable ByteBuf frame) {
     if (frame != null && canRespond()) {
       quota.worked(frame.readableBytes());
@@ -413,16 +396,12 @@ private @Nullable ShardLoop betterShard() {
     }
   }
 
-
-
   @Override
   public void onSent() {
     if (pipeline.awaitsSocket()) {
       flushSoon();
     }
   }
-
-
 
   // Closing.
 
@@ -507,8 +486,10 @@ private @Nullable ShardLoop betterShard() {
       return;
     }
     state = State.CLOSED;
-    if (holder != null) { release(holder); }
-pipeline.discard();
+    if (holder != null) {
+      release(holder);
+    }
+    pipeline.discard();
     if (!starting) {
       requests.discard();
     }

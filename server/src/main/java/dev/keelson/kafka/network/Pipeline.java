@@ -1,4 +1,5 @@
 package dev.keelson.kafka.network;
+
 import dev.keelson.kafka.budget.BudgetedConnection;
 import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.socket.LoopSocket;
@@ -53,7 +54,9 @@ final class Pipeline {
   }
 
   boolean hasRoom() {
-    return calls < KafkaConnection.MAX_CALLS && requestBytes < MAX_CALL_BYTES && unsentBytes < MAX_UNSENT_BYTES;
+    return calls < KafkaConnection.MAX_CALLS
+        && requestBytes < MAX_CALL_BYTES
+        && unsentBytes < MAX_UNSENT_BYTES;
   }
 
   /** Any loop may ask. */

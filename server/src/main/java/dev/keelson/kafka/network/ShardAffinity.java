@@ -1,4 +1,5 @@
 package dev.keelson.kafka.network;
+
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ShardLoop;
 import org.jspecify.annotations.Nullable;

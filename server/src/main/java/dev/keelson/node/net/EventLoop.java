@@ -1,9 +1,9 @@
 package dev.keelson.node.net;
-import dev.keelson.loop.Timers;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.Timers;
 import dev.keelson.socket.Poller;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -23,7 +23,6 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -40,15 +39,14 @@ public final class EventLoop implements Loop {
    */
   public record Threads(int shards, int min, int max, boolean shuffles) {}
 
-
-  private static final long MAX_GATHER_NANOS = Nanos.micros(500);
-  private static final int TURNS_PER_SYNC = 5;
+  private static final long MAX_GATHER_NANOS = Nanos.micros(600);
+  private static final int TURNS_PER_SYNC = 4;
 
   private final Thread thread = Thread.currentThread();
   private final boolean epoll = Epoll.isAvailable();
   private final ManualIoEventLoop sockets;
   private final ShardThreads shardThreads;
-private final Timers timers = new Timers(this);
+  private final Timers timers = new Timers(this);
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final long originNanos = System.nanoTime();
@@ -169,10 +167,12 @@ private final Timers timers = new Timers(this);
     return random;
   }
 
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return timers.add(delayNanos, task);
+  }
 
-@Override public Timer schedule(long delayNanos, Runnable task) { return timers.add(delayNanos, task); }
-
-/** Runs are due at multiples of the period, so that most periodic tasks share one wake-up. */
+  /** Runs are due at multiples of the period, so that most periodic tasks share one wake-up. */
   @Override
   public void every(long periodNanos, Runnable task) {
     schedule(
@@ -223,6 +223,4 @@ private final Timers timers = new Timers(this);
   long clock() {
     return System.nanoTime() - originNanos;
   }
-
-
 }

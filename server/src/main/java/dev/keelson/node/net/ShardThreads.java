@@ -1,6 +1,4 @@
 package dev.keelson.node.net;
-import java.util.stream.Stream;
-import java.util.Arrays;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
@@ -11,6 +9,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,13 +17,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that run the shards. A thread works in <i>turns</i>: it runs a cycle of each of its
- * shards that has work, writes what they have for peers, and sleeps. Shard {@code i} belongs on
- * thread {@code i} modulo the {@link ThreadCount}. A thread that finds a shard which belongs
- * elsewhere hands it over between two turns, so nothing stops for that.
+ * shards that has work, reads their sockets, runs what that has caused, sends, and sleeps. Shard
+ * {@code i} belongs on thread {@code i} modulo the {@link ThreadCount}. A thread that finds a shard
+ * which belongs elsewhere hands it over between two turns, so nothing stops for that.
  */
 final class ShardThreads implements Loops.Runner {
   static final long REVIEW_NANOS = Nanos.millis(100);
@@ -34,8 +34,8 @@ final class ShardThreads implements Loops.Runner {
   /** Shards on one thread answer each other's messages in the same turn, this many times. */
   private static final int MAX_PASSES = 3;
 
-/** A thread is behind when a task has waited this long in a mailbox. */
-private static final long MAX_BACKLOG_NANOS = Nanos.millis(2);
+  /** A thread is behind when a task has waited this long in a mailbox. */
+  private static final long MAX_BACKLOG_NANOS = Nanos.millis(2);
 
   private final Thread controlThread = Thread.currentThread();
   private final EventLoop control;
@@ -77,7 +77,7 @@ private static final long MAX_BACKLOG_NANOS = Nanos.millis(2);
 
   /** See {@link EventLoop#paceFor}. */
   void setGatherNanos(long nanos) {
-    gatherNanos = Long.getLong("x.gather", nanos / 1000) * 1000;
+    gatherNanos = nanos;
   }
 
   /** Ends the start-up. */
@@ -90,9 +90,13 @@ private static final long MAX_BACKLOG_NANOS = Nanos.millis(2);
 
   /** Called on the control loop, every {@link #REVIEW_NANOS}. */
   void review() {
-    long nowNanos = control.clock(); double periodNanos = (double) Math.max(1, nowNanos - reviewedAtNanos);
+    long nowNanos = control.clock();
+    double periodNanos = (double) Math.max(1, nowNanos - reviewedAtNanos);
     reviewedAtNanos = nowNanos;
-    double[] loads = workers.stream().mapToDouble(worker -> Math.min(1, worker.busyNanos.getAndSet(0) / periodNanos)).toArray();
+    double[] loads =
+        workers.stream()
+            .mapToDouble(worker -> Math.min(1, worker.busyNanos.getAndSet(0) / periodNanos))
+            .toArray();
     loops.shards().forEach(shard -> shard.setThreadLoad(loads[shard.index() % threads]));
     count.review(Arrays.stream(loads).max().orElse(0));
     int wanted = shuffles ? 1 + control.random().nextInt(workers.size()) : count.get();
@@ -115,7 +119,7 @@ private static final long MAX_BACKLOG_NANOS = Nanos.millis(2);
     return workers.get(shard % threads);
   }
 
-public long nanos() {
+  public long nanos() {
     Thread thread = Thread.currentThread();
     if (thread instanceof Worker worker) {
       return worker.nowNanos;
@@ -171,7 +175,7 @@ public long nanos() {
     IDLE
   }
 
-/** Netty's allocator keeps a cache for threads of this class. */
+  /** Netty's allocator keeps a cache for threads of this class. */
   private final class Worker extends FastThreadLocalThread implements Poller.Reader {
     private final int number;
     private final @Nullable Poller poller;

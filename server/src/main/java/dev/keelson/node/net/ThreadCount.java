@@ -5,13 +5,15 @@ package dev.keelson.node.net;
  * stays on one thread, where nothing is lost to waking others and all shards share their packets.
  */
 final class ThreadCount {
-/** Queues are short up to about this share of a thread's time. */
+  /** Queues are short up to about this share of a thread's time. */
   private static final double SPLIT_ABOVE = 0.55;
 
   /** A lone thread may be busier, since no publish waits in another thread's queue as well. */
   private static final double SPLIT_ONE_ABOVE = 0.75;
 
-/** Threads are merged only when the rest would be this far from a split, and have been a while. */
+  /**
+   * Threads are merged only when the rest would be this far from a split, and have been a while.
+   */
   private static final double MERGE_MARGIN = 0.05;
 
   private static final int PERIODS_BEFORE_MERGING = 30;
@@ -46,5 +48,7 @@ final class ThreadCount {
     }
   }
 
-private static double splitAbove(int threads) { return threads == 1 ? SPLIT_ONE_ABOVE : SPLIT_ABOVE; }
+  private static double splitAbove(int threads) {
+    return threads == 1 ? SPLIT_ONE_ABOVE : SPLIT_ABOVE;
+  }
 }

@@ -32,6 +32,14 @@ class ThreadCountTest {
   }
 
   @Test
+  void everySteadyLoadSettlesOnOneCount() {
+    for (double work = 0.05; work < 7; work += 0.05) {
+      countsIn(100, work);
+      assertThat(countsIn(100, work)).as("%s threads' worth", work).containsOnly(count.get());
+    }
+  }
+
+  @Test
   void threadsAreLimitedAndGivenUpOnlyAfterALastingLull() {
     assertThat(countsIn(10, 100)).endsWith(6);
 
