@@ -49,7 +49,12 @@ public final class QuorumHealth {
   }
 
   public boolean isAnyDiskFull() {
-    return isFull(links.self()) || links.up().stream().anyMatch(this::isFull);
+    for (int peer : links.up()) {
+      if (isFull(peer)) {
+        return true;
+      }
+    }
+    return isFull(links.self());
   }
 
   /**

@@ -199,10 +199,10 @@ final class DataConnection {
     if (handler.equals(reader)) {
       deliver(handler, frame, from, to);
     } else if (!(handler instanceof ShardLoop shard
-        && shard.tryRunNow(() -> deliver(shard, frame, from, to)))) {
+        && shard.tryRunNow(new Delivery(shard, frame, from, to)))) {
       byte[] copy = new byte[to - from];
       frame.get(from, copy);
-      handler.execute(() -> deliver(handler, ByteBuffer.wrap(copy), 0, copy.length));
+      handler.execute(new Delivery(handler, ByteBuffer.wrap(copy), 0, copy.length));
     }
   }
 
@@ -229,6 +229,25 @@ final class DataConnection {
     }
     if (owesCredit()) {
       outgoing().sendSoon();
+    }
+  }
+
+  private final class Delivery implements Runnable {
+    private final Loop handler;
+    private final ByteBuffer frame;
+    private final int from;
+    private final int to;
+
+    Delivery(Loop handler, ByteBuffer frame, int from, int to) {
+      this.handler = handler;
+      this.frame = frame;
+      this.from = from;
+      this.to = to;
+    }
+
+    @Override
+    public void run() {
+      deliver(handler, frame, from, to);
     }
   }
 }

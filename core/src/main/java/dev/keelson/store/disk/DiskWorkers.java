@@ -131,19 +131,38 @@ public final class DiskWorkers {
 
     public <T> void time(Task<T> task, TimedCallback<T> done) {
 
-      queue.submit(() -> stopped.get() ? _ -> {} : attempt(task, done), completions);
+      queue.submit(new Attempt<>(task, done), completions);
+    }
+  }
+
+  private final class Attempt<T> implements DiskQueue.Job, DiskQueue.Completion {
+    private final Task<T> task;
+    private final TimedCallback<T> done;
+
+    @SuppressWarnings("NullAway.Init") // It is set before the job completes.
+    private T result;
+
+    Attempt(Task<T> task, TimedCallback<T> done) {
+      this.task = task;
+      this.done = done;
     }
 
-    private <T> DiskQueue.Completion attempt(Task<T> task, TimedCallback<T> done) {
+    @Override
+    public DiskQueue.Completion run() {
       try {
-        T result = task.run();
-        return tookNanos -> {
-          if (!stopped.get()) {
-            done.accept(result, tookNanos);
-          }
-        };
+        if (!stopped.get()) {
+          result = task.run();
+        }
+        return this;
       } catch (IOException | RuntimeException | Error failure) {
-        return stopped.getAndSet(true) ? _ -> {} : _ -> onFatal.accept(failure);
+        return stopped.getAndSet(true) ? this : _ -> onFatal.accept(failure);
+      }
+    }
+
+    @Override
+    public void run(long tookNanos) {
+      if (!stopped.get()) {
+        done.accept(result, tookNanos);
       }
     }
   }

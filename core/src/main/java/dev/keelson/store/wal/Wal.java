@@ -10,6 +10,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.wal.WalFrame.Place;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,13 +63,26 @@ public final class Wal {
    * One write and sync that is queued or under way. Its result counts only once all earlier syncs
    * have succeeded too.
    */
-  private static final class PendingSync {
+  private final class PendingSync
+      implements DiskWorkers.Task<WalWriter.Synced>, DiskWorkers.TimedCallback<WalWriter.Synced> {
+    final int thread;
     final long queuedAtNanos;
     WalWriter.@Nullable Synced synced;
     long tookNanos;
 
-    PendingSync(long queuedAtNanos) {
+    PendingSync(int thread, long queuedAtNanos) {
+      this.thread = thread;
       this.queuedAtNanos = queuedAtNanos;
+    }
+
+    @Override
+    public WalWriter.Synced run() throws IOException {
+      return writer.writeAndSync(thread, takeFilled);
+    }
+
+    @Override
+    public void accept(WalWriter.Synced result, long nanos) {
+      onSynced(this, result, nanos);
     }
   }
 
@@ -79,6 +94,7 @@ public final class Wal {
   private final long salt;
   private final PerLoop<Appender> appenders;
   private final Queue<PendingSync> pendingSyncs = new ConcurrentLinkedQueue<>();
+  private final LongSupplier takeFilled = this::takeFilled;
   private volatile Place durable;
   private volatile @Nullable Cut cut;
 
@@ -220,16 +236,11 @@ public final class Wal {
 
   /** Only for the loop that has just set {@link #syncQueued}. */
   private void queueSync(long nowNanos) {
-    var sync = new PendingSync(nowNanos);
-    int thread = nextThread;
-    nextThread = (thread + 1) % workers.size();
+    var sync = new PendingSync(nextThread, nowNanos);
+    nextThread = (nextThread + 1) % workers.size();
     nextSyncNanos = nowNanos + Math.max(MIN_GAP_NANOS, gapNanos);
     pendingSyncs.add(sync);
-    workers
-        .get(thread)
-        .time(
-            () -> writer.writeAndSync(thread, this::takeFilled),
-            (synced, tookNanos) -> onSynced(sync, synced, tookNanos));
+    workers.get(sync.thread).time(sync, sync);
   }
 
   /**

@@ -115,10 +115,12 @@ public final class RequestHeap {
   }
 
   private List<BudgetedConnection> lightestFirst(boolean keepWaiting) {
-    return BudgetedConnection.sorted(
-        waiting.keySet().stream().filter(connection -> keepsWaiting(connection) == keepWaiting),
-        this::wantedBytes,
-        Long.MAX_VALUE);
+    return waiting.isEmpty()
+        ? List.of()
+        : BudgetedConnection.sorted(
+            waiting.keySet().stream().filter(connection -> keepsWaiting(connection) == keepWaiting),
+            this::wantedBytes,
+            Long.MAX_VALUE);
   }
 
   private long shortfallBytes(BudgetedConnection connection, long bytes) {
