@@ -68,6 +68,13 @@ messages (2% of the time) and the rounds of 250 µs stay as they were, so no che
 One stream's producers were already spread over all threads, but one thread reads the stream, on top of its share of them.
 Producers now go to the least busy thread, with eight reads counted as one publish.
 
+## A heap that does not grow
+
+A later profile (async-profiler, 30,000 connections, 120,000 a second, on a machine with other work) had 40% under `sendto`, 6% under
+`recvfrom`, and no Java method above 3%. The one avoidable part was 8.6% in page faults and `fallocate`: ZGC was growing its heap, and
+Netty's default allocator took fresh pages for large fetch answers. A process with more than one thread now starts with 1 GB of heap
+touched, which the collector aims to stay within, and uses the pooled allocator.
+
 ## The generator's work is not the server's delay
 
 A replaying consumer first shared a thread with producers. In the second that it started, p99 was

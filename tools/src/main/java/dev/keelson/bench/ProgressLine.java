@@ -18,7 +18,7 @@ public final class ProgressLine {
   public static String line(Tick tick, List<Watch> watches) {
     Slice all = tick.soFar().sum(_ -> true);
     var line = new StringBuilder();
-    line.append("%5d s %9s acked".formatted(tick.second(), count(all.acks().count())));
+    line.append("%5d s %9s acked".formatted(tick.second(), count(tick.soFar().acksReceived())));
     line.append("  p50 %8s  p99 %8s".formatted(quantileSoFar(all, 0.5), quantileSoFar(all, 0.99)));
     for (int i = 0; i < watches.size(); i++) {
       Slice exposed = tick.soFar().sum(ResultReport.exposedTo(i));

@@ -101,6 +101,7 @@ public final class Demo {
               30_000, 10_000, 45, List.of(), null, new Consumers(1, null, null, true)),
           Fault.watches(faults(busiest), true),
           topics.brokers(),
+          List.of(),
           targets,
           RandomGenerator.getDefault().nextLong(),
           1);

@@ -7,13 +7,13 @@ import dev.keelson.bench.job.ClientSettings;
 import dev.keelson.bench.job.ClientSettings.Consumers;
 import dev.keelson.bench.job.Job;
 import dev.keelson.bench.job.Target;
-import dev.keelson.bench.load.EchoServer;
 import dev.keelson.bench.result.Findings.Violation;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.ResultReport;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.bench.result.Workload.Bursts;
 import dev.keelson.bench.result.Workload.Sizes;
+import dev.keelson.bench.socket.EchoServer;
 import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
@@ -33,14 +33,17 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class BenchIT {
   private static final Workload SMALL =
       new Workload(6, 12, 200, 0.6, 0, 2, Sizes.USUAL, Bursts.NONE);
 
-  @Test
-  void clientsRideOutAKilledNodeAndEveryAnswerChecks() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientsRideOutAKilledNodeAndEveryAnswerChecks(boolean http) throws Exception {
     String output =
         bench(
             "--local=3",
@@ -50,6 +53,7 @@ class BenchIT {
             "--warmup=1",
             "--seconds=5",
             "--faults=1 kill 2; 3 start 2",
+            "--http=" + http,
             "--replay-at=2",
             "--stall-at=2",
             "--reread");
@@ -82,8 +86,9 @@ class BenchIT {
         .containsPattern("fault1_p99_ms=([6-9]\\d|\\d{3})");
   }
 
-  @Test
-  void securedNodesLoseNothingWhenADiskFreezesAndANodeIsKilled(@TempDir Path secrets)
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void securedNodesLoseNothingWhenADiskFreezesAndANodeIsKilled(boolean http, @TempDir Path secrets)
       throws Exception {
     Ran.keelson("secure", "--out", secrets.toString(), "127.0.0.1").output();
 
@@ -96,6 +101,7 @@ class BenchIT {
             "--warmup=1",
             "--seconds=4",
             "--faults=0 freeze 1; 1 heal 1; 2 kill 2",
+            "--http=" + http,
             "--config=" + secrets.resolve("admin.conf"),
             "--",
             "--security=" + secrets.resolve("nodes/127.0.0.1"));
@@ -202,7 +208,15 @@ class BenchIT {
         new ClientSettings(
             30_000, 10_000, 60, List.of(), null, new Consumers(1, null, null, false));
     return new Job(
-        Job.Protocol.KAFKA, workload, clients, List.of(), topics.brokers(), targets, 1, 1);
+        Job.Protocol.KAFKA,
+        workload,
+        clients,
+        List.of(),
+        topics.brokers(),
+        List.of(),
+        targets,
+        1,
+        1);
   }
 
   private static void publishAsAStranger(LocalCluster cluster, String topic) throws Exception {

@@ -4,20 +4,26 @@ import dev.keelson.bench.result.Watch;
 import dev.keelson.bench.result.Workload;
 import java.util.List;
 
-/** Some streams of a workload, and all that it takes to load them. */
+/**
+ * Some streams of a workload, and all that it takes to load them.
+ *
+ * @param httpNodes where the nodes listen for HTTP, if that is the protocol
+ */
 public record Job(
     Protocol protocol,
     Workload workload,
     ClientSettings clients,
     List<Watch> watches,
     List<Broker> brokers,
+    List<Broker> httpNodes,
     List<Target> targets,
     long seed,
     int threads) {
 
-  /** What the targets' nodes speak. */
+  /** How messages are sent. Those sent over HTTP are still read back as a Kafka client reads. */
   public enum Protocol {
     KAFKA,
+    HTTP,
     ECHO
   }
 
@@ -27,7 +33,8 @@ public record Job(
 
   /** The same job for some of the streams. */
   public Job part(List<Target> someTargets, int someThreads) {
-    return new Job(protocol, workload, clients, watches, brokers, someTargets, seed, someThreads);
+    return new Job(
+        protocol, workload, clients, watches, brokers, httpNodes, someTargets, seed, someThreads);
   }
 
   public int exposure(Target target) {

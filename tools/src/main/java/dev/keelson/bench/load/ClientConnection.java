@@ -1,17 +1,12 @@
 package dev.keelson.bench.load;
 
-import dev.keelson.bench.audit.AckedOffsets;
 import dev.keelson.bench.job.Broker;
-import dev.keelson.bench.socket.FrameSocket;
+import dev.keelson.bench.socket.Framing;
 import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.client.ScramClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -25,53 +20,18 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
-/** A connection that speaks the Kafka protocol: pipelined calls, answered in order or timed out. */
-final class ClientConnection implements FrameSocket.Listener {
-  /**
-   * Told what becomes of a connection. It is never called from within its own call to the
-   * connection.
-   */
-  interface Listener {
-    void opened();
-
-    /** The connection is gone, with every call on it. Not called after {@link #close}. */
-    void lost(String cause);
-  }
-
-  private record Call(int id, long sentNanoTime, Consumer<ByteBuf> then) {}
-
+/** A connection that speaks the Kafka protocol. */
+final class ClientConnection extends OrderedConnection {
   static final String CLIENT_ID = "bench";
 
   private static final int CORRELATION_ID_AT = 8;
 
-  private final ClientLoop loop;
-  private final Broker broker;
-  private final Listener listener;
-  private final long timeoutNanos;
-  private final FrameSocket socket;
-  private final ArrayDeque<Call> calls = new ArrayDeque<>(AckedOffsets.MAX_IN_FLIGHT);
-  private final ArrayDeque<ByteBuf> delayed = new ArrayDeque<>(0);
   private final byte[] versions = new byte[ApiKeys.SASL_AUTHENTICATE.id + 1];
   private int nextId;
-  private boolean open;
-  private boolean closed;
-  private boolean closedByCaller;
-  private boolean timerSet;
+  private int nextAnsweredId;
 
   ClientConnection(ClientLoop loop, Broker broker, int timeoutMillis, Listener listener) {
-    this.loop = loop;
-    this.broker = broker;
-    this.listener = listener;
-    this.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    this.socket = loop.open(broker, this);
-  }
-
-  Broker broker() {
-    return broker;
-  }
-
-  boolean isOpen() {
-    return open && !closed;
+    super(loop, broker, Framing.LENGTH_FIRST, timeoutMillis, listener);
   }
 
   /** The newest version of a call that both sides know. */
@@ -107,12 +67,12 @@ final class ClientConnection implements FrameSocket.Listener {
    * @param then is given what follows the correlation ID in the answer
    */
   void call(ByteBuffer frame, Consumer<ByteBuf> then) {
-    frame.putInt(CORRELATION_ID_AT, nextId);
-    calls.add(new Call(nextId++, System.nanoTime(), then));
-    socket.send(frame);
-    if (!timerSet) {
-      checkTimeout();
-    }
+    send(frame.putInt(CORRELATION_ID_AT, nextId++), then);
+  }
+
+  @Override
+  boolean isInTurn(ByteBuf answer) {
+    return answer.readInt() == nextAnsweredId++;
   }
 
   /** Reads an answer, of which the correlation ID has been read. */
@@ -125,28 +85,9 @@ final class ClientConnection implements FrameSocket.Listener {
     return message;
   }
 
-  /** Leaves whatever the node sends in the socket, as a consumer that hangs would. */
-  void stopReading() {
-    socket.stopReading();
-    calls.clear();
-  }
-
-  void close() {
-    closedByCaller = true;
-    hangUp();
-  }
-
-  private void hangUp() {
-    closed = true;
-    calls.clear();
-    socket.close();
-  }
-
   @Override
-  public void connected() {
-    if (!closed) {
-      call(new ApiVersionsRequestData(), answer -> agree((ApiVersionsResponseData) answer));
-    }
+  void greet() {
+    call(new ApiVersionsRequestData(), answer -> agree((ApiVersionsResponseData) answer));
   }
 
   private void agree(ApiVersionsResponseData theirs) {
@@ -183,64 +124,7 @@ final class ClientConnection implements FrameSocket.Listener {
         });
   }
 
-  private void becomeOpen() {
-    open = true;
-    listener.opened();
-  }
-
   private void agree(ApiVersionsResponseData theirs, ApiKeys api, int ourNewest) {
     versions[api.id] = (byte) Math.min(ourNewest, theirs.apiKeys().find(api.id).maxVersion());
-  }
-
-  /** One timer for each timeout period costs less than one for each call. */
-  private void checkTimeout() {
-    Call oldest = calls.peek();
-    timerSet = oldest != null;
-    if (oldest != null) {
-      long leftNanos = oldest.sentNanoTime() + timeoutNanos - System.nanoTime();
-      if (leftNanos > 0) {
-        loop.after(leftNanos, this::checkTimeout);
-      } else {
-        failed("timeout");
-      }
-    }
-  }
-
-  @Override
-  public void received(ByteBuf frame) {
-    long delayNanos = loop.addedRoundTripNanos(broker);
-    if (delayNanos == 0 && delayed.isEmpty()) {
-      answered(frame);
-    } else {
-      // Each timer takes the oldest answer, so the answers keep their order when the delay ends.
-      delayed.add(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)));
-      loop.after(delayNanos, () -> answered(delayed.remove()));
-    }
-  }
-
-  private void answered(ByteBuf frame) {
-    if (closed) {
-      return;
-    }
-    Call call = calls.poll();
-    if (call == null || frame.readInt() != call.id()) {
-      failed("answer out of turn");
-    } else {
-      call.then().accept(frame);
-    }
-  }
-
-  @Override
-  public void failed(String cause) {
-    if (!closed) {
-      hangUp();
-      loop.after(
-          0,
-          () -> {
-            if (!closedByCaller) {
-              listener.lost(cause);
-            }
-          });
-    }
   }
 }

@@ -5,12 +5,14 @@ import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.Job;
 import dev.keelson.bench.result.Watch;
 import dev.keelson.bench.socket.FrameSocket;
+import dev.keelson.bench.socket.Framing;
 import dev.keelson.bench.socket.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,7 @@ final class ClientLoop {
   private final Payloads payloads;
   private final List<Watch> clientDelays;
   private final ProduceFrames produceFrames;
+  private final ByteBuffer httpRequest;
   private final ByteBuf readBuffer = Unpooled.directBuffer(READ_BUFFER_BYTES);
 
   ClientLoop(Job job, EventLoop loop, Sockets sockets, SplittableRandom random) {
@@ -42,6 +45,8 @@ final class ClientLoop {
     this.payloads = new Payloads(job.seed(), job.workload().sizes());
     this.produceFrames =
         new ProduceFrames(payloads.maxBytes(), job.clients().requestTimeoutMillis());
+    this.httpRequest =
+        ByteBuffer.allocateDirect(HttpPublisher.MAX_HEAD_BYTES + payloads.maxBytes());
   }
 
   /** The retry back-off of Kafka's Java client: 100 ms, doubling to 1 s, with 20% of jitter. */
@@ -81,11 +86,11 @@ final class ClientLoop {
   }
 
   ChannelFuture connect(Broker broker, ChannelHandler handler) {
-    return sockets.connect(eventLoop, broker, handler);
+    return sockets.connect(eventLoop, broker, Framing.LENGTH_FIRST, handler);
   }
 
-  FrameSocket open(Broker broker, FrameSocket.Listener listener) {
-    return sockets.open(eventLoop, readBuffer, broker, listener);
+  FrameSocket open(Broker broker, Framing framing, FrameSocket.Listener listener) {
+    return sockets.open(eventLoop, readBuffer, broker, framing, listener);
   }
 
   Sockets sockets() {
@@ -94,6 +99,11 @@ final class ClientLoop {
 
   ProduceFrames produceFrames() {
     return produceFrames;
+  }
+
+  /** Room for one request, which each HTTP publisher uses in turn. */
+  ByteBuffer httpRequest() {
+    return httpRequest;
   }
 
   EventLoop eventLoop() {

@@ -2,6 +2,7 @@ package dev.keelson.bench.load;
 
 import dev.keelson.bench.audit.Payloads;
 import dev.keelson.bench.job.Target;
+import dev.keelson.bench.socket.EchoServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

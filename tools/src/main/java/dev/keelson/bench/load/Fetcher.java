@@ -29,7 +29,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Long-polls one node for the streams that it leads, in an incremental fetch session. */
-final class Fetcher implements ClientConnection.Listener {
+final class Fetcher implements OrderedConnection.Listener {
   private static final int MAX_WAIT_MILLIS = 500;
   private static final int MAX_STREAM_BYTES = 1 << 20;
   // Smaller than the Java client's, so that checking one answer does not make the loop late.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Looks up leaders for a loop's clients. However many ask, there is one metadata request at a time,
  * for just the streams asked about, and a pause after it.
  */
-final class LeaderLookup implements ClientConnection.Listener {
+final class LeaderLookup implements OrderedConnection.Listener {
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int TIMEOUT_MILLIS = 1000;
 

@@ -27,18 +27,24 @@ public final class LoadProcess implements AutoCloseable {
   private final PrintStream orders;
 
   public LoadProcess(Job job) throws IOException {
+    // A heap that grows under a heavy load makes the client threads wait for fresh pages.
+    boolean heavy = job.threads() > 1;
     process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseZGC",
-                "-Xms512m",
+                heavy ? "-Xms1g" : "-Xms512m",
+                "-XX:SoftMaxHeapSize=1g",
                 "-Xmx2g",
+                heavy ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
                 "-XX:+PerfDisableSharedMem",
                 "-Xlog:disable",
                 "-Xlog:all=warning:stderr",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.leakDetection.level=disabled",
+                // The default allocator takes fresh pages for large fetch answers.
+                "-Dio.netty.allocator.type=pooled",
                 "-cp",
                 System.getProperty("java.class.path"),
                 LoadProcess.class.getName())

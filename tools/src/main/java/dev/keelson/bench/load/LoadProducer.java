@@ -4,7 +4,6 @@ import static dev.keelson.bench.audit.AckedOffsets.MAX_IN_FLIGHT;
 import static dev.keelson.bench.audit.AckedOffsets.OFFSET_UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.bench.audit.AckedOffsets;
 import dev.keelson.bench.audit.RecentAcks;
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.KnownLeader;
@@ -12,7 +11,6 @@ import dev.keelson.bench.job.Target;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.LongArrayQueue;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -29,20 +27,13 @@ import org.jspecify.annotations.Nullable;
  * the same sequence numbers. Unlike that client it never batches a backlog, and never gives a
  * message up.
  */
-public final class LoadProducer implements Sender, ClientConnection.Listener {
+final class LoadProducer extends Publisher implements OrderedConnection.Listener {
   private static final long UNANSWERED = Long.MIN_VALUE + 1;
-  private static final int MAX_BACKLOG = 1 << 16;
   private static final long METADATA_AGE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  private final ClientLoop loop;
   private final LeaderLookup leaders;
   private final Target target;
-  private final RecentAcks recentAcks;
-  private final int stream;
   private final byte[] topic;
-  private final int number;
-  private final int exposure;
-  private final LongArrayQueue backlog = new LongArrayQueue(Long.MIN_VALUE);
   private final long[] dueNanos = new long[MAX_IN_FLIGHT];
   private final long[] offsets = new long[MAX_IN_FLIGHT];
 
@@ -59,7 +50,6 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   private @Nullable Runnable ready;
   private long producerId = -1;
   private short producerEpoch;
-  private AckedOffsets acked = AckedOffsets.NONE;
   private int nextSequence;
   private int lastSent;
   private int inFlight;
@@ -69,40 +59,19 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   private int backOffs;
   private boolean stopped;
 
-  /**
-   * @param number which of the stream's producers this is
-   */
   LoadProducer(
       ClientLoop loop, LeaderLookup leaders, Target target, RecentAcks recentAcks, int number) {
-    this.loop = loop;
+    super(loop, target, recentAcks, number);
     this.leaders = leaders;
     this.target = target;
-    this.recentAcks = recentAcks;
-    this.stream = target.index();
     this.topic = target.topic().getBytes(UTF_8);
-    this.number = number;
-    this.exposure = loop.job().exposure(target);
     this.leader = target.leader();
-  }
-
-  AckedOffsets acked() {
-    return acked;
   }
 
   @Override
   public void start(Runnable ready) {
     this.ready = ready;
     loop.after(METADATA_AGE_NANOS + loop.random().nextLong(METADATA_AGE_NANOS), this::refresh);
-    advance();
-  }
-
-  /** A message that finds the backlog full is never sent, and so counts as unanswered. */
-  @Override
-  public void offer(long due) {
-    loop.measurements().offered(exposure, due);
-    if (backlog.size() < MAX_BACKLOG) {
-      backlog.addLong(due);
-    }
     advance();
   }
 
@@ -115,7 +84,8 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
     }
   }
 
-  private void advance() {
+  @Override
+  void advance() {
     if (stopped || backingOff) {
       return;
     }
@@ -177,19 +147,19 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
 
   private void sendWhatFits(ClientConnection via) {
     // The Java client repeats a batch only once that batch itself has failed.
-    if (retrying && (inFlight > 0 || (former != null && acked.count() >= formerSequence))) {
+    if (retrying && (inFlight > 0 || (former != null && acked().count() >= formerSequence))) {
       return;
     }
-    if (retrying && acked.count() < nextSequence) {
+    if (retrying && acked().count() < nextSequence) {
       loop.measurements().retry();
-      send(via, acked.count());
+      send(via, acked().count());
       return;
     }
     retrying = false;
     // A broker may accept any sequence number from a producer that it does not know yet, so the
     // first message goes alone: a later one must not overtake it.
-    int window = acked.count() == 0 ? 1 : MAX_IN_FLIGHT;
-    while (nextSequence - acked.count() < window && !backlog.isEmpty()) {
+    int window = acked().count() == 0 ? 1 : MAX_IN_FLIGHT;
+    while (nextSequence - acked().count() < window && !backlog.isEmpty()) {
       dueNanos[nextSequence % MAX_IN_FLIGHT] = backlog.pollLong();
       offsets[nextSequence % MAX_IN_FLIGHT] = UNANSWERED;
       send(via, nextSequence++);
@@ -199,7 +169,7 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   private void send(ClientConnection via, int sequence) {
     long due = dueNanos[sequence % MAX_IN_FLIGHT];
     short version = via.version(ApiKeys.PRODUCE);
-    ByteBuffer message = loop.payloads().message(stream, number, sequence, due);
+    ByteBuffer message = message(sequence, due);
     long now = System.currentTimeMillis();
     inFlight++;
     lastSent = sequence;
@@ -248,11 +218,11 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   }
 
   private void saved(int sequence, long offset) {
-    loop.measurements().acknowledged(exposure, dueNanos[sequence % MAX_IN_FLIGHT]);
-    recentAcks.add(offset, dueNanos[sequence % MAX_IN_FLIGHT]);
+    measureAck(offset, dueNanos[sequence % MAX_IN_FLIGHT]);
     offsets[sequence % MAX_IN_FLIGHT] = offset;
-    while (acked.count() < nextSequence && offsets[acked.count() % MAX_IN_FLIGHT] != UNANSWERED) {
-      acked = acked.and(offsets[acked.count() % MAX_IN_FLIGHT]);
+    while (acked().count() < nextSequence
+        && offsets[acked().count() % MAX_IN_FLIGHT] != UNANSWERED) {
+      foldNextOffset(offsets[acked().count() % MAX_IN_FLIGHT]);
     }
     failures = 0;
   }
@@ -286,7 +256,7 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
     loop.measurements().error(noticed ? "produce" : "idle", cause);
     connection = null;
     inFlight = 0;
-    retrying = acked.count() < nextSequence;
+    retrying = acked().count() < nextSequence;
     backOff();
   }
 

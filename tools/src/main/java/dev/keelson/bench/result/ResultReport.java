@@ -10,11 +10,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** A result as text for people, ending in one line of figures for scripts, or as JSON. */
 public final class ResultReport {
   private static final int CATCH_UP_SECONDS = 15;
+  private static final int MINUTE_SECONDS = 60;
 
   /** A run in which less than this share of the load was answered in time gets a remark. */
   private static final double KEEPING_UP = 0.95;
@@ -129,6 +131,10 @@ public final class ResultReport {
       figures.put("rest_leader_changes", rest.leaderChanges());
       addFiguresOfEachFault(figures);
     }
+    new BurstFigures(result).addTo(figures);
+    if (result.workload().seconds() >= 2 * MINUTE_SECONDS) {
+      figures.put("p99_ms_by_minute", p99ByMinute());
+    }
     figures.put("leader_changes", all.leaderChanges());
     figures.put(
         "most_leader_changes",
@@ -161,6 +167,13 @@ public final class ResultReport {
     }
     figures.values().removeIf(value -> value instanceof Double number && number.isNaN());
     return figures;
+  }
+
+  private String p99ByMinute() {
+    return result.measured().stream()
+        .gather(Gatherers.windowFixed(MINUTE_SECONDS))
+        .map(minute -> Numbers.plain(Result.total(minute).sum(_ -> true).ackMillis(0.99)))
+        .collect(joining(","));
   }
 
   private long perSecond(long messages) {

@@ -15,9 +15,10 @@ final class ChannelFrameSocket extends SimpleChannelInboundHandler<ByteBuf> impl
   private final Listener listener;
   private final Channel channel;
 
-  ChannelFrameSocket(Sockets sockets, EventLoop loop, Broker broker, Listener listener) {
+  ChannelFrameSocket(
+      Sockets sockets, EventLoop loop, Broker broker, Framing framing, Listener listener) {
     this.listener = listener;
-    ChannelFuture connecting = sockets.connect(loop, broker, this);
+    ChannelFuture connecting = sockets.connect(loop, broker, framing, this);
     this.channel = connecting.channel();
     connecting.addListener(
         done ->

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class EpollFrameSocket implements FrameSocket, EpollIoHandle {
   private final EventLoop loop;
   private final ByteBuf readBuffer;
+  private final Framing framing;
   private final Listener listener;
   private final Socket socket;
   private @Nullable IoRegistration registration;
@@ -48,11 +49,13 @@ final class EpollFrameSocket implements FrameSocket, EpollIoHandle {
       EventLoop loop,
       ByteBuf readBuffer,
       Broker broker,
+      Framing framing,
       @Nullable InetSocketAddress source,
       int connectTimeoutMillis,
       Listener listener) {
     this.loop = loop;
     this.readBuffer = readBuffer;
+    this.framing = framing;
     this.listener = listener;
     this.socket = Socket.newSocketStream();
     loop.execute(() -> connect(broker, source, connectTimeoutMillis));
@@ -164,11 +167,13 @@ final class EpollFrameSocket implements FrameSocket, EpollIoHandle {
         throw new EOFException();
       }
       in.writerIndex(in.writerIndex() + count);
-      while (socket.isOpen() && in.readableBytes() >= bytesOfNextFrame(in)) {
-        listener.received(in.readSlice(in.readInt()));
-      }
-      if (socket.isOpen() && in.isReadable()) {
-        keepUnfinished(in, resumed);
+      while (socket.isOpen() && in.isReadable()) {
+        int bytes = framing.bytesOfNext(in);
+        if (in.readableBytes() < bytes) {
+          keepUnfinished(in, bytes, resumed);
+          break;
+        }
+        listener.received(framing.take(in, bytes));
       }
     } finally {
       in.release();
@@ -176,21 +181,11 @@ final class EpollFrameSocket implements FrameSocket, EpollIoHandle {
   }
 
   /** Keeps the bytes in a buffer with room for just that frame, so that they move only once. */
-  private void keepUnfinished(ByteBuf in, boolean resumed) throws IOException {
-    int bytes = bytesOfNextFrame(in);
+  private void keepUnfinished(ByteBuf in, int bytes, boolean resumed) {
     unfinished =
-        resumed && in.capacity() == bytes
+        resumed && in.readerIndex() == 0 && in.capacity() == bytes
             ? in.retain()
             : ByteBufAllocator.DEFAULT.directBuffer(bytes).writeBytes(in);
-  }
-
-  /** With its length; or only the bytes of the length, while that is incomplete. */
-  private static int bytesOfNextFrame(ByteBuf in) throws IOException {
-    int length = in.readableBytes() < Integer.BYTES ? 0 : in.getInt(in.readerIndex());
-    if (length < 0 || length > MAX_FRAME_BYTES) {
-      throw new IOException("a frame claims " + length + " bytes");
-    }
-    return Integer.BYTES + length;
   }
 
   @Override

@@ -3,22 +3,20 @@ package dev.keelson.bench.socket;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 
-/** A client's socket that carries length-prefixed frames. Only its own loop may touch it. */
+/** A client's socket that carries frames. Only its own loop may touch it. */
 public sealed interface FrameSocket permits ChannelFrameSocket, EpollFrameSocket {
-  int MAX_FRAME_BYTES = 128 << 20;
-
   /** Told what happens on the socket, but nothing before the call that opens it has returned. */
   interface Listener {
     void connected();
 
-    /** The frame comes without its length, and is valid only during the call. */
+    /** The frame comes without any length in front, and is valid only during the call. */
     void received(ByteBuf frame);
 
     /** May be called more than once. The listener is to close the socket. */
     void failed(String cause);
   }
 
-  /** Sends a frame, length first, from a direct buffer that the caller may reuse at once. */
+  /** Sends a whole frame, from a direct buffer that the caller may reuse at once. */
   void send(ByteBuffer frame);
 
   void stopReading();

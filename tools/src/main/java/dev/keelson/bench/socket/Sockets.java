@@ -1,7 +1,5 @@
 package dev.keelson.bench.socket;
 
-import static dev.keelson.bench.socket.FrameSocket.MAX_FRAME_BYTES;
-
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.ClientSettings;
 import dev.keelson.security.client.ClientAccess;
@@ -12,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -25,10 +24,11 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +36,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Opens connections that carry length-prefixed frames, on the best transport that there is. */
+/** Opens connections that carry frames, on the best transport that there is. */
 public final class Sockets {
   private final List<InetSocketAddress> sources;
   private final int connectTimeoutMillis;
@@ -67,16 +67,20 @@ public final class Sockets {
    * @param readBuffer direct, and shared by the loop's sockets, which read into it one at a time
    */
   public FrameSocket open(
-      EventLoop loop, ByteBuf readBuffer, Broker broker, FrameSocket.Listener listener) {
+      EventLoop loop,
+      ByteBuf readBuffer,
+      Broker broker,
+      Framing framing,
+      FrameSocket.Listener listener) {
     if (tls == null && Epoll.isAvailable()) {
       try {
         return new EpollFrameSocket(
-            loop, readBuffer, broker, anySource(), connectTimeoutMillis, listener);
+            loop, readBuffer, broker, framing, anySource(), connectTimeoutMillis, listener);
       } catch (ChannelException outOfFiles) {
         // A channel meets the same limit, and reports it as it does any failure to connect.
       }
     }
-    return new ChannelFrameSocket(this, loop, broker, listener);
+    return new ChannelFrameSocket(this, loop, broker, framing, listener);
   }
 
   private @Nullable InetSocketAddress anySource() {
@@ -92,12 +96,13 @@ public final class Sockets {
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  public static Class<? extends ServerChannel> serverChannel() {
+  static Class<? extends ServerChannel> serverChannel() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
-  /** The handler is given each frame without its length. */
-  public ChannelFuture connect(EventLoop loop, Broker broker, ChannelHandler handler) {
+  /** The handler is given each frame without any length in front. */
+  public ChannelFuture connect(
+      EventLoop loop, Broker broker, Framing framing, ChannelHandler handler) {
     var bootstrap =
         new Bootstrap()
             .group(loop)
@@ -113,12 +118,22 @@ public final class Sockets {
                           .pipeline()
                           .addLast(tls.newHandler(channel.alloc(), broker.host(), broker.port()));
                     }
-                    channel
-                        .pipeline()
-                        .addLast(new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, 4, 0, 4))
-                        .addLast(handler);
+                    channel.pipeline().addLast(decoder(framing)).addLast(handler);
                   }
                 });
     return bootstrap.localAddress(anySource()).connect(broker.host(), broker.port());
+  }
+
+  private static ByteToMessageDecoder decoder(Framing framing) {
+    return new ByteToMessageDecoder() {
+      @Override
+      protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> frames)
+          throws IOException {
+        int bytes = framing.bytesOfNext(in);
+        if (in.readableBytes() >= bytes) {
+          frames.add(framing.take(in, bytes).retain());
+        }
+      }
+    };
   }
 }

@@ -1,4 +1,4 @@
-/** The load generator's sockets, which carry length-prefixed frames at the least cost. */
+/** The load generator's sockets, which carry frames at the least cost, and an echo server. */
 @NullMarked
 package dev.keelson.bench.socket;
 

@@ -6,6 +6,7 @@ import dev.keelson.bench.Testbed;
 import dev.keelson.bench.Topics;
 import dev.keelson.bench.flood.Flood;
 import dev.keelson.bench.flood.Flooder;
+import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.ClientSettings;
 import dev.keelson.bench.job.ClientSettings.Consumers;
 import dev.keelson.bench.job.Job;
@@ -18,6 +19,7 @@ import dev.keelson.bench.result.Workload.Sizes;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import dev.keelson.peer.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +55,9 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Each has its own connection (default: 1000).")
   int producers = 1000;
+
+  @Option(names = "--http", description = "Publish over HTTP, each producer through a random node.")
+  boolean http;
 
   @Mixin BenchRun run = new BenchRun();
 
@@ -166,7 +171,7 @@ public final class BenchCommand implements Callable<Integer> {
       throw new CommandFailure(
           "racks, floods and server options are for local nodes. Add --local 3.");
     }
-    Job job = prepare(workload, watches(Fault.parse(schedule, Integer.MAX_VALUE)));
+    Job job = prepare(workload, watches(Fault.parse(schedule, Integer.MAX_VALUE)), null);
     try (var generator = new Generator(job)) {
       return generator.run(run.start(job), run.progress(job));
     }
@@ -187,7 +192,7 @@ public final class BenchCommand implements Callable<Integer> {
         streams.bootstrapServers = cluster.bootstrapServers();
         create = true;
         var flooder = new Flooder(cluster, floods);
-        Job job = prepare(workload, watches);
+        Job job = prepare(workload, watches, cluster);
         try (var generator = new Generator(job)) {
           return new Testbed(
                   cluster, streams.server.access(), faults, fault -> run.say("      > " + fault))
@@ -209,7 +214,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Job prepare(Workload workload, List<Watch> watches)
+  private Job prepare(Workload workload, List<Watch> watches, @Nullable LocalCluster local)
       throws IOException, InterruptedException {
     var readers = new Consumers(consumers, replayAtSecond, stallAtSecond, reread);
     try (Topics topics = streams.open()) {
@@ -217,15 +222,35 @@ public final class BenchCommand implements Callable<Integer> {
         run.say(streams.create(topics));
       }
       return new Job(
-          Job.Protocol.KAFKA,
+          http ? Job.Protocol.HTTP : Job.Protocol.KAFKA,
           workload,
           run.clients(requestTimeoutMillis, connectTimeoutMillis, streams.server.access(), readers),
           watches,
           topics.brokers(),
+          http ? httpNodes(local) : List.of(),
           topics.targets(workload, run.shardIndex(), run.shardCount()),
           run.seed,
-          run.threads());
+          run.threads(Math.max(1, workload.bursts().factor())));
     }
+  }
+
+  private List<Broker> httpNodes(@Nullable LocalCluster local) throws IOException {
+    if (local != null) {
+      return local.nodes().stream().map(node -> broker(node.id(), node.http())).toList();
+    }
+    return streams
+        .server
+        .client()
+        .get("/v1/nodes")
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path("up").asBoolean())
+        .map(node -> broker(node.path("id").asInt(), Address.parse(node.path("http").asText())))
+        .toList();
+  }
+
+  private static Broker broker(int id, Address address) {
+    return new Broker(id, address.host(), address.port());
   }
 
   private List<Watch> watches(List<Fault> faults) {

@@ -7,10 +7,10 @@ import dev.keelson.bench.job.ClientSettings.Consumers;
 import dev.keelson.bench.job.Job;
 import dev.keelson.bench.job.KnownLeader;
 import dev.keelson.bench.job.Target;
-import dev.keelson.bench.load.EchoServer;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.bench.result.Workload.Bursts;
 import dev.keelson.bench.result.Workload.Sizes;
+import dev.keelson.bench.socket.EchoServer;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.peer.Address;
 import java.io.IOException;
@@ -53,7 +53,7 @@ final class BenchEchoCommand implements Callable<Integer> {
     }
     if (listen != null) {
       var address = new InetSocketAddress(listen.host(), listen.port());
-      try (var server = new EchoServer(address, run.threads())) {
+      try (var server = new EchoServer(address, run.threads(1))) {
         run.say("Echoing on port " + server.port());
         Thread.currentThread().join();
       }
@@ -93,8 +93,9 @@ final class BenchEchoCommand implements Callable<Integer> {
         run.clients(0, ClientSettings.JAVA_CONNECT_TIMEOUT_MILLIS, null, Consumers.NONE),
         List.of(),
         List.of(),
+        List.of(),
         Target.split(targets, run.shardCount()).get(run.shardIndex()),
         run.seed,
-        run.threads());
+        run.threads(1));
   }
 }

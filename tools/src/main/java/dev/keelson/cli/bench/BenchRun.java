@@ -60,7 +60,7 @@ final class BenchRun {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Default: one for each 25,000 messages a second.")
+      description = "Default: one for each 25,000 messages a second, at the height of a burst.")
   @Nullable Integer threads;
 
   @Option(
@@ -102,8 +102,9 @@ final class BenchRun {
     return Integer.parseInt(parts[which]);
   }
 
-  int threads() {
-    int needed = (int) Math.ceil(rate / shardCount() / MESSAGES_PER_THREAD);
+  /** Enough for this multiple of the rate, unless a number was given. */
+  int threads(double peakFactor) {
+    int needed = (int) Math.ceil(rate * peakFactor / shardCount() / MESSAGES_PER_THREAD);
     return threads != null
         ? Math.max(1, threads)
         : Math.min(needed, Runtime.getRuntime().availableProcessors());

@@ -127,17 +127,51 @@ class ReportTest {
     assertThatThrownBy(() -> rest.plus(rest)).hasMessageContaining("same stream");
   }
 
+  @Test
+  void overloadIsJudgedByTheAnswersInItAndByTheSecondsAfterItsBacklog() {
+    var workload = new Workload(1, 1, 1000, 0, WARMUP, 17, Sizes.USUAL, new Bursts(10, 2, 2));
+    Result result = shard(workload, 0, 0, 1000);
+    int[] answered = {1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1400, 1300, 1500, 1500, 1300};
+    for (int second = 0; second < workload.seconds(); second++) {
+      for (int i = 0; i < (second < answered.length ? answered[second] : 1000); i++) {
+        result.measured().get(second).countAckReceived();
+      }
+    }
+    publish(result, 8, 0, 1000, 900);
+    publish(result, 9, 0, 1000, 900);
+    publish(result, 13, 0, 20, 50);
+
+    assertThat(new ResultReport(result).text())
+        .contains("burst_acked_per_s=1350 burst_worst_second_acked=1300 best_second_acked=1500")
+        .contains("burst_percent_of_best=90 backlog_cleared_s=3 recovered_s=1 ");
+    publish(result, 16, 0, 20, 50);
+    assertThat(new ResultReport(result).text()).contains("recovered_s=inf");
+  }
+
+  @Test
+  void longRunGivesThePercentileOfEachMinute() {
+    var workload = new Workload(1, 1, 10, 0, WARMUP, 180, Sizes.USUAL, Bursts.NONE);
+    Result result = shard(workload, 0, 0, 10);
+    publish(result, 60, 0, 10, 40);
+
+    assertThat(new ResultReport(result).figures()).containsEntry("p99_ms_by_minute", "3,40,3");
+  }
+
   private static Result shard(int stream, int exposure, int rate) {
+    return shard(WORKLOAD, stream, exposure, rate);
+  }
+
+  private static Result shard(Workload workload, int stream, int exposure, int rate) {
     var result =
         new Result(
-            WORKLOAD,
+            workload,
             WATCHES,
             0,
             List.of(new Result.StreamSeen(stream, exposure, 0)),
-            Stream.generate(Second::new).limit(WORKLOAD.totalSeconds()).toList(),
+            Stream.generate(Second::new).limit(workload.totalSeconds()).toList(),
             new Findings(),
             new Result.Cost(0, 0, 0, null));
-    for (int second = 0; second < WORKLOAD.seconds(); second++) {
+    for (int second = 0; second < workload.seconds(); second++) {
       publish(result, second, exposure, rate, 3);
     }
     return result;

@@ -1,5 +1,6 @@
 package dev.keelson.bench.socket;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -26,6 +27,7 @@ class EpollFrameSocketTest implements FrameSocket.Listener {
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
   private final EventLoopGroup loops = Sockets.eventLoops(1);
   private final ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  private Framing framing = Framing.LENGTH_FIRST;
   private @Nullable FrameSocket opened;
 
   EpollFrameSocketTest() throws IOException {}
@@ -80,6 +82,24 @@ class EpollFrameSocketTest implements FrameSocket.Listener {
   }
 
   @Test
+  void httpAnswerMayBeCutAnywhere() throws Exception {
+    framing = Framing.HTTP;
+    open();
+    try (var peer = server.accept()) {
+      peer.setTcpNoDelay(true);
+      assertThat(next()).isEqualTo("connected");
+      String answer = "HTTP/1.1 200 OK\r\ncontent-length: 12\r\na: b\r\n\r\n{\"offset\":7}";
+      byte[] two = answer.repeat(2).getBytes(UTF_8);
+      for (int cut = answer.length(); cut < two.length; cut++) {
+        peer.getOutputStream().write(two, 0, cut);
+        assertThat(next()).isEqualTo(UTF_8.encode(answer));
+        peer.getOutputStream().write(two, cut, two.length - cut);
+        assertThat(next()).isEqualTo(UTF_8.encode(answer));
+      }
+    }
+  }
+
+  @Test
   void refusedConnectionIsReported() throws Exception {
     server.close();
     open();
@@ -92,7 +112,9 @@ class EpollFrameSocketTest implements FrameSocket.Listener {
     return loops
         .submit(
             () ->
-                opened = new EpollFrameSocket(loops.next(), readBuffer, broker, null, 10_000, this))
+                opened =
+                    new EpollFrameSocket(
+                        loops.next(), readBuffer, broker, framing, null, 10_000, this))
         .get();
   }
 

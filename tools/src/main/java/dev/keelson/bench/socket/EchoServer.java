@@ -1,6 +1,5 @@
-package dev.keelson.bench.load;
+package dev.keelson.bench.socket;
 
-import dev.keelson.bench.socket.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
