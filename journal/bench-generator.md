@@ -73,7 +73,8 @@ Producers now go to the least busy thread, with eight reads counted as one publi
 A later profile (async-profiler, 30,000 connections, 120,000 a second, on a machine with other work) had 40% under `sendto`, 6% under
 `recvfrom`, and no Java method above 3%. The one avoidable part was 8.6% in page faults and `fallocate`: ZGC was growing its heap, and
 Netty's default allocator took fresh pages for large fetch answers. A process with more than one thread now starts with 1 GB of heap
-touched, which the collector aims to stay within, and uses the pooled allocator.
+touched, which the collector aims to stay within, and uses the pooled allocator. A second profile had no faults left, but the machine was
+overloaded during it, so the gain in CPU for each message is not measured.
 
 ## The generator's work is not the server's delay
 
