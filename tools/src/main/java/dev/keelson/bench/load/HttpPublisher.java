@@ -2,7 +2,6 @@ package dev.keelson.bench.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.keelson.bench.audit.AckedOffsets;
 import dev.keelson.bench.audit.RecentAcks;
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.Target;
@@ -107,10 +106,12 @@ final class HttpPublisher extends Publisher implements OrderedConnection.Listene
       return;
     }
     int digits = text.lastIndexOf(SAVED_AT) + SAVED_AT.length();
-    long offset =
-        text.startsWith("null", digits)
-            ? AckedOffsets.OFFSET_UNKNOWN
-            : Long.parseLong(text, digits, text.indexOf(',', digits), 10);
+    if (text.startsWith("null", digits)) {
+      // A partition knows the offset of a producer's latest message, and the check needs it.
+      lost("no offset");
+      return;
+    }
+    long offset = Long.parseLong(text, digits, text.indexOf(',', digits), 10);
     measureAck(offset, backlog.pollLong());
     foldNextOffset(offset);
     failures = 0;
