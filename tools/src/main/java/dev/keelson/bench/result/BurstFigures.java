@@ -76,11 +76,16 @@ final class BurstFigures {
     return backlogs[second] < CLEARED_SECONDS * workload.rate();
   }
 
+  /** Each of the first few seconds is quick, and so is the whole time until the next burst. */
   private boolean staysQuick(int second) {
-    return untilNextBurst(second)
-            .limit(QUICK_SECONDS_IN_A_ROW)
-            .filter(i -> slices.get(i).ackMillis(0.99) < QUICK_P99_MILLIS)
-            .count()
-        == QUICK_SECONDS_IN_A_ROW;
+    List<Slice> calm = untilNextBurst(second).mapToObj(slices::get).toList();
+    var whole = new Slice();
+    calm.forEach(whole::add);
+    return calm.stream().takeWhile(BurstFigures::isQuick).count() >= QUICK_SECONDS_IN_A_ROW
+        && isQuick(whole);
+  }
+
+  private static boolean isQuick(Slice slice) {
+    return slice.ackMillis(0.99) < QUICK_P99_MILLIS;
   }
 }

@@ -149,6 +149,18 @@ class ReportTest {
   }
 
   @Test
+  void threeQuickSecondsBeforeARelapseAreNoRecovery() {
+    var workload = new Workload(1, 1, 1000, 0, WARMUP, 17, Sizes.USUAL, new Bursts(10, 2, 2));
+    Result result = shard(workload, 0, 0, 1000);
+    for (int i = 0; i < 17_000; i++) {
+      result.measured().get(i / 1000).countAckReceived();
+    }
+    publish(result, 13, 0, 90, 900);
+
+    assertThat(new ResultReport(result).text()).contains("backlog_cleared_s=0 recovered_s=4 ");
+  }
+
+  @Test
   void longRunGivesThePercentileOfEachMinute() {
     var workload = new Workload(1, 1, 10, 0, WARMUP, 180, Sizes.USUAL, Bursts.NONE);
     Result result = shard(workload, 0, 0, 10);
