@@ -21,7 +21,7 @@ the times are rough:
   service look-ups too, and is right by construction, whatever code is added later.
 - *A training run with Java 25's AOT cache.* Only reasoned about. It would start faster, but any class
   that the training missed is still read from a jar, and those are the classes of rare paths. It also
-  needs the built-in class loader, so choosing memory rules it out.
+  needs the built-in class loader, so choosing memory seemed to rule it out. [Later both were combined](node-quick-start.md).
 - *Load every class of every jar at start.* Only reasoned about: most are never used.
 
 ## What went wrong

@@ -8,7 +8,6 @@ import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /**
  * Warms up the linking of a class's lambdas, pattern switches and record methods. The JVM links
@@ -17,9 +16,10 @@ import java.util.function.BiConsumer;
  * identical one leaves the JVM's method handle forms cached and its linker compiled, which is most
  * of the cost.
  */
-public final class CallSites implements BiConsumer<Class<?>, byte[]> {
-  @Override
-  public void accept(Class<?> type, byte[] code) {
+final class CallSites {
+  private CallSites() {}
+
+  static void warmUp(Class<?> type, byte[] code) {
     try {
       var lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
       for (PoolEntry entry : ClassFile.of().parse(code).constantPool()) {

@@ -9,11 +9,13 @@ import java.io.UncheckedIOException;
 import java.lang.module.ModuleFinder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Brings the parts of the JVM that it would read when first needed into memory, to stay. */
 public final class ResidentJvm {
   private static final int MLOCK_NOW = 0;
   private static final int MLOCK_ONFAULT = 1;
+  private static final int MADV_POPULATE_WRITE = 23;
 
   private ResidentJvm() {}
 
@@ -36,25 +38,32 @@ public final class ResidentJvm {
    * possible: off Linux, or under a low RLIMIT_MEMLOCK.
    */
   public static boolean lock() {
-    var mlock2 = new Libc("mlock2", JAVA_LONG, JAVA_LONG, JAVA_INT);
+    List<String> mappings;
     try {
-      for (String mapping : Files.readAllLines(Path.of("/proc/self/maps"))) {
-        if (mapping.contains(" /") && mapping.contains(" r") && !lock(mlock2, mapping)) {
-          return false;
-        }
-      }
-      return true;
+      mappings = Files.readAllLines(Path.of("/proc/self/maps"));
     } catch (IOException e) {
       return false;
     }
+    // The ahead-of-time cache holds the loops' own classes, so it must not depend on that limit. A
+    // page that is made ready for writing becomes a private copy, which no file backs.
+    var madvise = new Libc("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
+    mappings.stream()
+        .filter(mapping -> mapping.endsWith(".aot"))
+        .forEach(mapping -> call(madvise, mapping, MADV_POPULATE_WRITE));
+
+    var mlock2 = new Libc("mlock2", JAVA_LONG, JAVA_LONG, JAVA_INT);
+    // Of the JDK's image, only the index is used through its mapping.
+    return mappings.stream()
+        .filter(mapping -> mapping.contains(" /") && mapping.contains(" r"))
+        .allMatch(
+            mapping ->
+                call(
+                    mlock2, mapping, mapping.endsWith("/lib/modules") ? MLOCK_ONFAULT : MLOCK_NOW));
   }
 
-  private static boolean lock(Libc mlock2, String mapping) {
+  private static boolean call(Libc function, String mapping, int how) {
     String[] range = mapping.split("[- ]", 3);
     long start = Long.parseUnsignedLong(range[0], 16);
-    long bytes = Long.parseUnsignedLong(range[1], 16) - start;
-    // Of the JDK's image, only the index is used through its mapping.
-    int when = mapping.endsWith("/lib/modules") ? MLOCK_ONFAULT : MLOCK_NOW;
-    return mlock2.call(start, bytes, when) == 0;
+    return function.call(start, Long.parseUnsignedLong(range[1], 16) - start, how) == 0;
   }
 }

@@ -1,6 +1,7 @@
 package dev.keelson.cli;
 
 import dev.keelson.cli.bench.BenchCommand;
+import dev.keelson.cli.train.TrainCommand;
 import dev.keelson.command.RootCommand;
 import dev.keelson.command.ServerCommand;
 import picocli.AutoComplete;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Command;
       UserCommand.class,
       QuotaCommand.class,
       AuditCommand.class,
+      TrainCommand.class,
       VersionCommand.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,

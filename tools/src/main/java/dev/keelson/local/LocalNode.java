@@ -118,6 +118,11 @@ public final class LocalNode {
             "KEELSON_LIB", (_, _) -> launcher.equals(LocalCluster.launcher()) ? ownJars : null);
   }
 
+  /** Sets a variable of the environment for the node's later starts. */
+  public void setVariable(String name, String value) {
+    command.environment().put(name, value);
+  }
+
   /** Starts the node and waits until it listens. It may not yet have reached the others. */
   public void start() {
     launch();

@@ -2,26 +2,32 @@ package dev.keelson.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import dev.keelson.security.SecureCluster;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Watches the system calls of real nodes' loops, from their first cycle, while they do everything
@@ -36,10 +42,14 @@ class LoopTouchesNoFileIT {
   @TempDir Path scratch;
   private final List<Strace> loops = new ArrayList<>();
 
-  @Test
-  void whateverANodeIsAskedToDo() throws Exception {
+  /** With the ahead-of-time cache, which "on" insists on, and as a node that has none. */
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void whateverANodeIsAskedToDo(String cacheMode) throws Exception {
     Strace diskThread;
-    try (var cluster = new SecureCluster(scratch.resolve("secrets"), 3, this::watch)) {
+    String options = ManyThreads.JAVA_OPTIONS + " -XX:AOTMode=" + cacheMode;
+    var plan = LocalCluster.ofNodes(3).environment("KEELSON_JAVA_OPTS", options);
+    try (var cluster = new SecureCluster(scratch.resolve("secrets"), plan, this::watch)) {
       diskThread = new Strace(cluster.nodes().node(1).pid(), "disk-flush", scratch.resolve("disk"));
       cluster.keelson("stream create scans --partitions " + PARTITIONS);
       publishWithEveryCodec(cluster);
@@ -61,6 +71,8 @@ class LoopTouchesNoFileIT {
       watch(third);
       third.awaitReady();
       cluster.keelson("stream delete scans --yes");
+      assertThat(kibOfCacheInItsFile(second))
+          .isEqualTo(cacheMode.equals("on") ? Set.of(0) : Set.of());
       second.stop();
     }
 
@@ -69,6 +81,17 @@ class LoopTouchesNoFileIT {
       assertThat(loop.calls()).anyMatch(call -> call.startsWith("epoll_"));
       assertThat(loop.calls().stream().filter(Strace::touchesAFile).limit(20)).isEmpty();
     }
+  }
+
+  /**
+   * For each mapping of the cache, how much of it a page fault might have to read from the disk.
+   */
+  private static Set<Integer> kibOfCacheInItsFile(LocalNode node) throws IOException {
+    return Pattern.compile("(?s)node\\.aot\nSize: +(\\d+).*?\nAnonymous: +(\\d+)")
+        .matcher(Files.readString(Path.of("/proc/" + node.pid() + "/smaps")))
+        .results()
+        .map(sizes -> Integer.parseInt(sizes.group(1)) - Integer.parseInt(sizes.group(2)))
+        .collect(Collectors.toSet());
   }
 
   private void watch(LocalNode node) throws IOException {

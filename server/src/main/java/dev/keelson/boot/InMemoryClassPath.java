@@ -1,0 +1,85 @@
+package dev.keelson.boot;
+
+import java.io.ByteArrayInputStream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.Field;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Serves classes and resources from memory. The JVM loads a class when a line that needs it first
+ * runs, and the lines that deal with a stalled disk first run when the jars cannot be read.
+ *
+ * <p>Where several jars have a file of the same name, only the first jar's file is served.
+ */
+final class InMemoryClassPath extends URLStreamHandler {
+  private static final String CLASS_SUFFIX = ".class";
+
+  private final Map<String, JarEntries.Entry> entries = new HashMap<>();
+
+  /** The JDK's loader keeps its jars in this field, with those of any {@code -javaagent}. */
+  private final Field jarsOfLoader;
+
+  InMemoryClassPath() throws IOException, ReflectiveOperationException {
+    jarsOfLoader = Class.forName("jdk.internal.loader.BuiltinClassLoader").getDeclaredField("ucp");
+    jarsOfLoader.setAccessible(true);
+    Object jars = jarsOfLoader.get(ClassLoader.getSystemClassLoader());
+    var urls = (URL[]) jarsOfLoader.getType().getMethod("getURLs").invoke(jars);
+    for (String jar : Arrays.stream(urls).map(URL::toString).distinct().toList()) {
+      JarEntries.forEach(Path.of(URI.create(jar)), entries::putIfAbsent);
+    }
+  }
+
+  /**
+   * Makes the JDK's own class loader read from here instead of the jars. A loader of ours would
+   * need none of the JDK's internals, but the ahead-of-time cache links no class for such a loader.
+   */
+  void replaceJars() throws IOException, ReflectiveOperationException {
+    URL[] root = {URL.of(URI.create("memory:/"), this)};
+    jarsOfLoader.set(
+        ClassLoader.getSystemClassLoader(),
+        jarsOfLoader.getType().getConstructor(URL[].class).newInstance((Object) root));
+  }
+
+  /** Initializes the classes whose files match, and shows each, with its code, to {@code then}. */
+  void initialize(Predicate<String> files, BiConsumer<Class<?>, byte[]> then) {
+    for (var entry : entries.entrySet()) {
+      String file = entry.getKey();
+      if (file.endsWith(CLASS_SUFFIX) && files.test(file)) {
+        String name = file.substring(0, file.length() - CLASS_SUFFIX.length()).replace('/', '.');
+        try {
+          then.accept(Class.forName(name), entry.getValue().read());
+        } catch (ClassNotFoundException e) {
+          throw new IllegalStateException(e);
+        }
+      }
+    }
+  }
+
+  @Override
+  protected URLConnection openConnection(URL url) throws IOException {
+    JarEntries.Entry entry = entries.get(URI.create(url.toString()).getPath().substring(1));
+    if (entry == null) {
+      throw new FileNotFoundException(url.toString());
+    }
+    return new URLConnection(url) {
+      @Override
+      public void connect() {}
+
+      @Override
+      public InputStream getInputStream() {
+        return new ByteArrayInputStream(entry.read());
+      }
+    };
+  }
+}
