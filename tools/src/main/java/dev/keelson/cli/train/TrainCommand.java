@@ -65,8 +65,9 @@ public final class TrainCommand implements Callable<Integer> {
   private static void assemble(Path recording, Path cache)
       throws IOException, InterruptedException {
     var command = new ProcessBuilder(LocalCluster.launcher().toString(), "server");
-    String options = "-XX:AOTMode=create -XX:AOTConfiguration=%s -XX:AOTCache=%s";
-    command.environment().put(JAVA_OPTIONS, options.formatted(recording, cache));
+    String options =
+        "-XX:AOTMode=create -XX:AOTConfiguration=%s -XX:AOTCache=%s".formatted(recording, cache);
+    command.environment().put(JAVA_OPTIONS, options);
     Process process = command.redirectErrorStream(true).start();
     String said = process.inputReader().readAllAsString();
     if (process.waitFor() != 0) {

@@ -1,0 +1,65 @@
+# Starting a node sooner
+
+## The problem
+
+With one node of three gone, a crash of another stops every write until that node is back. A restart took about 4 s as
+a stock client saw it. To find out where, two nodes of three were killed and started again, with 30 streams, and the
+JVM logged each class that it loaded. On a 32-core machine with other work:
+
+| seconds after the start | the main thread |
+|---|---|
+| 0 to 0.2 | the launcher (0.03 s), the JVM, and copying the jars into memory |
+| to 0.45 | the command line, in picocli |
+| to 0.95 | opening the store |
+| to 1.2 | waiting for the classes of `java.base`, which another thread loads |
+| to 1.95 | building the core and the listeners |
+| to 3.25 | the 1 s in which [reachable peers may speak](peer-restart-rule.md), and the elections |
+
+The wait for peers is a safety rule, and stays. Before it, the main thread loaded 4,000 classes at an even pace, with no one slow step.
+
+## Options
+
+The first three rows are single runs on that busy machine.
+
+| | seconds until listening | CPU-seconds until a publish is saved |
+|---|---|---|
+| as it was | 1.84 | 16.8 |
+| the JDK's ahead-of-time cache, with Keelson's own class loader (and a log of the classes) | 2.17 | 18.3 |
+| the cache, with the JDK's loader reading the jars, and no warming of call sites | 0.78 | 5.6 |
+
+The cache links classes only for the JDK's loader, and that loader [reads jars on the loop](node-no-file-on-the-loop.md) for any
+class that the training missed. So the JDK's loader now stays, and `InMemoryClassPath` replaces its list of jars with the copy in memory.
+That sets one private field of the JDK. If a later JDK renames the field, a node fails at its start, and not in a stall.
+
+Loading classes on more threads was only reasoned about. It would have helped least on small machines.
+
+## The result
+
+Medians of four alternating restarts, with the machine otherwise idle. The publishes went over HTTP, and were repeated every 10 ms.
+
+| | listening, s | all 30 streams have saved a publish, s | CPU-seconds until then | resident, MiB |
+|---|---|---|---|---|
+| before | 1.70 | 3.09 | 15.2 | 499 |
+| with the cache | 0.91 | 2.26 | 11.6 | 498 |
+| now, without a cache | 1.75 | 3.12 | 15.8 | 508 |
+
+So the JVM's part is nearly halved, and the whole is not: the wait for peers and the elections still take 1.3 s. Most of the CPU time that
+is left is probably the [warming of call sites](node-first-hand-off.md), on a thread that nothing waits for. In one run with stock Java clients, in which
+the nodes were down for a second before they were started, the longest wait was 5.1 s, of which 4.1 s came after the nodes were started.
+
+## What it costs
+
+- A build takes 10 to 20 s longer, and holds 90 MB more.
+- A cache fits one build of Java, and jars with the same times. So neither the release archive nor the image can bring one, and an operator runs `keelson train`.
+- The JVM maps the cache from its file, and a container may not lock so much. A node therefore turns every page of it into a private copy, which needs
+  Linux 5.14. `LoopTouchesNoFileIT` checks that, and runs with the cache and without it.
+
+## What went wrong
+
+At first all three nodes of the training recorded under one file name, since only the node that stops writes a recording.
+Most trainings then left an empty file: each JVM replaces that file when it starts.
+
+## Not tried
+
+The cache can also hold the compiler's profiles, and they are turned off. A node's compiled code [makes no bets](node-first-hand-off.md),
+so nothing would discard code that was shaped by a training of three publishes. Useful profiles need a real load in every build.
