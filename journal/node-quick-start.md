@@ -45,7 +45,8 @@ Medians of four alternating restarts, with the machine otherwise idle. The publi
 
 So the JVM's part is nearly halved, and the whole is not: the wait for peers and the elections still take 1.3 s. Most of the CPU time that
 is left is probably the [warming of call sites](node-first-hand-off.md), on a thread that nothing waits for. In one run with stock Java clients, in which
-the nodes were down for a second before they were started, the longest wait was 5.1 s, of which 4.1 s came after the nodes were started.
+the nodes were down for a second before they were started, the longest wait was 5.1 s, of which 4.1 s came after the nodes were started. Their logs had them leading about 1.5 s
+before the clients were answered. The clients' back-offs, of up to a second each, are the likely cause, but no client log was read.
 
 ## What it costs
 
