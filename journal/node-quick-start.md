@@ -50,7 +50,7 @@ before the clients were answered. The clients' back-offs, of up to a second each
 
 ## What it costs
 
-- A build takes 10 to 20 s longer, and holds 90 MB more.
+- A build takes 10 to 20 s longer (57 s on one core of a busy machine), and holds 90 MB more.
 - A cache fits one build of Java, and jars with the same times. So neither the release archive nor the image can bring one, and an operator runs `keelson train`.
 - The JVM maps the cache from its file, and a container may not lock so much. A node therefore turns every page of it into a private copy, which needs
   Linux 5.14. `LoopTouchesNoFileIT` checks that, and runs with the cache and without it.
@@ -59,6 +59,11 @@ before the clients were answered. The clients' back-offs, of up to a second each
 
 At first all three nodes of the training recorded under one file name, since only the node that stops writes a recording.
 Most trainings then left an empty file: each JVM replaces that file when it starts.
+
+The JVM was trusted to refuse a cache that does not fit, and in two cases it does not. Both are known from reports, and neither was reproduced here.
+Early releases of Java 25 do not notice that a jar has changed (JDK-8377932), so an upgraded node would run a mixture of two releases: the launcher now
+compares the times itself. And the cache held 909 pieces of machine code, which crash a processor that lacks the training machine's instructions:
+they are now left out. The table above was measured with them.
 
 ## Not tried
 

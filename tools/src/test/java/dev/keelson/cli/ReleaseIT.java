@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,7 +22,16 @@ class ReleaseIT {
     Ran.program("", "tar", "-xzf", archive, "-C", folder.toString(), "--strip-components=1")
         .output();
 
-    var command = new ProcessBuilder(folder.resolve("bin/keelson").toString(), "dev", "--nodes=1");
+    // As if the archive had been unpacked over an installation that had a cache.
+    Path staleCache = Files.createFile(folder.resolve("lib/node.aot"));
+    String launcher = folder.resolve("bin/keelson").toString();
+    String help = "env -u KEELSON_LIB %s server --help 2>&1".formatted(launcher);
+    assertThat(Ran.program("", "sh", "-c", help).output())
+        .contains("is of other jars")
+        .doesNotContain("[aot");
+    Files.delete(staleCache);
+
+    var command = new ProcessBuilder(launcher, "dev", "--nodes=1");
     command.directory(folder.toFile()).redirectErrorStream(true);
     command.environment().remove("KEELSON_LIB");
     command.environment().put("KEELSON_JAVA_OPTS", "--limit-modules " + RUNTIME_MODULES);

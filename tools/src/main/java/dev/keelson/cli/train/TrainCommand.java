@@ -34,6 +34,8 @@ public final class TrainCommand implements Callable<Integer> {
     try {
       record(recording);
       assemble(recording, unfinished);
+      Path jar = cache.resolveSibling("keelson-server.jar");
+      Files.setLastModifiedTime(unfinished, Files.getLastModifiedTime(jar));
       Files.move(unfinished, cache, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(recording);
