@@ -36,7 +36,9 @@ class BadDiskTest {
 
   @Test
   void damagedIndexesAreRebuiltWithNoHelp() {
-    SimNode leader = readsBackAfter(Kind.INDEX, (disk, file) -> disk.flipBit(file, 3));
+    int firstSlotInUse = 7 * 36;
+    SimNode leader =
+        readsBackAfter(Kind.INDEX, (disk, file) -> disk.flipBit(file, firstSlotInUse + 3));
 
     assertThat(leader.events()).noneMatch(event -> event.kind() == NodeEvent.Kind.REPAIRED);
   }

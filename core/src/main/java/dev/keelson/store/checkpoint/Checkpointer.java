@@ -8,18 +8,11 @@ import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.segment.Segment;
-import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.wal.Wal;
 import dev.keelson.store.wal.WalFrame;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.SequencedMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -30,16 +23,11 @@ import java.util.function.Consumer;
  *
  * <p>It belongs to the control loop, and each shard does its part in a {@link ShardCheckpoint}.
  */
-public final class Checkpointer {
+public final class Checkpointer implements SegmentSyncer.Pace {
   private static final int FLUSHES_BETWEEN_CHECKPOINTS = 30;
 
   /** A crash forgets the time in service since the last checkpoint, which delays retention. */
   private static final long MAX_IDLE_NANOS = Nanos.seconds(3_600);
-
-  /** A segment is synced early once it has this much waiting, so that no single sync is long. */
-  private static final int UNSYNCED_CHUNKS = 4;
-
-  private static final int MAX_EARLY_SYNCS = 2;
 
   /**
    * Segments are written back at this multiple of the write-ahead log's rate: just fast enough for
@@ -75,13 +63,12 @@ public final class Checkpointer {
    */
   private record Pending(
       long position,
-      long costBytes,
+      long draftBytes,
       WalFrame.Place replayFrom,
-      Queue<Segment> discarded,
+      List<Segment> discarded,
       List<Runnable> waiters) {}
 
   private final Loop loop;
-  private final Disk disk;
   private final StoreSettings settings;
   private final DiskWorkers workers;
   private final Wal wal;
@@ -89,19 +76,17 @@ public final class Checkpointer {
   private final List<ShardCheckpoint> shards;
   private final FreeSpace space;
   private final CheckpointFiles files;
-  private final SegmentFiles segmentFiles;
-  private final Map<String, Long> unsyncedFrom = new LinkedHashMap<>();
-
-  /** The segments that the running checkpoint has yet to sync, and from which byte. */
-  private final SequencedMap<String, Long> awaitedFrom = new LinkedHashMap<>();
-
-  private final Set<String> syncingEarly = new HashSet<>();
+  private final SegmentSyncer syncer;
   private final List<Runnable> waiters = new ArrayList<>();
-  private boolean running;
-  private long cutPosition;
   private long cutNanos;
-  private long earlierCutPosition;
-  private long earlierCutNanos;
+
+  // The maintenance thread reads these for its pace.
+  private volatile boolean running;
+  private volatile boolean isAwaited;
+  private volatile long cutPosition;
+  private volatile long earlierCutPosition;
+  private volatile long earlierCutNanos;
+
   private volatile long committedPosition;
   private long dueNanos;
   private volatile long distanceBytes;
@@ -124,7 +109,6 @@ public final class Checkpointer {
       FreeSpace space,
       CheckpointFiles files) {
     this.loop = loop;
-    this.disk = disk;
     this.settings = settings;
     this.workers = workers;
     this.wal = wal;
@@ -135,7 +119,7 @@ public final class Checkpointer {
             .toList();
     this.space = space;
     this.files = files;
-    this.segmentFiles = new SegmentFiles(disk, settings);
+    this.syncer = new SegmentSyncer(disk, settings, workers, this);
     this.cutPosition = wal.end();
     this.cutNanos = loop.nanos();
     this.earlierCutPosition = cutPosition;
@@ -177,50 +161,34 @@ public final class Checkpointer {
 
   public void request(Runnable whenDurable) {
     waiters.add(whenDurable);
+    isAwaited = true;
   }
 
-  /**
-   * Records that {@code bytes} were appended to a segment, and syncs it early if much is waiting.
-   * The maintenance thread keeps its order, so an early sync is over before any later checkpoint is
-   * committed.
-   */
-  public void written(Segment segment, long bytes) {
-    String name = segment.fileName();
-    long from = unsyncedFrom.computeIfAbsent(name, _ -> segment.bytes() - bytes);
-    long limit =
-        Math.min((long) UNSYNCED_CHUNKS * settings.chunkBytes(), settings.segmentBytes() / 2);
-    if (segment.bytes() - from >= limit
-        && syncingEarly.size() < MAX_EARLY_SYNCS
-        && syncingEarly.add(name)) {
-      unsyncedFrom.remove(name);
-      syncPaced(name, from, () -> syncingEarly.remove(name));
-    }
+  /** Records what a flush has written, for the next checkpoint to sync. */
+  public void written(List<Segment.Growth> growths) {
+    syncer.written(growths);
   }
 
-  /**
-   * A sync also sends what the segment has gained since it was asked for. Later syncs start beyond
-   * that, or they would spend their pace on bytes that are on the device already.
-   */
-  private void syncPaced(String name, long from, Runnable then) {
-    long bytesPerSecond = paceBytesPerSecond();
-    workers.maintenance.call(
-        () -> disk.syncPaced(name, from, bytesPerSecond),
-        sentBytes -> {
-          unsyncedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
-          awaitedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
-          then.run();
-        });
+  /** How much the log grows from one checkpoint to the next, while it grows quickly. */
+  public long distanceBytes() {
+    return distanceBytes;
   }
 
   /**
    * The pace for syncing segments: a little above the rate at which the write-ahead log has grown
    * since the last checkpoint but one. It rises while a checkpoint keeps the next one waiting.
    */
-  private long paceBytesPerSecond() {
+  @Override
+  public long bytesPerSecond() {
     double seconds = Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
     double lateness = running ? Math.max(1, (wal.end() - cutPosition) / (double) distanceBytes) : 1;
     long pace = (long) (TIMES_LOG_RATE * lateness * (wal.end() - earlierCutPosition) / seconds);
     return isFallingBehind() ? Disk.UNPACED : Math.max(SLOWEST_BYTES_PER_SECOND, pace);
+  }
+
+  @Override
+  public boolean isHurried() {
+    return isAwaited || isFallingBehind();
   }
 
   private boolean isFallingBehind() {
@@ -306,11 +274,11 @@ public final class Checkpointer {
                   parts.add(part);
                   if (parts.size() == shards.size()) {
                     Checkpoint checkpoint = checkpointOf(incarnation, replayFrom, notes, parts);
-                    draft(
-                        checkpoint,
-                        takePending(checkpoint, draftBytes, parts, served),
-                        resume,
-                        whenOver);
+                    List<Segment> discarded =
+                        parts.stream().flatMap(each -> each.discarded().stream()).toList();
+                    var pending =
+                        new Pending(cutPosition, draftBytes, replayFrom, discarded, served);
+                    draft(checkpoint, pending, resume, whenOver);
                   }
                 });
     earlierCutPosition = cutPosition;
@@ -337,22 +305,6 @@ public final class Checkpointer {
         parts.stream().flatMap(part -> part.logs().stream()).toList());
   }
 
-  private Pending takePending(
-      Checkpoint checkpoint,
-      long draftBytes,
-      List<ShardCheckpoint.Part> parts,
-      List<Runnable> served) {
-    var discarded = new ArrayDeque<Segment>();
-    parts.forEach(part -> discarded.addAll(part.discarded()));
-    discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
-    long costBytes =
-        draftBytes + (long) unsyncedFrom.size() * settings.chunkBytes() / SYNCS_PER_CHUNK;
-    awaitedFrom.putAll(unsyncedFrom);
-    unsyncedFrom.clear();
-    return new Pending(
-        checkpoint.position(), costBytes, checkpoint.replayFrom(), discarded, served);
-  }
-
   private void draft(Checkpoint checkpoint, Pending pending, Runnable resume, Runnable whenOver) {
     workers
         .flush
@@ -360,41 +312,28 @@ public final class Checkpointer {
         .run(
             () -> files.writeDraft(checkpoint),
             () -> {
-              syncSegments(pending, whenOver);
+              syncer.syncAllBut(
+                  pending.discarded(),
+                  synced -> loop.execute(() -> commit(pending, synced, whenOver)));
               resume.run();
             });
   }
 
-  /**
-   * Syncs the checkpoint's segments, and then commits it. They go one at a time and paced, so that
-   * the write-ahead log's syncs are hardly delayed, unless the checkpoint is late or a caller waits
-   * for it.
-   */
-  private void syncSegments(Pending pending, Runnable whenOver) {
-    if (awaitedFrom.isEmpty()) {
-      wal.whenDurable(
-          () -> workers.maintenance.run(files::commit, () -> finish(pending, whenOver)));
-      return;
-    }
-    boolean hurried = isFallingBehind() || !waiters.isEmpty() || !pending.waiters().isEmpty();
-    Runnable next = () -> syncSegments(pending, whenOver);
-    if (hurried) {
-      List<String> names = awaitedFrom.keySet().stream().limit(Disk.MAX_SYNCS_TOGETHER).toList();
-      names.forEach(awaitedFrom::remove);
-      workers.maintenance.run(() -> disk.syncTogether(names), next);
-    } else {
-      Map.Entry<String, Long> first = awaitedFrom.pollFirstEntry();
-      syncPaced(first.getKey(), first.getValue(), next);
-    }
+  private void commit(Pending pending, int syncedSegments, Runnable whenOver) {
+    long costBytes =
+        pending.draftBytes() + (long) syncedSegments * settings.chunkBytes() / SYNCS_PER_CHUNK;
+    wal.whenDurable(
+        () -> workers.maintenance.run(files::commit, () -> finish(pending, costBytes, whenOver)));
   }
 
-  private void finish(Pending pending, Runnable whenOver) {
+  private void finish(Pending pending, long costBytes, Runnable whenOver) {
+    isAwaited = !waiters.isEmpty();
     running = false;
     long lastDistanceBytes = pending.position() - committedPosition;
     committedPosition = pending.position();
     distanceBytes =
         Math.clamp(
-            DISTANCE_PER_COST * pending.costBytes(),
+            DISTANCE_PER_COST * costBytes,
             settings.checkpointBytes(),
             MAX_DISTANCE_FACTOR * settings.checkpointBytes());
     longestDistanceBytes =
@@ -403,15 +342,8 @@ public final class Checkpointer {
         .recycleBefore(
             pending.replayFrom().file(),
             space.isFull() ? settings.checkpointBytes() : longestDistanceBytes * 3 / 2);
-    delete(pending.discarded());
+    syncer.delete(pending.discarded().iterator());
     pending.waiters().forEach(Runnable::run);
     whenOver.run();
-  }
-
-  private void delete(Queue<Segment> segments) {
-    Segment segment = segments.poll();
-    if (segment != null) {
-      workers.maintenance.run(() -> segmentFiles.delete(segment), () -> delete(segments));
-    }
   }
 }

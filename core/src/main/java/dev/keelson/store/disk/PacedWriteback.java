@@ -45,7 +45,12 @@ final class PacedWriteback {
    * descriptor that was open by then, so {@code file} is the one that must be synced.
    */
   long send(Path path, Disk.File file, long fromBytes, long bytesPerSecond) throws IOException {
-
+    long size = file.size();
+    if (size - fromBytes <= PIECE_BYTES) {
+      // The sync itself sends a single piece.
+      awaitPace(Math.max(0, size - fromBytes), bytesPerSecond);
+      return size;
+    }
     long beganNanos = System.nanoTime();
     long at = fromBytes;
     try (var arena = Arena.ofConfined()) {

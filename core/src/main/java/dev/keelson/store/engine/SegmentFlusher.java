@@ -29,7 +29,6 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   private final Wal wal;
   private final Checkpointer checkpointer;
   private final FreeSpace space;
-  private final long flushBytes;
 
   /** Each is made and used by one flush thread alone. */
   private final @Nullable ByteBuffer[] buffers = new ByteBuffer[DiskWorkers.FLUSH_THREADS];
@@ -59,7 +58,6 @@ final class SegmentFlusher implements ShardFlusher.Pace {
     this.wal = wal;
     this.space = space;
     this.checkpointer = checkpointer;
-    this.flushBytes = Math.min(settings.memoryBytes() / 8, settings.checkpointBytes());
     this.flushedPosition = wal.end();
     var files = new SegmentFiles(disk, settings);
     this.shards =
@@ -124,11 +122,19 @@ final class SegmentFlusher implements ShardFlusher.Pace {
     flush();
   }
 
+  /**
+   * How much starts a flush. A flush opens and writes a file for each log, so the more logs there
+   * are the less often it should come. The distance between checkpoints grows for the same reason.
+   */
+  private long flushBytes() {
+    return Math.min(settings.memoryBytes() / 8, checkpointer.distanceBytes());
+  }
+
   private void flushIfNeeded() {
-    if (wal.durable().position() - flushedPosition >= flushBytes || checkpointer.isUrgent()) {
+    if (wal.durable().position() - flushedPosition >= flushBytes() || checkpointer.isUrgent()) {
       flush();
     }
-    wal.reportPromptlyAt(running ? Long.MAX_VALUE : flushedPosition + flushBytes);
+    wal.reportPromptlyAt(running ? Long.MAX_VALUE : flushedPosition + flushBytes());
   }
 
   private void flush() {
@@ -155,7 +161,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
 
   /** How much is durable and not yet flushed, in units of the amount that starts a flush. */
   private double backlog() {
-    return (wal.durable().position() - flushedPosition) / (double) flushBytes;
+    return (wal.durable().position() - flushedPosition) / (double) flushBytes();
   }
 
   @Override
@@ -170,9 +176,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   }
 
   private void onFlushed(List<ShardFlusher.Result> results) {
-    for (ShardFlusher.Result result : results) {
-      result.written().forEach(each -> checkpointer.written(each.segment(), each.bytes()));
-    }
+    checkpointer.written(results.stream().flatMap(each -> each.written().stream()).toList());
     if (results.stream().allMatch(ShardFlusher.Result::isComplete)) {
       release();
     } else {
@@ -192,7 +196,8 @@ final class SegmentFlusher implements ShardFlusher.Pace {
    */
   private void release() {
     long capacity = settings.memoryBytes();
-    long keptBytes = Math.clamp(targetPosition - flushedPosition, capacity / 16, capacity / 4);
+    long flushedBytes = Math.min(targetPosition - flushedPosition, settings.checkpointBytes());
+    long keptBytes = Math.clamp(flushedBytes, capacity / 16, capacity / 4);
     releaseAllBut(
         keptBytes,
         () -> {

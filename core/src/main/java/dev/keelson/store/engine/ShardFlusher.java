@@ -42,11 +42,8 @@ final class ShardFlusher {
     int threads();
   }
 
-  /** A segment as it now is, and how much it has gained. */
-  record Written(Segment segment, long bytes) {}
-
   /** {@code isComplete} unless the disk had no room for some of the entries. */
-  record Result(List<Written> written, boolean isComplete) {}
+  record Result(List<Segment.Growth> written, boolean isComplete) {}
 
   /** Entries of one log on their way to the end of {@code segment}. */
   private record Write(
@@ -113,7 +110,7 @@ final class ShardFlusher {
     private final long limitPosition;
     private final Consumer<Result> done;
     private final Deque<DiskLog> left = new ArrayDeque<>(contents.logs());
-    private final List<Written> written = new ArrayList<>();
+    private final List<Segment.Growth> written = new ArrayList<>();
 
     Flush(long targetPosition, long limitPosition, Consumer<Result> done) {
       this.targetPosition = targetPosition;
@@ -179,7 +176,7 @@ final class ShardFlusher {
         Segment segment = grown.get(i);
         if (write.log().state() == write.state()) {
           write.state().flushed(segment);
-          written.add(new Written(segment, segment.bytes() - write.segment().bytes()));
+          written.add(new Segment.Growth(segment, write.segment().bytes()));
         } else {
           contents.discard(List.of(segment));
         }

@@ -44,6 +44,9 @@ public record Segment(
     }
   }
 
+  /** A segment as a write has left it, and the length that it had before. */
+  public record Growth(Segment segment, long fromBytes) {}
+
   public static boolean isFileName(String name) {
     return NAME.matcher(name).matches();
   }

@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  * A segment's sparse index, for one job on a disk thread. Slot k holds the point before the entry
  * that covers byte (k + 1) × stride, so whoever passes over an entry can write its slots. The file
  * is only a hint, and is never synced: a bad slot makes a search start earlier, until it is
- * rebuilt.
+ * rebuilt. The first few slots are left empty, so a small segment has no such file.
  */
 final class SegmentIndex {
   private static final int POINT_BYTES = 32;
   private static final int SLOT_BYTES = POINT_BYTES + Integer.BYTES;
+
+  /** What lies before this slot is a single read, which costs less than keeping a second file. */
+  private static final int FIRST_SLOT = 7;
 
   private final Disk disk;
   private final Segment segment;
@@ -42,14 +45,14 @@ final class SegmentIndex {
   Point seek(Predicate<Point> early) {
     Point[] best = {segment.start()};
     int slots = (int) ((segment.bytes() - 1) / strideBytes);
-    if (slots <= 0) {
+    if (slots <= FIRST_SLOT) {
       return best[0];
     }
     try (Disk.File file = disk.open(segment.indexName())) {
       BinarySearch.last(
           slots,
           slot -> {
-            if ((slot + 1L) * strideBytes < segment.start().position()) {
+            if (slot < FIRST_SLOT || (slot + 1L) * strideBytes < segment.start().position()) {
               return true;
             }
             Point point = read(file, slot);
@@ -76,7 +79,7 @@ final class SegmentIndex {
    * in order, with no gaps.
    */
   void pass(Point before, Point after) {
-    long multiple = Math.max(1, Math.ceilDiv(before.position(), strideBytes));
+    long multiple = Math.max(FIRST_SLOT + 1, Math.ceilDiv(before.position(), strideBytes));
     if (passed.isEmpty()) {
       firstPassedSlot = multiple - 1;
     }

@@ -60,6 +60,7 @@ public final class SimDisk implements Disk {
   private long callsUntilInterrupt = -1;
   private long segmentSyncNanos;
   private long filesMade;
+  private long opensForWriting;
   private long mounts = 1;
 
   /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
@@ -128,6 +129,10 @@ public final class SimDisk implements Disk {
   /** A write that would take the files beyond this size stops there, and fails. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
+  }
+
+  public long opensForWriting() {
+    return opensForWriting;
   }
 
   public long usedBytes() {
@@ -297,6 +302,7 @@ public final class SimDisk implements Disk {
 
   @Override
   public File openOrCreate(String name) {
+    opensForWriting++;
     if (!visible.containsKey(name)) {
       SimFile created = new SimFile(++filesMade);
       folder.change(call(), files -> files.put(name, created));

@@ -5,8 +5,10 @@ import static dev.keelson.store.engine.StoreRig.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.checkpoint.FolderFingerprint;
+import dev.keelson.store.disk.SimDisk.Kind;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +29,20 @@ class BusyStoreTest {
     long checkpoints = Collections.max(FolderFingerprint.numbers(rig.disk.list()));
     assertThat(rig.store.appendedPosition() / checkpoints)
         .isGreaterThan(4 * rig.settings.checkpointBytes());
+  }
+
+  @Test
+  void storeWithMuchMemoryFlushesManyLogsSeldom() {
+    StoreRig rig = new StoreRig(1);
+    rig.settings =
+        new StoreSettings(
+            1, 4 << 20, 4 << 10, 1 << 20, 1 << 20, 4 << 10, 32 << 10, 0, Nanos.seconds(60));
+    rig.cutPowerAndStart();
+
+    fill(rig);
+
+    assertThat(rig.disk.opensForWriting()).isLessThan(LOGS * ENTRIES / 4);
+    assertThat(rig.disk.files(Kind.INDEX)).as("the indexes of small segments").isEmpty();
   }
 
   @Test
