@@ -141,8 +141,11 @@ final class StoreRecovery {
     if (trial.damage() != null || trial.end() < checkpoint.position()) {
       quarantine.damageFound();
     }
-    discardStraySegments();
-
+    // The log may refer to segments that are newer than the checkpoint, so those stay for now.
+    for (String name : foundFiles) {
+      Segment segment = Segment.named(name);
+      nextSerial = segment == null ? nextSerial : Math.max(nextSerial, segment.serial() + 1);
+    }
     WalReader reader = readerAfter(checkpoint);
     reader.read(walFiles, this::replayFrame);
     nextWalFile = Math.max(nextWalFile, reader.highestFile() + 1);
@@ -177,7 +180,11 @@ final class StoreRecovery {
 
   private WalReader readerAfter(Checkpoint checkpoint) {
     return new WalReader(
-        disk, checkpoint.salt(), checkpoint.walFileBytes(), checkpoint.replayFrom());
+        disk,
+        checkpoint.salt(),
+        checkpoint.walFileBytes(),
+        checkpoint.replayFrom(),
+        checkpoint.position());
   }
 
   private void drawIncarnation() {

@@ -40,6 +40,7 @@ public final class LogState {
 
   private final List<Segment> segments;
   private final Terms terms;
+  private final DirectRuns directRuns = new DirectRuns();
   private long generation;
   private Tail tail;
   private Base base;
@@ -116,6 +117,10 @@ public final class LogState {
 
   public Snapshot snapshot() {
     return snapshot;
+  }
+
+  public DirectRuns directRuns() {
+    return directRuns;
   }
 
   public Tail tail() {
@@ -339,6 +344,7 @@ public final class LogState {
         unflushedBytes -= Segment.RECORD_HEADER_BYTES + tail.length(dropped);
       }
       tail.dropAfter(index);
+      directRuns.dropAfter(index);
       terms.dropAfter(index);
     }
   }
