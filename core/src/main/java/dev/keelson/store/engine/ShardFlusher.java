@@ -47,13 +47,7 @@ final class ShardFlusher {
 
   /** Entries of one log on their way to the end of {@code segment}. */
   private record Write(
-      DiskLog log,
-      LogState state,
-      Segment segment,
-      Bodies bodies,
-      long bytes,
-      boolean hasMore,
-      boolean isDirect) {
+      DiskLog log, LogState state, Segment segment, Bodies bodies, long bytes, boolean hasMore) {
     /** The segment and its index may each begin a block. */
     long diskBytes() {
       return bytes + 2 * FreeSpace.BLOCK_BYTES;
@@ -159,18 +153,9 @@ final class ShardFlusher {
         if (first > last || tail.position(first) >= limitPosition) {
           continue;
         }
-        Segment run = state.directRuns().from(first);
-        boolean isDirect = run != null && run.firstIndex() <= first;
-        long flushable = last;
-        if (run != null) {
-          last = Math.min(last, isDirect ? run.lastIndex() : run.firstIndex() - 1);
-        }
-        Segment segment = run != null && isDirect ? segmentOf(state, run) : segmentFor(log);
+        Segment segment = segmentFor(log);
         long room =
-            isDirect
-                ? Long.MAX_VALUE
-                : log.retention()
-                    .roomIn(segment, settings.segmentBytes(), contents.serviceMillis());
+            log.retention().roomIn(segment, settings.segmentBytes(), contents.serviceMillis());
         long limit = Math.min(budgetBytes, room);
         long next = first;
         long bytes = 0;
@@ -179,8 +164,8 @@ final class ShardFlusher {
         } while (bytes < limit && next <= last && tail.position(next) < limitPosition);
         budgetBytes -= bytes;
         Bodies bodies = tail.bodies(first, next - 1, memory.view());
-        boolean hasMore = next <= flushable && tail.position(next) < targetPosition;
-        writes.add(new Write(log, state, segment, bodies, bytes, hasMore, isDirect));
+        boolean hasMore = next <= last && tail.position(next) < targetPosition;
+        writes.add(new Write(log, state, segment, bodies, bytes, hasMore));
       }
       return writes;
     }
@@ -191,11 +176,7 @@ final class ShardFlusher {
         Segment segment = grown.get(i);
         if (write.log().state() == write.state()) {
           write.state().flushed(segment);
-          if (write.isDirect()) {
-            write.state().seal();
-          } else {
-            written.add(new Segment.Growth(segment, write.segment().bytes()));
-          }
+          written.add(new Segment.Growth(segment, write.segment().bytes()));
         } else {
           contents.discard(List.of(segment));
         }
@@ -218,18 +199,9 @@ final class ShardFlusher {
       throws IOException {
     List<Segment> grown = new ArrayList<>(writes.size());
     for (Write write : writes) {
-      grown.add(
-          write.isDirect()
-              ? files.pass(write.segment(), write.bodies(), buffer, nowMillis)
-              : files.append(write.segment(), write.bodies(), buffer, nowMillis));
+      grown.add(files.append(write.segment(), write.bodies(), buffer, nowMillis));
     }
     return grown;
-  }
-
-  private static Segment segmentOf(LogState state, Segment run) {
-    return state.isLast(run)
-        ? state.segments().getLast()
-        : state.nextSegment(run.serial(), run.createdMillis());
   }
 
   private Segment segmentFor(DiskLog log) {

@@ -141,11 +141,8 @@ final class StoreRecovery {
     if (trial.damage() != null || trial.end() < checkpoint.position()) {
       quarantine.damageFound();
     }
-    // The log may refer to segments that are newer than the checkpoint, so those stay for now.
-    for (String name : foundFiles) {
-      Segment segment = Segment.named(name);
-      nextSerial = segment == null ? nextSerial : Math.max(nextSerial, segment.serial() + 1);
-    }
+    discardStraySegments();
+
     WalReader reader = readerAfter(checkpoint);
     reader.read(walFiles, this::replayFrame);
     nextWalFile = Math.max(nextWalFile, reader.highestFile() + 1);
@@ -180,11 +177,7 @@ final class StoreRecovery {
 
   private WalReader readerAfter(Checkpoint checkpoint) {
     return new WalReader(
-        disk,
-        checkpoint.salt(),
-        checkpoint.walFileBytes(),
-        checkpoint.replayFrom(),
-        checkpoint.position());
+        disk, checkpoint.salt(), checkpoint.walFileBytes(), checkpoint.replayFrom());
   }
 
   private void drawIncarnation() {

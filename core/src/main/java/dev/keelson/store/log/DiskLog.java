@@ -296,25 +296,9 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     if (entry.index() != state.lastIndex() + 1 || entry.records() < 0) {
       throw new IllegalArgumentException("cannot append " + entry + " to " + state);
     }
-    long position =
-        EntryBody.length(entry) >= DirectRuns.MIN_BYTES
-            ? appendDirectly(entry)
-            : wal.append(state.id(), state.commitIndex(), entry, state.endOffset(), null);
+    long position = wal.append(state.id(), state.commitIndex(), entry, state.endOffset());
     state.append(entry.term(), entry.records(), position, EntryBody.length(entry), null);
     track(position);
-  }
-
-  private long appendDirectly(Entry entry) {
-    long nowMillis = contents.serviceMillis();
-    Segment run = state.directRuns().openAt(entry.index());
-    if (run == null || retention.roomIn(run, 128 << 20, nowMillis) <= 0) {
-      var start = new Segment.Point(0, entry.index(), state.endOffset(), Long.MIN_VALUE);
-      run =
-          new Segment(state.id(), contents.takeSegmentSerial(), start, start, nowMillis, nowMillis);
-    }
-    long bytes = run.bytes() + Segment.RECORD_HEADER_BYTES + EntryBody.length(entry);
-    state.directRuns().grown(run.endingAt(new Segment.Point(bytes, entry.index() + 1, 0, 0), 0));
-    return wal.append(state.id(), state.commitIndex(), entry, state.endOffset(), run);
   }
 
   @Override

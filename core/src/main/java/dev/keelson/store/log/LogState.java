@@ -40,7 +40,6 @@ public final class LogState {
 
   private final List<Segment> segments;
   private final Terms terms;
-  private final DirectRuns directRuns = new DirectRuns();
   private long generation;
   private Tail tail;
   private Base base;
@@ -117,10 +116,6 @@ public final class LogState {
 
   public Snapshot snapshot() {
     return snapshot;
-  }
-
-  public DirectRuns directRuns() {
-    return directRuns;
   }
 
   public Tail tail() {
@@ -344,7 +339,6 @@ public final class LogState {
         unflushedBytes -= Segment.RECORD_HEADER_BYTES + tail.length(dropped);
       }
       tail.dropAfter(index);
-      directRuns.dropAfter(index);
       terms.dropAfter(index);
     }
   }

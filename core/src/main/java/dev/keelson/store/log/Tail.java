@@ -120,16 +120,6 @@ public final class Tail {
       }
 
       @Override
-      public void copyHeader(int i, ByteBuffer into) {
-        if (i < onHeap.size()) {
-          into.put(onHeap.get(i), 0, EntryBody.HEADER_BYTES);
-        } else {
-          Objects.requireNonNull(view)
-              .copy(fields[FIELDS * i + POSITION], EntryBody.HEADER_BYTES, into);
-        }
-      }
-
-      @Override
       public void copy(int i, ByteBuffer into) {
         if (i < onHeap.size()) {
           into.put(onHeap.get(i));

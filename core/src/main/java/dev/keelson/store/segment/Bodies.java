@@ -17,13 +17,6 @@ public interface Bodies {
   /** Puts body number {@code i} at the position of {@code into}, and advances that. */
   void copy(int i, ByteBuffer into);
 
-  /** As {@link #copy}, for the body's header alone. */
-  default void copyHeader(int i, ByteBuffer into) {
-    var whole = ByteBuffer.allocate(length(i));
-    copy(i, whole);
-    into.put(whole.flip().limit(EntryBody.HEADER_BYTES));
-  }
-
   static Bodies of(List<ByteBuffer> bodies) {
     return new Bodies() {
       @Override

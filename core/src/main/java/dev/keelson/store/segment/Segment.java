@@ -52,7 +52,7 @@ public record Segment(
   }
 
   /** For a file that no checkpoint describes, and that may therefore hold any offsets. */
-  public static Segment ofUnknownExtent(long log, long serial) {
+  static Segment ofUnknownExtent(long log, long serial) {
     return new Segment(
         log, serial, new Point(0, 0, 0, 0), new Point(0, 0, Long.MAX_VALUE, 0), 0, 0);
   }
@@ -98,7 +98,7 @@ public record Segment(
   }
 
   /** Mixes in the serial, so that bytes which belong in another segment do not pass. */
-  public int checksum(Checksum checksum, ByteBuffer bytes, int from, int length) {
+  int checksum(Checksum checksum, ByteBuffer bytes, int from, int length) {
     return checksum.ofOwn(bytes, from, length) + Long.hashCode(serial);
   }
 }

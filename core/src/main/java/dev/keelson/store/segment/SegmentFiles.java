@@ -53,21 +53,6 @@ public final class SegmentFiles {
     return segment.endingAt(write(segment, segment.end(), bodies, buffer), nowMillis);
   }
 
-  /** As {@link #append}, for entries that are in the file already. Only the index is written. */
-  public Segment pass(Segment segment, Bodies bodies, ByteBuffer buffer, long nowMillis)
-      throws IOException {
-    SegmentIndex index = index(segment);
-    Point at = segment.end();
-    for (int i = 0; i < bodies.count(); i++) {
-      bodies.copyHeader(i, buffer.clear());
-      Point after = at.after(buffer, 0, bodies.length(i));
-      index.pass(at, after);
-      at = after;
-    }
-    index.write();
-    return segment.endingAt(at, nowMillis);
-  }
-
   private Point write(Segment segment, Point from, Bodies bodies, ByteBuffer buffer)
       throws IOException {
     SegmentIndex index = index(segment);

@@ -9,7 +9,6 @@ import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.segment.EntryBody;
-import dev.keelson.store.segment.Segment;
 import dev.keelson.store.wal.WalFrame.Place;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -334,23 +333,14 @@ public final class Wal {
       return memory;
     }
 
-    /**
-     * Returns the position of the entry's body. If there is a {@code segment}, the entry is written
-     * to the end of that, and not to the log's files.
-     */
-    public long append(
-        long log, long commitIndex, Entry entry, long offset, @Nullable Segment segment) {
+    /** Returns the position of the entry's body. */
+    public long append(long log, long commitIndex, Entry entry, long offset) {
       int bodyBytes = EntryBody.length(entry);
       WalRecord.Append.putPrefix(header.clear(), log, commitIndex, bodyBytes);
       EntryBody.putHeader(header, entry, offset).flip();
       long position = begin(WalRecord.APPEND_PREFIX_BYTES + bodyBytes);
       memory.put(position, header);
       memory.put(position + header.limit(), entry.payload());
-      if (segment != null) {
-        writer.directEntries.put(
-            position,
-            new DirectEntry(log, commitIndex, segment.serial(), segment.bytes(), bodyBytes));
-      }
       end(position);
       return position + WalRecord.APPEND_PREFIX_BYTES;
     }

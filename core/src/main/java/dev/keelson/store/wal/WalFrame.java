@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  *     any payload that imitates one.
  * @param durablePosition what was already synced when this was written. It proves that a frame
  *     before that position is damaged, even one that looks unfinished.
- * @param length negative if the frame holds only a {@link DirectEntry}
  * @param nextFile the file at whose start the log goes on, or {@link #SAME_FILE}
  */
 public record WalFrame(long salt, long durablePosition, int length, int nextFile) {
@@ -23,8 +22,8 @@ public record WalFrame(long salt, long durablePosition, int length, int nextFile
   /** This frame is at {@code place}, and takes {@code size} bytes of its file. */
   Place placeOfNext(Place place, int size) {
     return nextFile == SAME_FILE
-        ? new Place(place.position() + Math.abs(length), place.file(), place.offset() + size)
-        : new Place(place.position() + Math.abs(length), nextFile, 0);
+        ? new Place(place.position() + length, place.file(), place.offset() + size)
+        : new Place(place.position() + length, nextFile, 0);
   }
 
   void put(ByteBuffer into) {
@@ -34,9 +33,7 @@ public record WalFrame(long salt, long durablePosition, int length, int nextFile
   /** The header with which {@code contents} begin, if there is one with this salt. */
   static @Nullable WalFrame parse(ByteBuffer contents, long salt) {
     int length = contents.getInt(16);
-    return contents.getLong(0) != salt
-            || length == 0
-            || Math.abs((long) length) > WalRecord.MAX_BYTES
+    return contents.getLong(0) != salt || length <= 0 || length > WalRecord.MAX_BYTES
         ? null
         : new WalFrame(salt, contents.getLong(8), length, contents.getInt(20));
   }

@@ -24,7 +24,6 @@ public final class WalReader {
   private final WalSectors sectors;
   private final long salt;
   private final long fileBytes;
-  private final long checkpointPosition;
   private Place place;
   private int highestFile;
   private @Nullable String damage;
@@ -33,8 +32,7 @@ public final class WalReader {
    * Reads the frames with {@code salt} from {@code start} on, in files of {@code fileBytes} or
    * more.
    */
-  public WalReader(Disk disk, long salt, long fileBytes, Place start, long checkpointPosition) {
-    this.checkpointPosition = checkpointPosition;
+  public WalReader(Disk disk, long salt, long fileBytes, Place start) {
     this.disk = disk;
     this.sectors = new WalSectors(disk);
     this.salt = salt;
@@ -91,8 +89,7 @@ public final class WalReader {
       if (frame == null) {
         return malformed();
       }
-      ByteBuffer records =
-          frame.length() < 0 ? readDirect(first, frame) : readRecords(file, frame.length());
+      ByteBuffer records = readRecords(file, frame.length());
       if (records == null) {
         return false;
       }
@@ -104,16 +101,6 @@ public final class WalReader {
         return true;
       }
     }
-  }
-
-  /**
-   * An entry that its segment lacks ends the log, as a torn write does. The checkpoint has those
-   * before its own position, whose segments may be gone.
-   */
-  private @Nullable ByteBuffer readDirect(ByteBuffer sector, WalFrame frame) {
-    return place.position() - frame.length() <= checkpointPosition
-        ? ByteBuffer.allocate(0)
-        : DirectEntry.parse(sectors.contents(sector, 0).position(WalFrame.HEADER_BYTES)).read(disk);
   }
 
   /** Null unless every sector of the frame is sound. */

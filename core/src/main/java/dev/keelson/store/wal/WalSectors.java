@@ -47,7 +47,7 @@ final class WalSectors {
 
   /** The space that a frame with {@code length} bytes of records takes in its file. */
   int size(int length) {
-    return Math.ceilDiv(WalFrame.HEADER_BYTES + Math.max(0, length), contentBytes) * sectorBytes;
+    return Math.ceilDiv(WalFrame.HEADER_BYTES + length, contentBytes) * sectorBytes;
   }
 
   /** Lays out a frame from the start of {@code into}, and leaves that ready to be written. */
@@ -70,14 +70,6 @@ final class WalSectors {
       into.putInt(checksum(into, start)).putLong(mark);
     }
     into.flip();
-  }
-
-  /** As above, for the one sector that refers to a large entry. */
-  void encode(WalFrame frame, long position, DirectEntry entry, ByteBuffer into) {
-    frame.put(into.clear().putLong(mark(position, 0)));
-    entry.put(into);
-    into.put(zeros, 0, MARK_BYTES + contentBytes - into.position());
-    into.putInt(checksum(into, 0)).putLong(mark(position, 0)).flip();
   }
 
   /**

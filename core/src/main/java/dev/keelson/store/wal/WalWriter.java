@@ -7,13 +7,7 @@ import dev.keelson.store.wal.WalFrame.Place;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +33,6 @@ final class WalWriter {
   private final long rollOffset;
   private final ByteBuffer buffer;
   private final List<Handle> handles = new ArrayList<>();
-
-  /** By the positions of their records. Any loop may add one, before its record is taken. */
-  final NavigableMap<Long, DirectEntry> directEntries = new ConcurrentSkipListMap<>();
 
   private volatile long confirmed;
   private Place place;
@@ -77,7 +68,6 @@ final class WalWriter {
   Synced writeAndSync(int thread, LongSupplier takeEnd) throws IOException {
     Handle handle = handles.get(thread);
     Synced synced = write(handle, takeEnd);
-    handle.writeAndSyncDirectEntries();
     handle.sync();
     return synced;
   }
@@ -90,18 +80,7 @@ final class WalWriter {
     while (place.position() < end) {
       Disk.File file = handle.forWriting(place.file());
       handle.unsynced = true;
-      DirectEntry direct = directEntries.remove(place.position());
-      Long nextDirect = directEntries.ceilingKey(place.position());
-      if (direct != null) {
-        handle.direct.put(place.position(), direct);
-      }
-      WalFrame frame =
-          direct != null
-              ? writeReference(file, direct)
-              : writeFrame(
-                  file,
-                  view,
-                  frameLength(view, nextDirect == null ? end : Math.min(end, nextDirect)));
+      WalFrame frame = writeFrame(file, view, frameLength(view, end));
       place = frame.placeOfNext(place, sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
         entered.add(place.file());
@@ -142,15 +121,6 @@ final class WalWriter {
     return frame;
   }
 
-  private WalFrame writeReference(Disk.File into, DirectEntry entry) throws IOException {
-    int nextFile =
-        place.offset() + sectors.sectorBytes >= rollOffset ? files.take() : WalFrame.SAME_FILE;
-    WalFrame frame = new WalFrame(salt, confirmed, -entry.recordBytes(), nextFile);
-    sectors.encode(frame, place.position(), entry, buffer);
-    into.write(buffer, place.offset());
-    return frame;
-  }
-
   /**
    * One thread's own file descriptor. The kernel reports a failed write once to each descriptor, so
    * with a shared one a sync could succeed because another had taken its error.
@@ -162,29 +132,6 @@ final class WalWriter {
     private Disk.@Nullable File file;
     private int number;
     private boolean unsynced;
-
-    private final Map<Long, DirectEntry> direct = new LinkedHashMap<>();
-    private final ByteBuffer directBuffer = disk.allocate(frameBytes);
-
-    /** All the segments and the log's present file are synced side by side. */
-    void writeAndSyncDirectEntries() throws IOException {
-      if (direct.isEmpty()) {
-        return;
-      }
-      Set<String> names = new LinkedHashSet<>();
-      for (Map.Entry<Long, DirectEntry> each : direct.entrySet()) {
-        DirectEntry entry = each.getValue();
-        entry.write(disk, memory.view(), each.getKey(), directBuffer);
-        names.add(entry.segment().fileName());
-      }
-      names.add(WalFiles.name(number));
-      disk.syncTogether(List.copyOf(names));
-      unsynced = false;
-      if (direct.values().stream().anyMatch(entry -> entry.filePosition() == 0)) {
-        disk.syncFolder();
-      }
-      direct.clear();
-    }
 
     Disk.File forWriting(int wanted) throws IOException {
       if (file == null || number != wanted) {
