@@ -71,13 +71,17 @@ public final class SimDisk implements Disk {
 
   /** Sizes so small that files roll, and checkpoints and retention happen, all the time. */
   public static StoreSettings settings(int nodeId, long memoryBytes) {
+    return settings(nodeId, memoryBytes, 512);
+  }
+
+  public static StoreSettings settings(int nodeId, long memoryBytes, int indexStrideBytes) {
     return new StoreSettings(
         nodeId,
         memoryBytes,
         4 << 10,
         16 << 10,
         8 << 10,
-        512,
+        indexStrideBytes,
         Math.max(32 << 10, memoryBytes / 8),
         2 * memoryBytes + (128 << 10),
         Nanos.millis(200));

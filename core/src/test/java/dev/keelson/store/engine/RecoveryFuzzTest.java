@@ -72,6 +72,8 @@ public class RecoveryFuzzTest {
 
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
     StoreRig rig = new StoreRig(1);
+    // At this stride the used folder's segments are just long enough to be read by their indexes.
+    rig.settings = SimDisk.settings(1, StoreRig.MEMORY_BYTES, 64);
     rig.disk.revertTo(USED);
     ByteBuffer edits = ByteBuffer.wrap(input);
     boolean fixChecksums = edits.hasRemaining() && (edits.get() & 3) != 0;
@@ -175,7 +177,7 @@ public class RecoveryFuzzTest {
   private static SimDisk.Backup usedFolder() {
     StoreRig rig = new StoreRig(1);
     rig.settings =
-        new StoreSettings(1, 1 << 16, 256, 1 << 10, 1 << 10, 256, 1 << 16, 0, Nanos.seconds(1));
+        new StoreSettings(1, 1 << 16, 256, 1 << 10, 1 << 10, 32, 1 << 16, 0, Nanos.seconds(1));
     rig.cutPowerAndStart();
     List<StoredLog> logs = LongStream.range(0, 3).mapToObj(id -> rig.store.create(id, 1)).toList();
     for (StoredLog log : logs) {
@@ -196,6 +198,7 @@ public class RecoveryFuzzTest {
       }
     }
     rig.disk.cutPower();
+    assertThat(rig.disk.files(Kind.INDEX)).isNotEmpty();
     return rig.disk.backup();
   }
 }
