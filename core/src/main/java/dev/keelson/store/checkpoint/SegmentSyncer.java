@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntConsumer;
 
 /**
@@ -38,6 +39,10 @@ final class SegmentSyncer {
   private final SegmentFiles files;
   private final Pace pace;
   private final long earlyBytes;
+
+  /** Merged by serial, so that flushes do not pile up while the maintenance thread is stuck. */
+  private final SequencedMap<Long, Segment.Growth> inbox = new ConcurrentSkipListMap<>();
+
   private final Map<String, Long> unsyncedFrom = new LinkedHashMap<>();
 
   /** The segments that the running checkpoint has yet to sync, and from which byte. */
@@ -56,8 +61,20 @@ final class SegmentSyncer {
 
   /** Records what a flush has written, and syncs a segment early if much of it is waiting. */
   void written(List<Segment.Growth> growths) {
+    for (Segment.Growth growth : growths) {
+      inbox.merge(
+          growth.segment().serial(),
+          growth,
+          (earlier, later) -> new Segment.Growth(later.segment(), earlier.fromBytes()));
+    }
     if (!growths.isEmpty()) {
-      onMaintenanceThread(() -> growths.forEach(this::written));
+      onMaintenanceThread(this::emptyInbox);
+    }
+  }
+
+  private void emptyInbox() {
+    while (!inbox.isEmpty()) {
+      written(inbox.pollFirstEntry().getValue());
     }
   }
 
