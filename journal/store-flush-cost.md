@@ -8,8 +8,11 @@ deletion of a segment also woke the control loop.
 
 - **A flush waits for more.** It began at 64 MB however large the memory, which gave a log 32 KB. It now waits for the distance between
   checkpoints, which already grows with the number of logs, up to an eighth of the memory. With `--memory 8g` that is 256 MB. The price is about 300 MB
-  less room at the worst moment. With the default memory nothing changes.
-- **A segment's first 256 KB have no index**, since one read covers them. So most short-lived segments are one file, not two. The other slots are where they
+  less room at the worst moment. Up to `--memory 2g`, flushes start as they did.
+  A simulated node at 1/256 of `--memory 8g`, writing a quarter of its store's memory each second, had its disk frozen just before a flush ended.
+  It handed off in 1.7 s with 35% of the room left, against 47% before, and no publish waited over 10 ms.
+- **A segment's first 256 KB have no index**, since they are quick to scan. So most short-lived segments are one file, not two.
+  The price is that damage there hides the rest of those 256 KB until it is repaired, where it hid 32 KB. The other slots are where they
   were, and an earlier release rebuilds the empty ones as it would damaged ones.
 - **The maintenance thread goes from file to file by itself** (`SegmentSyncer`). The control loop hears once for each checkpoint.
 - **A segment that has grown by 256 KB at most is only synced.** Sending it ahead took a second descriptor and a second wait, for the same one write.

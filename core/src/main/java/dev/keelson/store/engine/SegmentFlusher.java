@@ -189,10 +189,11 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   }
 
   /**
-   * Releases the oldest memory. About one flush's worth stays cached, for followers and consumers
-   * that are a little behind. Less is kept if many entries wait on the heap for a commit: the two
-   * together could leave less room than it takes to trigger the next flush, and every partition
-   * would then wait for the timer.
+   * Releases the oldest memory. A sixteenth of it stays cached, for followers and consumers that
+   * are a little behind, or as much as was just flushed, up to the shortest distance between
+   * checkpoints. Less is kept if many entries wait on the heap for a commit: the two together could
+   * leave less room than it takes to trigger the next flush, and every partition would then wait
+   * for the timer.
    */
   private void release() {
     long capacity = settings.memoryBytes();

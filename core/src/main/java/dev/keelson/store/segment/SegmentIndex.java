@@ -21,7 +21,7 @@ final class SegmentIndex {
   private static final int POINT_BYTES = 32;
   private static final int SLOT_BYTES = POINT_BYTES + Integer.BYTES;
 
-  /** What lies before this slot is a single read, which costs less than keeping a second file. */
+  /** Scanning the little that lies before this slot costs less than keeping a second file. */
   private static final int FIRST_SLOT = 7;
 
   private final Disk disk;
