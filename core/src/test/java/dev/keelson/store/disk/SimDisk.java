@@ -60,6 +60,7 @@ public final class SimDisk implements Disk {
   private long callsUntilInterrupt = -1;
   private long segmentSyncNanos;
   private long filesMade;
+  private long opensForWriting;
   private long mounts = 1;
 
   /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
@@ -70,13 +71,17 @@ public final class SimDisk implements Disk {
 
   /** Sizes so small that files roll, and checkpoints and retention happen, all the time. */
   public static StoreSettings settings(int nodeId, long memoryBytes) {
+    return settings(nodeId, memoryBytes, 512);
+  }
+
+  public static StoreSettings settings(int nodeId, long memoryBytes, int indexStrideBytes) {
     return new StoreSettings(
         nodeId,
         memoryBytes,
         4 << 10,
         16 << 10,
         8 << 10,
-        512,
+        indexStrideBytes,
         Math.max(32 << 10, memoryBytes / 8),
         2 * memoryBytes + (128 << 10),
         Nanos.millis(200));
@@ -128,6 +133,10 @@ public final class SimDisk implements Disk {
   /** A write that would take the files beyond this size stops there, and fails. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
+  }
+
+  public long opensForWriting() {
+    return opensForWriting;
   }
 
   public long usedBytes() {
@@ -297,6 +306,7 @@ public final class SimDisk implements Disk {
 
   @Override
   public File openOrCreate(String name) {
+    opensForWriting++;
     if (!visible.containsKey(name)) {
       SimFile created = new SimFile(++filesMade);
       folder.change(call(), files -> files.put(name, created));
