@@ -7,17 +7,23 @@ import dev.keelson.raft.Message.TimeoutNow;
  * transfer finishes even if every disk is frozen.
  */
 final class Transfer {
-  private static final long TIMEOUT_NANOS = 60_000_000;
+  private static final long CATCH_UP_WITHIN_NANOS = 60_000_000;
+
+  /**
+   * TimeoutNow cannot be called back. An entry that the leader took before a late successor has
+   * acted on the order would be cut off, and its fate unknown, so the leader waits longer for that.
+   */
+  private static final long TAKE_OVER_WITHIN_NANOS = 300_000_000;
 
   final Progress successor;
   private final Raft raft;
-  private final long deadlineNanos;
+  private final long startedAtNanos;
   private boolean ordered;
 
   Transfer(Raft raft, Progress successor) {
     this.raft = raft;
     this.successor = successor;
-    this.deadlineNanos = raft.host.nanos() + TIMEOUT_NANOS;
+    this.startedAtNanos = raft.host.nanos();
   }
 
   /** Links keep order, so TimeoutNow can travel right behind the last entry. */
@@ -31,6 +37,8 @@ final class Transfer {
   }
 
   boolean hasFailed(long nowNanos) {
-    return nowNanos >= deadlineNanos;
+    boolean mayTakeOver = ordered && raft.host.isReachable(successor.member);
+    return nowNanos - startedAtNanos
+        >= (mayTakeOver ? TAKE_OVER_WITHIN_NANOS : CATCH_UP_WITHIN_NANOS);
   }
 }

@@ -117,6 +117,17 @@ class ElectionTest {
   }
 
   @Test
+  void leaderTakesNoEntryThatALateSuccessorWouldCutOff() {
+    first.raft.transferTo(first.progressOf(3));
+
+    first.raft.role().tick(first.nanos() + 250_000_000);
+    assertThat(first.raft.isAccepting()).isFalse();
+
+    first.raft.role().tick(first.nanos() + 300_000_000);
+    assertThat(first.raft.isAccepting()).as("the successor may have ignored the order").isTrue();
+  }
+
+  @Test
   void leaderWhoseSuccessorVanishesSoonTakesEntriesAgain() {
     first.raft.transferTo(first.progressOf(3));
     group.cut(3, 1, 2);
