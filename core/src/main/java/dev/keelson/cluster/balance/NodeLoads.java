@@ -178,7 +178,9 @@ final class NodeLoads {
         peak = Math.max(peak, after);
       }
     }
-    return peak <= MARGIN * relieved.utilization() ? new Destination(to, fits, peak) : null;
+    // When the cluster as a whole is beyond its capacity, a move would only spread the overload.
+    boolean isGain = totalLoad <= totalCapacity && peak <= MARGIN * relieved.utilization();
+    return isGain ? new Destination(to, fits, peak) : null;
   }
 
   /** Counts the partition as moved, so that the next move is judged with this one made. */

@@ -157,6 +157,17 @@ class TrafficBalancerTest {
     assertThat(model.moves()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6, 12})
+  void anUnevenOverloadMovesNothing(int nodes) {
+    var model = new BalanceModel(nodes, 1);
+    model.traffic = model.zipfAt(2);
+
+    model.runFor(600);
+
+    assertThat(model.moves()).isZero();
+  }
+
   @Test
   void aSickNodesHandOffIsNoImbalance() {
     var model = new BalanceModel(6, 1);
