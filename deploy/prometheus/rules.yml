@@ -114,7 +114,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "The peers of {{ $labels.instance }} find it late. Check its CPU and network: `keelson status` has its own guess."
+          summary: "{{ $labels.instance }} is far later than its peers. Check its CPU and network: `keelson status` says which."
       # By then the default --rebuild-after has passed, and they should have been replaced.
       - alert: KeelsonPartitionsHaveTooFewReplicas
         expr: sum by (job) (keelson_partitions_under_replicated) > 0

@@ -33,6 +33,9 @@ public final class Loops {
 
     /** The shard has been given a task. */
     void wake(ShardLoop shard);
+
+    /** See {@link Loops#takeCpuNanos}. Only the control loop calls this. */
+    long[] takeCpuNanos();
   }
 
   private final Loop control;
@@ -142,6 +145,15 @@ public final class Loops {
   /** How long the oldest task in any shard's mailbox has waited. */
   public long longestWaitNanos() {
     return shards.stream().mapToLong(ShardLoop::waitNanos).max().orElse(0);
+  }
+
+  /**
+   * For each loop, by its number: the CPU time that its thread has had since the last call, plus
+   * the time for which the garbage collector has stopped it. Only the control loop may ask.
+   */
+  public long[] takeCpuNanos() {
+    require(control);
+    return runner.takeCpuNanos();
   }
 
   /** The time of the caller's cycle. A thread that runs no loop reads the clock. */

@@ -47,7 +47,7 @@ public record NodeEvent(Kind kind, long partitionId, int node) {
     DISK_FULL,
     /** This node's disk is no longer slow or full. */
     DISK_RECOVERED,
-    /** Most of this node's peers find it late. */
+    /** This node is far later than its peers. */
     SICK,
     /** They no longer do. */
     WELL_AGAIN,

@@ -30,6 +30,7 @@ class MassCreationTest {
 
   private final Simulation cluster =
       Simulation.setup(NODES)
+          .cpuSlowness(SLOWNESS)
           .store(
               node ->
                   new StoreSettings(

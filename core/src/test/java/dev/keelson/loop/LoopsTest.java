@@ -44,6 +44,11 @@ class LoopsTest implements Loops.Runner {
     woken.add(shard);
   }
 
+  @Override
+  public long[] takeCpuNanos() {
+    return new long[loops.count()];
+  }
+
   private Runnable note(String event) {
     return () -> events.add(event);
   }

@@ -3,6 +3,7 @@ package dev.keelson.sim;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.network.SimNetwork;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -32,6 +33,7 @@ public final class SimCpu {
   private double slowness;
   private long stallNanos;
   private long chargedNanos;
+  private long extraWorkNanos;
   private long longestCycleNanos;
   private long lastCycleNanos;
 
@@ -64,6 +66,13 @@ public final class SimCpu {
             process.stall(process.loops().get(random.nextInt(process.loops().count())), nanos));
   }
 
+  /**
+   * Gives the process a task that takes this long on an ordinary core, as a costly request does.
+   */
+  public void spend(long nanos) {
+    Objects.requireNonNull(loop).execute(() -> extraWorkNanos += nanos);
+  }
+
   /** Ends every fault. A cycle, or a stall of the whole process, that has begun takes its time. */
   public void heal() {
     slowness = usualSlowness;
@@ -88,11 +97,13 @@ public final class SimCpu {
     loop = process;
     LongSupplier workNanos =
         () ->
-            process.tasksRun() * TASK_NANOS
+            extraWorkNanos
+                + process.tasksRun() * TASK_NANOS
                 + host.readBytes() * READ_BYTE_NANOS
                 + storedBytes.getAsLong() * STORED_BYTE_NANOS;
     chargedNanos = workNanos.getAsLong();
     process.setCycleCost(() -> charge(workNanos.getAsLong()));
+    process.setCpuShare(() -> slowness > usualSlowness ? usualSlowness / slowness : 1);
   }
 
   private long charge(long workNanos) {

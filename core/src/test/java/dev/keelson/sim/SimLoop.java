@@ -7,6 +7,7 @@ import dev.keelson.loop.ShardLoop;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ public final class SimLoop implements Loop {
   private final Runnable wake = this::wake;
   private Runnable afterCycle = () -> {};
   private LongSupplier cycleCostNanos = () -> 0;
+  private DoubleSupplier cpuShare = () -> 1;
+  private long cpuNanos;
   private long maxCycleNanos;
   private long busyUntilNanos;
   private long wallSkewMillis;
@@ -185,6 +188,15 @@ public final class SimLoop implements Loop {
     public void wake(ShardLoop shard) {
       wakeUnlessRunning();
     }
+
+    /** All the loops share one core. */
+    @Override
+    public long[] takeCpuNanos() {
+      long[] nanos = new long[loops.count()];
+      Arrays.fill(nanos, cpuNanos);
+      cpuNanos = 0;
+      return nanos;
+    }
   }
 
   private void wakeUnlessRunning() {
@@ -238,6 +250,11 @@ public final class SimLoop implements Loop {
   /** Asked after each cycle how long its work took. The next cycle waits until that has passed. */
   public void setCycleCost(LongSupplier nanos) {
     cycleCostNanos = nanos;
+  }
+
+  /** The share of a cycle's cost for which the process runs. A neighbour takes the rest. */
+  void setCpuShare(DoubleSupplier share) {
+    cpuShare = share;
   }
 
   /** Runs {@code observer} after every cycle, when the node's state is at rest. */
@@ -313,7 +330,9 @@ public final class SimLoop implements Loop {
     }
     runLoops();
     inCycle = false;
-    busyUntilNanos = Math.max(busyUntilNanos, scheduler.nanos() + cycleCostNanos.getAsLong());
+    long costNanos = cycleCostNanos.getAsLong();
+    cpuNanos += (long) ((double) costNanos * cpuShare.getAsDouble());
+    busyUntilNanos = Math.max(busyUntilNanos, scheduler.nanos() + costNanos);
     if (!dead) {
       wakeWhenDue();
       afterCycle.run();

@@ -68,7 +68,6 @@ final class Shard {
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
       Consumer<LeaderHandle> onLeadership,
-      Runnable onReplicaCreated,
       LongConsumer onSetAside) {}
 
   private static final int TICKS_PER_RECONFIGURATION = 8;
@@ -208,7 +207,6 @@ final class Shard {
     Hosted hosted = byPartition.get(partitionId);
     if (hosted == null) {
       hosted = open(node.store.create(partitionId, generation), true);
-      node.onReplicaCreated.run();
     }
     Replica replica = hosted.replica;
     if (replica.log().generation() < assignment.recovery().version()) {
@@ -536,7 +534,9 @@ final class Shard {
       }
       if (leadership == null && raft.isEstablished()) {
         leadership = new LocalLeader(loop, replica, appender, produce, node.coldReads);
-        if (!handedLeadership) {
+        if (handedLeadership) {
+          balancer.onHandedHere(replica.partitionId());
+        } else {
           emit(NodeEvent.Kind.ELECTED);
         }
         node.leaderships.set(known, leadership);

@@ -15,10 +15,12 @@ import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.node.Links;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,14 +42,17 @@ public final class LeaderBalancer {
   private static final long UNFIT_NANOS = Nanos.millis(200);
   private static final long WAIT_FOR_FIRST_LEADER_NANOS = Nanos.seconds(1);
   private static final long RETRY_HAND_OFF_NANOS = Nanos.millis(500);
-  private static final long RETRY_WHEN_SICK_NANOS = Nanos.millis(150);
   private static final long RETRY_HAND_BACK_NANOS = Nanos.seconds(5);
   private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
 
   private static final long BETWEEN_YIELDS_NANOS = Nanos.seconds(5);
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
   private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
-  private static final long MAX_FAILED_HAND_OFFS = HAND_OFF_WITHIN_NANOS / RETRY_WHEN_SICK_NANOS;
+
+  // How long a sick leader waits for a successor, before it withdraws instead. Over good links a
+  // hand-off is only late, and disturbs the clients less.
+  private static final long PATIENCE_OVER_BAD_LINKS_NANOS = Nanos.millis(75);
+  private static final long PATIENCE_WHILE_STALLING_NANOS = Nanos.millis(400);
 
   /**
    * Each tick, one partition goes back to its preferred leader, and one more for each this many
@@ -79,6 +84,7 @@ public final class LeaderBalancer {
 
   private boolean couldLead;
   private long couldLeadAtNanos;
+  private long withdrawAgainAtNanos;
 
   public LeaderBalancer(
       ShardLoop loop, LoopLinks links, Directory directory, Consumer<NodeEvent> events) {
@@ -96,6 +102,16 @@ public final class LeaderBalancer {
   public void onLinkUp(int peer) {
     linkedAtNanos.put(peer, loop.nanos());
     handBacks.remove(peer);
+  }
+
+  /**
+   * A partition that has just been handed to this node is not handed back at once. The heartbeat
+   * that says why it came may be late.
+   */
+  public void onHandedHere(long partitionId) {
+    if (couldLead) {
+      handOffAfterNanos.put(partitionId, loop.nanos() + RETRY_HAND_OFF_NANOS);
+    }
   }
 
   /**
@@ -133,11 +149,17 @@ public final class LeaderBalancer {
       handOffAfterNanos.clear(); // A hand-back that has failed must not delay the escape.
     }
     couldLead = own.canLead();
+    if (own == Fitness.SICK
+        && loop.nanos() >= withdrawAgainAtNanos
+        && led.stream().anyMatch(this::cannotHandOff)) {
+      // Word that it has stepped down would queue behind the hand-off that did not get through. It
+      // waits before the next time, because the followers may be unable to elect a leader.
+      withdrawAgainAtNanos = loop.nanos() + BETWEEN_YIELDS_NANOS;
+      links.withdraw();
+    }
     var movable = new ArrayList<Replica>(0);
     for (Replica replica : led) {
-      if (blocksHealthyMajority(replica)
-          || cannotHandOff(replica)
-          || yieldsToOthersOutOfReach(replica)) {
+      if (blocksHealthyMajority(replica) || yieldsToOthersOutOfReach(replica)) {
         events.accept(new NodeEvent(Kind.LOST_QUORUM, replica.partitionId(), -1));
         replica.raft().stepDownAndAbstain();
       } else if (loop.nanos() >= handOffAfterNanos.getOrDefault(replica.partitionId(), 0L)
@@ -203,14 +225,27 @@ public final class LeaderBalancer {
   }
 
   /**
-   * Whether this node is sick and its hand-offs keep failing, as when its links are too slow to
-   * bring a successor up to date in time. Its followers can elect a leader without it.
+   * Whether a sick leader's hand-off does not get through, and the followers can elect a leader
+   * without it.
    */
   private boolean cannotHandOff(Replica replica) {
-    return links.health().fitness() == Fitness.SICK
-        && replica.raft().followers().stream().mapToInt(Progress::failedTransfers).sum()
-            >= MAX_FAILED_HAND_OFFS
-        && replica.raft().membership().isMajority(m -> m != replica.raft().self() && mayBeWell(m));
+    Raft raft = replica.raft();
+    Long retryAtNanos = handOffAfterNanos.get(replica.partitionId());
+    long sinceNanos = retryAtNanos == null ? couldLeadAtNanos : retryAtNanos - RETRY_HAND_OFF_NANOS;
+    boolean isStalling = links.sickness() == Sickness.STALLING;
+    return loop.nanos() - sinceNanos
+            >= (isStalling ? PATIENCE_WHILE_STALLING_NANOS : PATIENCE_OVER_BAD_LINKS_NANOS)
+        && (retryAtNanos != null || bestSuccessor(replica, Fitness.SICK) == null)
+        && raft.membership().isMajority(m -> m != raft.self() && mayRelieveSickNode(nodeOf(m)));
+  }
+
+  /** If leading is what makes nodes sick, the partition must not go round and round among them. */
+  private boolean mayRelieveSickNode(int node) {
+    DiskReport disk = links.diskOf(node);
+    if (disk == null) {
+      return directory.isUp(node);
+    }
+    return links.hasRelapsed() ? disk.fitness() == Fitness.FIT : disk.fitness().canLead();
   }
 
   /**
@@ -267,11 +302,7 @@ public final class LeaderBalancer {
   private boolean tryTransfer(Replica replica, Fitness own) {
     if (!own.canLead()) {
       Kind why = own == Fitness.LEAVING ? Kind.HANDED_OVER : Kind.HANDED_OFF;
-      return handOff(
-          replica,
-          bestSuccessor(replica, own),
-          why,
-          own == Fitness.SICK ? RETRY_WHEN_SICK_NANOS : RETRY_HAND_OFF_NANOS);
+      return handOff(replica, bestSuccessor(replica, own), why, RETRY_HAND_OFF_NANOS);
     }
     Progress preferred = preferred(replica, slotsOf(replica));
     if (preferred != null) {
@@ -343,8 +374,7 @@ public final class LeaderBalancer {
     Fitness theirs = fitnessOf(follower);
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
     if (own == Fitness.SICK) {
-      // If the load is what makes nodes sick, it must not go round and round among them.
-      return links.hasRelapsed() ? theirs == Fitness.FIT : theirs.canLead();
+      return disk != null && mayRelieveSickNode(nodeOf(follower.member()));
     }
     return theirs.canLead()
         || (theirs == Fitness.SICK && (own == Fitness.FULL || links.health().isMemoryShort()))

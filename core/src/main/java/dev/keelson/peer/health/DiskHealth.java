@@ -55,7 +55,7 @@ public final class DiskHealth {
     return new DiskReport(typicalNanos, store.oldestPendingWriteNanos(), fitness());
   }
 
-  /** The whole node's: the worse of what its disk shows and what its peers say. */
+  /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */
   public Fitness fitness() {
     if (leaving || store.isFull()) {
       return leaving ? Fitness.LEAVING : Fitness.FULL;
@@ -126,7 +126,8 @@ public final class DiskHealth {
     Sickness sickness = sickNode.sickness();
     if (sickness != null && announced == Fitness.SICK) {
       LOG.warn(
-          "Most peers find this node late. It {}, and gives up its partitions.", sickness.words());
+          "This node is far later than its peers. It {}, and gives up its partitions.",
+          sickness.words());
       return true;
     }
     LOG.info(

@@ -23,7 +23,7 @@ public record DiskReport(long typicalSyncNanos, long pendingNanos, Fitness fitne
     FULL,
     /** Shutting down. */
     LEAVING,
-    /** Its peers find it late, for a reason other than its disk: see {@link SickNodeDetector}. */
+    /** Far later than its peers, though not for its disk: see {@link SickNodeDetector}. */
     SICK;
 
     public boolean canLead() {

@@ -1,56 +1,24 @@
 package dev.keelson.peer.health;
 
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+
 /**
- * How often one node finds another's answers late, and how often it would excuse that, going by its
- * other peers. Each is a share of the answers.
+ * What a node says of delays in each heartbeat.
  *
- * @param recent over the last second or two
- * @param longTerm over the last quarter of a minute
- * @param lateQuarters a bit for each quarter of the recent time in which any answer was late;
- *     negative if nothing is known
+ * @param waitNanos the age that the oldest work in any of its loops has just reached
+ * @param linkNanos how late it found this link in its last period
+ * @param stallNoiseNanos the most that it has lately lost to stalls in five seconds
+ * @param linkNoiseNanos the same for its average link: see {@link SickNodeDetector}
  */
-public record Lateness(
-    double recent,
-    double recentExcused,
-    double longTerm,
-    double longTermExcused,
-    int lateQuarters) {
-  public static final Lateness UNKNOWN = new Lateness(0, 0, 0, 0, -1);
+public record Lateness(long waitNanos, long linkNanos, long stallNoiseNanos, long linkNoiseNanos) {
+  public static final Lateness NONE = new Lateness(0, 0, 0, 0);
 
-  private static final int STEPS = 255;
-
-  boolean isKnown() {
-    return lateQuarters >= 0;
+  public void write(Encoder out) {
+    out.bits(waitNanos).bits(linkNanos).bits(stallNoiseNanos).bits(linkNoiseNanos).end();
   }
 
-  /** Whether any bit is set in each of the four lowest runs of {@code length} bits. */
-  static int quartersOf(long bits, int length) {
-    int quarters = 0;
-    for (int shift = 0; shift < 4 * length; shift += length) {
-      quarters = quarters << 1 | ((bits >>> shift & (1L << length) - 1) != 0 ? 1 : 0);
-    }
-    return quarters;
-  }
-
-  /** It takes a byte for each field. */
-  public long packed() {
-    long bits = lateQuarters;
-    for (double share : new double[] {recent, recentExcused, longTerm, longTermExcused}) {
-      bits = bits << Byte.SIZE | Math.clamp(Math.round(share * STEPS), 0, STEPS);
-    }
-    return bits;
-  }
-
-  public static Lateness unpack(long bits) {
-    return new Lateness(
-        share(bits, 3),
-        share(bits, 2),
-        share(bits, 1),
-        share(bits, 0),
-        (int) (bits >> (4 * Byte.SIZE)));
-  }
-
-  private static double share(long bits, int index) {
-    return ((bits >> (index * Byte.SIZE)) & STEPS) / (double) STEPS;
+  public static Lateness read(Decoder in) {
+    return in.end(new Lateness(in.bits(), in.bits(), in.bits(), in.bits()));
   }
 }

@@ -1,6 +1,6 @@
 package dev.keelson.peer.health;
 
-/** A sick node's own guess at why its peers find it late. The ordinal is sent. */
+/** Why a sick node is late. The ordinal is sent. */
 public enum Sickness {
   STALLING("keeps standing still, or is short of CPU"),
   LOSING_PACKETS("seems to be losing packets"),

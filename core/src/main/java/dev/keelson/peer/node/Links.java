@@ -9,9 +9,9 @@ import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.health.DiskHealth;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.LoopWatch;
 import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.health.Sickness;
-import dev.keelson.peer.health.StuckShards;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.NodeIdentity;
@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's identity, disk health and transport, wired together and driven by one timer. It belongs
@@ -38,21 +40,27 @@ public final class Links implements Peers {
   /** The period of every timer that a node runs while idle, so that they share one wake-up. */
   public static final long TICK_NANOS = Nanos.millis(25);
 
+  private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final long TICKS_PER_HEARTBEAT = LinkManager.HEARTBEAT_NANOS / TICK_NANOS;
   private static final int TICKS_PER_SAVE = 40;
   private static final int TICKS_PER_PROBE = 4;
+
+  /** Time for the peers to notice a silence, should they miss the close, and to elect. */
+  private static final long WITHDRAW_FOR_NANOS = Nanos.millis(500);
 
   private final Loop loop;
   private final PeerTable table;
   private final BootstrapRpc bootstrapRpc;
   private final NodeIdentity identity;
   private final DiskHealth health;
-  private final SickNodeDetector sickNode = new SickNodeDetector();
-  private final StuckShards stuckShards;
+  private final SickNodeDetector sickNode;
+  private final LoopWatch loopWatch;
   private final LinkManager manager;
   private final PerLoop<LoopLinks> loopLinks;
   private long lastTickNanos;
   private long ticks;
+  private long withdrawnUntilNanos;
+  private volatile boolean withdrawn;
 
   /** Must be the first thing to write to the store. Nothing happens until the loop next runs. */
   public Links(Loop loop, Network network, Store store, PeerSettings settings) {
@@ -61,6 +69,8 @@ public final class Links implements Peers {
     table = new PeerTable(loop, settings.node());
     bootstrapRpc = new BootstrapRpc(loop, network, settings.node());
     identity = new NodeIdentity(loop, store, settings, table, bootstrapRpc, new IdentityChanges());
+    loopWatch = new LoopWatch(loop.loops(), TICK_NANOS);
+    sickNode = new SickNodeDetector(loopWatch, LinkManager.HEARTBEAT_NANOS);
     health = new DiskHealth(loop, store, TICK_NANOS, identity.isFirstRun(), sickNode);
     manager =
         new LinkManager(
@@ -72,15 +82,21 @@ public final class Links implements Peers {
             identity,
             identity,
             health,
+            sickNode,
             TICK_NANOS,
             () -> publish(false));
-    stuckShards = new StuckShards(loop.loops());
     loopLinks =
         loop.loops()
             .each(
                 owner ->
                     new LoopLinks(
-                        owner, self(), wireVersions, ceiling(), manager.rpcOf(owner), view()));
+                        owner,
+                        self(),
+                        wireVersions,
+                        ceiling(),
+                        manager.rpcOf(owner),
+                        this::withdraw,
+                        view()));
     identity.start(manager::listen);
     lastTickNanos = loop.nanos();
     loop.every(TICK_NANOS, this::tick);
@@ -90,22 +106,19 @@ public final class Links implements Peers {
     long nowNanos = loop.nanos();
     long lateNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
     lastTickNanos = nowNanos;
-    stuckShards.tick();
-    identity.setWithdrawn(stuckShards.any());
-    if (stuckShards.any()) {
-      manager.closeAll();
-    }
+    loopWatch.tick(lateNanos);
+    reviewWithdrawal();
     identity.recoveryFence().tick(nowNanos, table.nodes());
     manager.tick(nowNanos, lateNanos);
-    // A shard's long wait is seen again at each tick, so each counts at most its own length of it.
-    long stalledNanos = Math.max(lateNanos, Math.min(loop.loops().longestWaitNanos(), TICK_NANOS));
-    sickNode.observe(
-        TICK_NANOS, stalledNanos, manager.pinger().verdicts(), manager.pinger().measured());
+    boolean endsPeriod = ++ticks % TICKS_PER_HEARTBEAT == 0;
+    if (endsPeriod) {
+      sickNode.endPeriod(nowNanos, table.linkWatches());
+    }
     boolean fitnessChanged = health.assess(table.up().stream().map(this::diskOf).toList());
     long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
     identity.restartWait().tick(awakeNanos, table.up(), table.nodes());
     publish(true);
-    if (++ticks % TICKS_PER_HEARTBEAT == 0 || lateNanos > TICK_NANOS || fitnessChanged) {
+    if (endsPeriod || lateNanos > TICK_NANOS || fitnessChanged) {
       manager.sendHeartbeats();
     }
     if (ticks % TICKS_PER_PROBE == 0) {
@@ -113,6 +126,22 @@ public final class Links implements Peers {
     }
     if (ticks % TICKS_PER_SAVE == 0) {
       identity.saveMarks();
+    }
+  }
+
+  private void withdraw() {
+    if (!withdrawn) {
+      LOG.warn("This node is too sick to hand its partitions off, and closes its links instead.");
+    }
+    withdrawnUntilNanos = loop.nanos() + WITHDRAW_FOR_NANOS;
+    reviewWithdrawal();
+  }
+
+  private void reviewWithdrawal() {
+    withdrawn = loopWatch.isAnyStuck() || loop.nanos() < withdrawnUntilNanos;
+    identity.setWithdrawn(withdrawn);
+    if (withdrawn) {
+      manager.closeAll();
     }
   }
 
@@ -139,9 +168,12 @@ public final class Links implements Peers {
     return loopLinks.of(owner);
   }
 
-  /** Whether a shard is stuck, so that this node has closed its links. Any loop may ask. */
+  /**
+   * Whether this node has closed its links, because a shard is stuck or it is too sick to hand off.
+   * Any loop may ask.
+   */
   public boolean isWithdrawn() {
-    return stuckShards.any();
+    return withdrawn;
   }
 
   @Override
@@ -198,12 +230,7 @@ public final class Links implements Peers {
     return identity.seeds();
   }
 
-  /** Says that the node has one-off work, for which it should not be found sick. */
-  public void onReplicaCreated() {
-    sickNode.unsettle();
-  }
-
-  /** Null unless most peers find this node late. */
+  /** Null unless this node is sick. */
   public @Nullable Sickness sickness() {
     return sickNode.sickness();
   }

@@ -42,6 +42,7 @@ public final class LoopLinks {
   private final Range wireVersions;
   private final TermCeiling ceiling;
   private final PeerRpc rpc;
+  private final Runnable withdraw;
   private final List<Peers.Listener> listeners = new ArrayList<>();
   private final List<Runnable> tickers = new ArrayList<>();
   private final AtomicInteger ticksOnTheirWay = new AtomicInteger();
@@ -49,12 +50,20 @@ public final class LoopLinks {
   private View view;
   private long highestTerm;
 
-  LoopLinks(Loop loop, int self, Range wireVersions, TermCeiling ceiling, PeerRpc rpc, View first) {
+  LoopLinks(
+      Loop loop,
+      int self,
+      Range wireVersions,
+      TermCeiling ceiling,
+      PeerRpc rpc,
+      Runnable withdraw,
+      View first) {
     this.loop = loop;
     this.self = self;
     this.wireVersions = wireVersions;
     this.ceiling = ceiling;
     this.rpc = rpc;
+    this.withdraw = withdraw;
     view = first;
   }
 
@@ -124,7 +133,7 @@ public final class LoopLinks {
     return view.health;
   }
 
-  /** Null unless most peers find this node late. */
+  /** Null unless this node is sick. */
   public @Nullable Sickness sickness() {
     return view.sickness;
   }
@@ -162,6 +171,11 @@ public final class LoopLinks {
       highestTerm = term;
       loop.loops().control().execute(() -> ceiling.sawTerm(term));
     }
+  }
+
+  /** Has this node close its links and send its clients away, for long enough to be replaced. */
+  public void withdraw() {
+    loop.loops().control().execute(withdraw);
   }
 
   public boolean isUp(int node) {

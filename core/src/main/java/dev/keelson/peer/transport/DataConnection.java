@@ -29,9 +29,6 @@ final class DataConnection {
     void onFrame();
   }
 
-  /** A frame of this size takes milliseconds to send, and holds up the pings behind it. */
-  private static final int LARGE_FRAME_BYTES = 1 << 20;
-
   private final ShardLoop reader;
   private final FrameChannel channel;
   private final Owner owner;
@@ -41,7 +38,6 @@ final class DataConnection {
   private volatile long finishedWhenGranted;
   private volatile long sendLimit;
   private volatile long durablePosition;
-  private volatile boolean carriedLargeFrame;
 
   DataConnection(ShardLoop reader, FrameChannel channel, Owner owner) {
     this.reader = reader;
@@ -68,7 +64,6 @@ final class DataConnection {
    * also learned how far the log was durable, and can later prove that the disk was rolled back.
    */
   void send(FrameBuilder frame) {
-    noteSize(frame.sizeBytes());
     sentBytes.addAndGet(frame.sizeBytes());
     channel.send(frame.seal(owner.durablePosition(), grantCredit()));
     frame.clear();
@@ -108,19 +103,6 @@ final class DataConnection {
     return durablePosition;
   }
 
-  /** Whether a frame that holds up everything behind it has gone either way since the last call. */
-  boolean takeLargeFrame() {
-    boolean carried = carriedLargeFrame;
-    carriedLargeFrame = false;
-    return carried;
-  }
-
-  private void noteSize(int frameBytes) {
-    if (frameBytes >= LARGE_FRAME_BYTES) {
-      carriedLargeFrame = true;
-    }
-  }
-
   /** Messages in a row that are for the same loop are passed on together. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the reader writes these.
   private void receive(ByteBuffer frame) {
@@ -128,7 +110,6 @@ final class DataConnection {
     if (!channel.isOpen()) {
       return; // The control loop may already have taken the last position.
     }
-    noteSize(frame.remaining());
     onCredit(FrameBuilder.creditLimit(frame));
     owner.onFrame();
     int from = frame.position() + FrameBuilder.FRAME_HEADER_BYTES;

@@ -5,6 +5,7 @@ import dev.keelson.peer.health.Lateness;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's heartbeat to another. It stands for the heartbeats of all the partitions that they
@@ -16,11 +17,11 @@ import java.nio.ByteBuffer;
  * @param ceiling the highest term in which the sender can vote
  * @param highestTerm the highest term that it knows of, for others to keep their ceilings above
  * @param wanted whether the sender still needs the link
- * @param verdict how the sender finds the receiver
  * @param echoNanos when the receiver sent its last heartbeat, by its own clock, plus the time for
  *     which the sender has had that. The rest, up to now, is a round trip. Negative if there is
  *     none.
  * @param lastRecoveryVersion the metadata version of the latest recovery that the sender knows of
+ * @param lateness null from a release that does not report it
  */
 record Heartbeat(
     long durablePosition,
@@ -30,16 +31,22 @@ record Heartbeat(
     long highestTerm,
     DiskReport disk,
     boolean wanted,
-    Lateness verdict,
     long sentAtNanos,
     long echoNanos,
-    long lastRecoveryVersion) {
+    long lastRecoveryVersion,
+    @Nullable Lateness lateness) {
+
+  /**
+   * In the field where earlier releases expect a verdict on their lateness, this says "unknown".
+   */
+  private static final long NO_VERDICT = -1L << Integer.SIZE;
 
   Encoder write(Encoder out) {
     out.bits(durablePosition).bits(sentBytes).bits(creditLimit).bits(ceiling).bits(highestTerm);
     disk.write(out);
-    out.flag(wanted).bits(verdict.packed()).bits(sentAtNanos).bits(echoNanos);
-    return out.ignorable(1, lastRecoveryVersion, 0L, out::number).end();
+    out.flag(wanted).bits(NO_VERDICT).bits(sentAtNanos).bits(echoNanos);
+    out.ignorable(1, lastRecoveryVersion, 0L, out::number);
+    return out.ignorable(2, lateness, null, report -> report.write(out)).end();
   }
 
   static Heartbeat read(Decoder in) {
@@ -52,10 +59,15 @@ record Heartbeat(
             in.bits(),
             DiskReport.read(in),
             in.flag(),
-            Lateness.unpack(in.bits()),
+            skipVerdict(in).bits(),
             in.bits(),
-            in.bits(),
-            in.tagged(1, in::number, 0L)));
+            in.tagged(1, in::number, 0L),
+            in.tagged(2, () -> Lateness.read(in))));
+  }
+
+  private static Decoder skipVerdict(Decoder in) {
+    in.bits();
+    return in;
   }
 
   ByteBuffer encode() {

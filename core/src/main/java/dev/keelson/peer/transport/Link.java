@@ -27,6 +27,9 @@ final class Link {
   /** TCP sends a lost packet again after 200 ms, so this is more than one unlucky packet. */
   private static final long STALL_NANOS = Nanos.millis(500);
 
+  /** Data is looked at once a tick, so data that moves can seem to have stood still this long. */
+  private static final long TICK_SLACK_NANOS = Nanos.millis(25);
+
   private final Loop loop;
   private final Peer peer;
   private final Hello hello;
@@ -45,9 +48,8 @@ final class Link {
 
   // A frame counts as hearing from the other end too, so the shard that reads them updates these.
   private final AtomicLong heardAtNanos = new AtomicLong();
-  private final AtomicLong longestSilenceNanos = new AtomicLong();
   private final AtomicLong longestOverrunNanos = new AtomicLong();
-  private final Queue<Long> pingsAnsweredAtNanos = new ConcurrentLinkedQueue<>();
+  private final Queue<Long> unansweredPingsAtNanos = new ConcurrentLinkedQueue<>();
 
   Link(
       Loop loop,
@@ -118,25 +120,24 @@ final class Link {
     if (usedAtNanos > 0) {
       peer.used(usedAtNanos);
     }
-    takePingAnswers();
   }
 
   void noteDurablePosition() {
     progress.onDurablePosition(data.durablePosition());
   }
 
-  /** Called on the shard that reads. */
-  void onPingAnswered() {
-    pingsAnsweredAtNanos.add(loop.nanos());
+  void onPingSent() {
+    unansweredPingsAtNanos.add(loop.nanos());
   }
 
-  private void takePingAnswers() {
-    if (data.takeLargeFrame()) {
-      peer.roundTrips().excuseUnanswered();
-    }
-    for (Long atNanos; (atNanos = pingsAnsweredAtNanos.poll()) != null; ) {
-      peer.roundTrips().onAnswer(atNanos);
-    }
+  /** Called on the shard that reads. */
+  void onPingAnswered() {
+    unansweredPingsAtNanos.poll();
+  }
+
+  boolean hasUnansweredPingSince(long nanos) {
+    Long oldestNanos = unansweredPingsAtNanos.peek();
+    return oldestNanos != null && oldestNanos < nanos;
   }
 
   /** Until a second heartbeat comes, the other end may lack the handshake's last frame. */
@@ -172,11 +173,6 @@ final class Link {
 
   boolean isBusyButUnheardSince(long sinceNanos) {
     return promisedGapNanos < HEARTBEAT_NANOS && heardAtNanos.get() <= sinceNanos;
-  }
-
-  /** The longest that the other end has been silent since the last call, or is now. */
-  long takeLongestSilenceNanos() {
-    return Math.max(longestSilenceNanos.getAndSet(0), loop.nanos() - heardAtNanos.get());
   }
 
   boolean isOverdue(long nowNanos) {
@@ -218,8 +214,10 @@ final class Link {
     latest = heartbeat;
     echoOffsetNanos = heartbeat.sentAtNanos() - loop.nanos();
     if (heartbeat.echoNanos() >= 0) {
-      peer.roundTrips()
-          .onHeartbeat(Math.max(0, loop.nanos() - heartbeat.echoNanos()), loop.nanos());
+      long stillNanos = loop.nanos() - dataMovedAtNanos - TICK_SLACK_NANOS;
+      peer.watch()
+          .onHeartbeat(
+              Math.max(loop.nanos() - heartbeat.echoNanos(), stillNanos), heartbeat.lateness());
     }
     heartbeatAtNanos = loop.nanos();
     onHeard();
@@ -237,7 +235,6 @@ final class Link {
     long silenceNanos = nowNanos - heardAtNanos.get();
     if (silenceNanos > 0) {
       raise(heardAtNanos, nowNanos);
-      raise(longestSilenceNanos, silenceNanos);
       raise(longestOverrunNanos, silenceNanos - promisedGapNanos);
     }
   }

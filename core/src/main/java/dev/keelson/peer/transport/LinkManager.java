@@ -9,6 +9,7 @@ import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerProgress;
 import dev.keelson.peer.health.DiskHealth;
 import dev.keelson.peer.health.Lateness;
+import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
@@ -63,6 +64,7 @@ public final class LinkManager implements Relays.Dialer {
   private final HandshakePolicy policy;
   private final Identity identity;
   private final DiskHealth health;
+  private final SickNodeDetector sickNode;
   private final Handshaker handshaker;
   private final PerLoop<PeerRpc> rpcs;
   private final PeerRpc rpc;
@@ -82,6 +84,7 @@ public final class LinkManager implements Relays.Dialer {
       HandshakePolicy policy,
       Identity identity,
       DiskHealth health,
+      SickNodeDetector sickNode,
       long tickNanos,
       Runnable onLinksChanged) {
     this.onLinksChanged = onLinksChanged;
@@ -91,6 +94,7 @@ public final class LinkManager implements Relays.Dialer {
     this.policy = policy;
     this.identity = identity;
     this.health = health;
+    this.sickNode = sickNode;
     handshaker =
         new Handshaker(
             loop,
@@ -111,10 +115,6 @@ public final class LinkManager implements Relays.Dialer {
   /** Starts to accept connections from other nodes. */
   public void listen() {
     handshaker.listen();
-  }
-
-  public Pinger pinger() {
-    return pinger;
   }
 
   public PeerRpc rpcOf(Loop owner) {
@@ -298,10 +298,10 @@ public final class LinkManager implements Relays.Dialer {
         identity.highestTerm(),
         health.report(),
         true,
-        Lateness.UNKNOWN,
         -1,
         -1,
-        identity.lastRecoveryVersion());
+        identity.lastRecoveryVersion(),
+        Lateness.NONE);
   }
 
   private Heartbeat heartbeat(Peer peer, Link link) {
@@ -313,10 +313,10 @@ public final class LinkManager implements Relays.Dialer {
         identity.highestTerm(),
         health.report(),
         peer.isWanted(loop.nanos()),
-        pinger.judge(peer),
         loop.nanos(),
         link.echoNanos(),
-        identity.lastRecoveryVersion());
+        identity.lastRecoveryVersion(),
+        sickNode.report(peer.watch()));
   }
 
   /**

@@ -3,7 +3,7 @@ package dev.keelson.peer.transport;
 import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.health.RoundTrips;
+import dev.keelson.peer.health.LinkWatch;
 import dev.keelson.peer.health.SilenceTimeout;
 import java.util.EnumSet;
 import java.util.Set;
@@ -21,7 +21,7 @@ final class Peer {
   private final int node;
   private final Backoff redialBackoff;
 
-  private final RoundTrips roundTrips = new RoundTrips();
+  private final LinkWatch watch = new LinkWatch();
   private final SilenceTimeout silenceTimeout = new SilenceTimeout();
   private long lostAtNanos = Long.MIN_VALUE / 2;
 
@@ -38,8 +38,8 @@ final class Peer {
     redialBackoff = new Backoff(loop, FIRST_REDIAL_NANOS, MAX_REDIAL_NANOS);
   }
 
-  RoundTrips roundTrips() {
-    return roundTrips;
+  LinkWatch watch() {
+    return watch;
   }
 
   SilenceTimeout silenceTimeout() {
@@ -64,7 +64,7 @@ final class Peer {
     if (newLink != null) {
       redialBackoff.reset();
     } else {
-      roundTrips.onLinkDown();
+      watch.onLinkDown();
       lostAtNanos = loop.nanos();
     }
   }

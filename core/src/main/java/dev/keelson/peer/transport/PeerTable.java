@@ -3,6 +3,7 @@ package dev.keelson.peer.transport;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.health.LinkWatch;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -113,7 +114,12 @@ public final class PeerTable {
         ? loop.nanos() - peer.lostAtNanos() < ELECTION_NANOS
         : link.isOverdue(loop.nanos())
             || link.isBusyButUnheardSince(sinceNanos)
-            || peer.roundTrips().hasUnansweredSince(loop.nanos() - Link.SUSPICIOUS_NANOS);
+            || link.hasUnansweredPingSince(loop.nanos() - Link.SUSPICIOUS_NANOS);
+  }
+
+  /** The record of each link that is up or wanted. */
+  public List<LinkWatch> linkWatches() {
+    return all().stream().map(Peer::watch).toList();
   }
 
   /** The most bytes that wait for any one link's socket. */

@@ -4,6 +4,8 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.Scheduler;
+import dev.keelson.sim.SimLoop;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -11,18 +13,24 @@ import org.junit.jupiter.api.Test;
 
 /**
  * The detector alone, on round trips like those between shared virtual machines: 3 ms as a rule,
- * and 12 ms once in a hundred. Ten nodes each judge the suspect, who is the first of their ten
- * peers.
+ * and 12 ms once in a hundred. Eleven nodes are all linked, and the first is the suspect.
  */
 class NoisyNetworkTest {
-  private static final long TICK_NANOS = millis(25);
-  private static final int TICKS_PER_HEARTBEAT = 3;
+  private static final long PERIOD_NANOS = millis(75);
+  private static final int NODES = 11;
 
-  private final SplittableRandom random = new SplittableRandom(1);
-  private final SickNodeDetector suspect = new SickNodeDetector();
-  private final List<List<RoundTrips>> judges =
-      Stream.generate(() -> Stream.generate(RoundTrips::new).limit(10).toList()).limit(10).toList();
-  private long ticks;
+  private record Node(SickNodeDetector detector, List<LinkWatch> links) {
+    Node() {
+      this(
+          new SickNodeDetector(
+              new LoopWatch(new SimLoop(new Scheduler(1)).loops(), millis(25)), PERIOD_NANOS),
+          Stream.generate(LinkWatch::new).limit(NODES).toList());
+    }
+  }
+
+  private final SplittableRandom random = new SplittableRandom(Integer.getInteger("seed", 1));
+  private final List<Node> nodes = Stream.generate(Node::new).limit(NODES).toList();
+  private long nowNanos;
   private double lossShare;
   private double othersLossShare;
   private long delayNanos;
@@ -61,30 +69,29 @@ class NoisyNetworkTest {
   }
 
   private boolean turnsSickWithin(long nanos) {
-    for (long end = ticks + nanos / TICK_NANOS;
-        ticks < end && suspect.sickness() == null;
-        ticks++) {
-      judges.forEach(this::measure);
-      List<Lateness> verdicts =
-          judges.stream().map(peers -> SickNodeDetector.judge(peers.getFirst(), peers)).toList();
-      suspect.observe(TICK_NANOS, 0, verdicts, List.of());
+    SickNodeDetector suspect = nodes.getFirst().detector;
+    for (long end = nowNanos + nanos; nowNanos < end && suspect.sickness() == null; ) {
+      nowNanos += PERIOD_NANOS;
+      for (int from = 0; from < NODES; from++) {
+        Node sender = nodes.get(from);
+        sender.detector.endPeriod(nowNanos, sender.links);
+        for (int to = 0; to < NODES; to++) {
+          if (to != from) {
+            Lateness report = sender.detector.report(sender.links.get(to));
+            nodes.get(to).links.get(from).onHeartbeat(roundTripNanos(from, to), report);
+          }
+        }
+      }
+      assertThat(nodes.subList(1, NODES)).allMatch(node -> node.detector.sickness() == null);
     }
     return suspect.sickness() != null;
   }
 
-  private void measure(List<RoundTrips> peers) {
-    long nowNanos = ticks * TICK_NANOS;
-    SickNodeDetector.review(peers, nowNanos);
-    for (int i = 0; i < peers.size(); i++) {
-      RoundTrips peer = peers.get(i);
-      long tookNanos = (long) (millis(3) * Math.exp(0.6 * random.nextGaussian()));
-      tookNanos += i == 0 ? delayNanos : 0;
-      peer.trySend(nowNanos);
-      peer.onAnswer(nowNanos + tookNanos);
-      if (ticks % TICKS_PER_HEARTBEAT == 0) {
-        boolean lost = random.nextDouble() < (i == 0 ? lossShare : othersLossShare);
-        peer.onHeartbeat(tookNanos + (lost ? TICKS_PER_HEARTBEAT * TICK_NANOS : 0), nowNanos);
-      }
-    }
+  /** A lost heartbeat is sent again when the next one shows the gap. */
+  private long roundTripNanos(int from, int to) {
+    boolean lost = random.nextDouble() < (from == 0 ? lossShare : othersLossShare);
+    return (long) (millis(3) * Math.exp(0.6 * random.nextGaussian()))
+        + (from == 0 || to == 0 ? delayNanos : 0)
+        + (lost ? PERIOD_NANOS : 0);
   }
 }

@@ -2,21 +2,32 @@ package dev.keelson.peer.health;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.loop.Nanos.toMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.core.Core;
+import dev.keelson.loop.Loops;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The detector is judged on both of its failures: too timid, and too eager. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -53,9 +64,42 @@ class SickNodeTest {
     }
   }
 
+  /** A fault whose size a test chooses. */
+  enum Noise {
+    LOSS_PERCENT,
+    STALL_MS,
+    LAG_MS,
+    TIMES_SLOWER;
+
+    void begin(SimNode node, double size) {
+      switch (this) {
+        case LOSS_PERCENT -> node.host().setLossShare(size / 100);
+        case STALL_MS -> node.cpu().stutter(millis((long) size));
+        case LAG_MS -> node.host().setLagNanos(millis((long) size));
+        case TIMES_SLOWER -> node.cpu().starve(size);
+      }
+    }
+  }
+
+  /** The nodes that are found sick from now on, however briefly. */
+  private static Set<Integer> watchForSickNodes(Simulation cluster) {
+    var found = new TreeSet<Integer>();
+    cluster.world.every(
+        millis(25),
+        () ->
+            cluster.nodes().stream()
+                .filter(node -> node.core().replicaManager().sickness() != null)
+                .forEach(node -> found.add(node.id())));
+    return found;
+  }
+
   private static OpenLoad warmLoad(int nodes, int perSecond) {
+    return warmLoad(Simulation.setup(nodes), nodes, perSecond);
+  }
+
+  private static OpenLoad warmLoad(Setup setup, int nodes, int perSecond) {
     OpenLoad load =
-        OpenLoad.on(Simulation.setup(nodes).cpuSlowness(1), 10 * nodes, perSecond)
+        OpenLoad.on(setup.cpuSlowness(1), 10 * nodes, perSecond)
             .redirectWhen(SickNodeTest::redirects);
     load.runFor(seconds(16));
     return load;
@@ -204,20 +248,61 @@ class SickNodeTest {
     assertThat(cluster.node(2).core().partitions().isSick()).isTrue();
   }
 
+  /** A severe loss still costs the first second: see the journal. */
+  @ParameterizedTest
+  @MethodSource("lossesAndStalls")
+  void streamsAreQuickAgainWhateverTheSizeOfTheFault(int nodes, Noise noise, double size) {
+    OpenLoad load = warmLoad(nodes, 1_500);
+    SimNode sick = load.cluster.node(2);
+    List<Long> others = load.partitionsOtherThan(load.partitionsLedBy(sick));
+
+    noise.begin(sick, size);
+    OpenLoad.Span onset = load.runFor(seconds(5));
+    OpenLoad.Span after = load.runFor(seconds(15));
+
+    assertThat(onset.acks(load.partitions).maxNanos()).isLessThan(seconds(2));
+    assertThat(after.acks(load.partitions).maxNanos()).isLessThan(seconds(1));
+    assertThat(after.acks(load.partitionsOn(sick)).p99Nanos()).isLessThan(millis(20));
+    assertThat(onset.mostLeaderChanges() + after.mostLeaderChanges()).isLessThanOrEqualTo(2);
+    assertThat(onset.leaderChanges(others) + after.leaderChanges(others)).isZero();
+  }
+
+  static Stream<Arguments> lossesAndStalls() {
+    return Stream.concat(
+        sweep(Noise.LOSS_PERCENT, 1, 3, 10, 20, 30, 50), sweep(Noise.STALL_MS, 20, 150, 300, 500));
+  }
+
+  private static Stream<Arguments> sweep(Noise noise, double... sizes) {
+    return Stream.of(3, 6)
+        .flatMap(nodes -> Arrays.stream(sizes).mapToObj(size -> arguments(nodes, noise, size)));
+  }
+
   @Test
-  void pingsThatQueueBehindBulkDataAreNotLateWhileThePeerKeepsAnswering() {
-    var trips = new RoundTrips();
-    trips.review(0, millis(8));
+  void twoSickNodesAreBothFoundAndTheirPeersAreNot() {
+    OpenLoad load = warmLoad(6, 1_500);
+    Set<Integer> found = watchForSickNodes(load.cluster);
 
-    for (long now = 0; now < seconds(2); now += millis(25)) {
-      trips.trySend(now);
-      trips.onBulkTick(millis(3));
-      trips.onAnswer(now + millis(20));
+    Fault.LOSS.begin(load.cluster.node(2));
+    Fault.DISTANCE.begin(load.cluster.node(5));
+    load.runFor(seconds(15));
+
+    assertThat(found).containsExactly(2, 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void oneLinkThatKeepsFailingMakesNeitherEndSick(int nodes) {
+    OpenLoad load = warmLoad(nodes, 300);
+    Set<Integer> found = watchForSickNodes(load.cluster);
+
+    for (int i = 0; i < 20; i++) {
+      load.cluster.node(1).host().cutTo(load.cluster.node(2).host());
+      load.runFor(millis(40 * i));
+      load.cluster.network().heal();
+      load.runFor(millis(500));
     }
-    assertThat(trips.recentLateShare()).isZero();
 
-    trips.onBulkTick(millis(30));
-    assertThat(trips.recentLateShare()).isPositive();
+    assertThat(found).isEmpty();
   }
 
   @Test
@@ -229,6 +314,87 @@ class SickNodeTest {
     load.cluster.node(2).loop().resume();
 
     assertThat(stall.mostLeaderChanges() + load.runFor(seconds(20)).mostLeaderChanges()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, process", "6, process", "3, control", "6, control",
+    "3, shard", "6, shard", "3, network", "6, network"
+  })
+  void oneStallOfAnyLengthMakesNobodySick(int nodes, String what) {
+    OpenLoad load = warmLoad(nodes, 200);
+    Set<Integer> found = watchForSickNodes(load.cluster);
+    SimNode node = load.cluster.node(2);
+    Loops loops = node.loop().loops();
+
+    for (long nanos = millis(20); nanos < seconds(6); nanos += nanos / 2) {
+      switch (what) {
+        case "process" -> node.loop().standStill(nanos);
+        case "control" -> node.loop().stall(loops.control(), nanos);
+        case "shard" -> node.loop().stall(loops.shards().getLast(), nanos);
+        default -> {
+          node.host().isolate();
+          load.cluster.after(nanos, node.host()::rejoin);
+        }
+      }
+      load.runFor(nanos + seconds(7));
+      assertThat(found).as("after a stall of %d ms", toMillis(nanos)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 40", "20, 100", "40, 50", "40, 290", "80, 400", "300, 1000"})
+  void costlyRequestsMakeNobodySick(int costMillis, int everyMillis) {
+    OpenLoad load = warmLoad(3, 300);
+    Set<Integer> found = watchForSickNodes(load.cluster);
+
+    load.cluster.world.every(
+        millis(everyMillis), () -> load.cluster.node(2).cpu().spend(millis(costMillis)));
+    load.runFor(seconds(20));
+
+    assertThat(found).isEmpty();
+  }
+
+  /** The processors are slow, so that this is more than they can do. */
+  @ParameterizedTest
+  @CsvSource({"40, 3000, 0", "30, 750, 3000"})
+  void overloadMovesNoLeaderHoweverUneven(int slowness, int perSecond, int extraOnOneNode) {
+    OpenLoad load = OpenLoad.on(Simulation.setup(3).cpuSlowness(slowness), 30, 10);
+    load.runFor(seconds(16));
+    Set<Integer> found = watchForSickNodes(load.cluster);
+
+    load.setRate(perSecond);
+    if (extraOnOneNode > 0) {
+      new OpenLoad(load.cluster, load.partitionsLedBy(load.cluster.node(2)), extraOnOneNode)
+          .runFor(0);
+    }
+    OpenLoad.Span overload = load.runFor(seconds(10));
+
+    assertThat(overload.acks(load.partitions).p99Nanos()).isGreaterThan(millis(200));
+    assertThat(found).isEmpty();
+    assertThat(overload.mostLeaderChanges()).isZero();
+  }
+
+  /** {@code -Dnoise.seconds=3600 -Dnoise.rate=300} runs each for an hour, under more load. */
+  @ParameterizedTest
+  @MethodSource("equalNoises")
+  void noiseThatAllNodesShareMovesNextToNoLeaders(int nodes, Noise noise, double size) {
+    OpenLoad load =
+        warmLoad(Simulation.setup(nodes).shards(2), nodes, Integer.getInteger("noise.rate", 10));
+
+    load.cluster.nodes().forEach(node -> noise.begin(node, size));
+    OpenLoad.Span span = load.runFor(seconds(Integer.getInteger("noise.seconds", 120)));
+
+    assertThat(span.leaderChanges(load.partitions)).isZero();
+  }
+
+  static Stream<Arguments> equalNoises() {
+    return Stream.of(
+            sweep(Noise.LOSS_PERCENT, 0.2, 0.5, 1, 2),
+            sweep(Noise.STALL_MS, 10, 25, 50, 80),
+            sweep(Noise.LAG_MS, 2, 5, 15),
+            sweep(Noise.TIMES_SLOWER, 150, 200, 250, 300, 350))
+        .flatMap(each -> each);
   }
 
   @ParameterizedTest

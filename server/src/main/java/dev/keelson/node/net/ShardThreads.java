@@ -42,6 +42,7 @@ final class ShardThreads implements Loops.Runner {
   private final List<Worker> workers;
   private final AtomicReferenceArray<Worker> workerOfShard;
   private final ThreadCount count;
+  private final CpuClocks cpuClocks = new CpuClocks();
   private final boolean shuffles;
   private volatile int threads;
   private volatile long gatherNanos;
@@ -140,6 +141,18 @@ final class ShardThreads implements Loops.Runner {
     if (!worker.equals(caller)) {
       worker.wake(!(caller instanceof Worker));
     }
+  }
+
+  @Override
+  public long[] takeCpuNanos() {
+    long[] nanos = new long[loops.count()];
+    long pauseNanos = cpuClocks.takePauseNanos();
+    int inUse = threads;
+    for (int i = 0; i < workers.size(); i++) {
+      nanos[i] = i < inUse ? cpuClocks.takeNanos(workers.get(i)) + pauseNanos : nanos[i % inUse];
+    }
+    nanos[workers.size()] = cpuClocks.takeNanos(controlThread) + pauseNanos;
+    return nanos;
   }
 
   private enum Sleep {

@@ -1044,7 +1044,7 @@ components:
         backlogByFollower: {type: object, additionalProperties: {type: integer}}
         traffic: {$ref: "#/components/schemas/Traffic"}
         sickness: &sickness
-          description: Why most peers find the node late, as it guesses. Null unless it is sick.
+          description: Why the node is far later than its peers. Null unless it is sick.
           enum: [stalling, losing_packets, far_away, null]
         certificate: &certificate
           type: [object, "null"]

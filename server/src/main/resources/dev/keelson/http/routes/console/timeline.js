@@ -15,7 +15,7 @@ const replicas = event => count(event.count, 'replica');
 
 /** How to word each NodeEvent.Kind: its tone, and what follows the node's name. A test checks that none is missing. */
 const KINDS = {
-  sick: ['warn', () => 'was found late by most of its peers'],
+  sick: ['warn', () => 'was far later than its peers'],
   well_again: ['good', () => 'is on time again'],
   disk_slow: ['warn', () => 'found its disk slow'],
   disk_full: ['bad', () => 'ran out of disk space'],

@@ -1,0 +1,68 @@
+package dev.keelson.peer.health;
+
+import dev.keelson.loop.Nanos;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How late the network makes the link to one peer, as either end sees it. The time for which work
+ * has waited at the two ends is taken off, so neither a busy node nor a stalled one makes its links
+ * look bad. It belongs to the control loop, and outlives any one link.
+ */
+public final class LinkWatch {
+  /** A lost link counts as the shortest silence that would have ended it. */
+  private static final long LOSS_NANOS = Nanos.millis(125);
+
+  final LateTime late = new LateTime();
+  private Lateness theirs = Lateness.NONE;
+  private int periodsUnheard = LateTime.PERIODS;
+  private boolean isDown;
+  private long worstDelayNanos;
+  private long theirWorstNanos;
+  private long lastLateNanos;
+
+  /**
+   * @param delayNanos the heartbeat's round trip or, if longer, the time for which data that was
+   *     sent before it has not moved
+   * @param report null if the peer's release is too early to send one
+   */
+  public void onHeartbeat(long delayNanos, @Nullable Lateness report) {
+    if (report != null) {
+      theirs = report;
+      periodsUnheard = 0;
+      isDown = false;
+      worstDelayNanos = Math.max(worstDelayNanos, delayNanos - report.waitNanos());
+      theirWorstNanos = Math.max(theirWorstNanos, report.linkNanos());
+    }
+  }
+
+  public void onLinkDown() {
+    isDown = true;
+    worstDelayNanos = Math.max(worstDelayNanos, LOSS_NANOS);
+  }
+
+  void endPeriod(long period, long ownWaitNanos) {
+    lastLateNanos = Math.max(0, worstDelayNanos - ownWaitNanos - LateTime.ALLOWED_NANOS);
+    late.put(period, Math.max(lastLateNanos, theirWorstNanos));
+    worstDelayNanos = 0;
+    theirWorstNanos = 0;
+    periodsUnheard++;
+  }
+
+  /** A link that keeps going down still counts. That of a peer which stays away soon does not. */
+  boolean isKnown() {
+    return periodsUnheard < LateTime.PERIODS;
+  }
+
+  boolean isDown() {
+    return isDown;
+  }
+
+  /** By this end's own measure. */
+  long lastLateNanos() {
+    return lastLateNanos;
+  }
+
+  Lateness theirs() {
+    return theirs;
+  }
+}
