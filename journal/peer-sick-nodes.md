@@ -1,5 +1,7 @@
 # Sick nodes, and quicker failover
 
+The detector on this page was [later replaced](peer-one-rule.md).
+
 **The problem.** A node was judged by its heartbeats and its disk. One that lost 5% of its packets kept leading at a p99 of 157 ms, one that stood still for
 80 ms at a time at 84 ms, and one that was 15 ms further away at 37 ms. And a node that was cut off cost its clients 0.8 s.
 

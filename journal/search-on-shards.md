@@ -30,7 +30,7 @@ A wrong guess: that 91484 came of the growing gaps between a search's dials. Dia
 ## What still fails
 
 At 7ee9e10, with all these fixes, 99,998 of the first 100,000 seeds pass. Seeds 25955 and 56436 fail with `PROGRESS` while a node loses over a fifth of its packets.
-[Such waits were known](simulator-bugs.md#a-leader-that-loses-packets), and are not fixed.
+[Such waits were known](simulator-bugs.md#a-leader-that-loses-packets), and were left for [the next detector](peer-one-rule.md).
 
 About one `--recoveries` seed in 1,500 fails with `LOGS_MATCH` in the controller's log: 2822, 3388, 5564, 7344, 8754 and 9348 of the first 10,000. Each wipes all three seed nodes at once,
 which then form a second cluster, as [the guarantees](../docs/guarantees.md) say they can.
