@@ -49,6 +49,22 @@ Waits reached 3 s, on a host so noisy that p99 was 61 ms before the fault. So li
 
 **A wait can still pass a second when a fifth or more of the packets are lost.** Two of TCP's timeouts in a row take 600 ms, and the rule must let half a second pass to tell a sickness from one stall.
 
+## Results
+
+One fault for 40 s in the simulator, at 1,500 messages a second. Each cell is the worst of four seeds: the time to find it in s; p99 on the node's streams and the longest wait, in ms.
+
+| | 5% loss | 10% | 20% | 30% | 50% | stalls of 20 ms | 80 ms | 500 ms |
+|---|---|---|---|---|---|---|---|---|
+| 3 nodes | 2.2; 3; 468 | 1.6; 5; 794 | 1.3; **217; 1,397** | 1.8; **183; 1,519** | replaced as silent; 3; **1,010** | 1.5; 3; 37 | 1.5; 3; 84 | 4.5; 3; 510 |
+| 6 nodes | 2.4; 3; 244 | 1.4; 3; 302 | 1.2; 3; 671 | 1.6; 19; 992 | 7.5; 3; **1,251** | 1.9; 3; 23 | 1.6; 3; 84 | |
+
+An hour of equal noise at 10 messages a second moved no leader in 11 of 12 settings: 3 and 6 nodes, with 0.5 and 2% loss, stalls of 25 and 80 ms, and CPUs 250 and 350 times slower.
+**The twelfth, six nodes at 350, moved 242.** Two nodes were found sick 13 times, from the 23rd minute on. The nodes had different numbers of shards, and so of idle work. That is the likely cause, and is not shown.
+Hours at a realistic rate were not run.
+
+On six real nodes at 17,500 a second, 40 s of 40% loss gave a p99 of 47 ms on the node's streams, and a longest wait of 1,025 ms. With the first detector those were 512 ms and 1.5 s.
+Stalls of 500 ms on another node followed at once, and were found at the second stall. Their p99 was 548 ms, but the first node was still catching up, so some streams had no healthy majority.
+
 ## Overload, and late successors
 
 - At twice its capacity, with Zipf traffic, the traffic balancer made 3, 81 and 110 moves in ten minutes on 3, 6 and 12 nodes. It now makes none while the whole cluster is above `--capacity`.
