@@ -60,10 +60,12 @@ One fault for 40 s in the simulator, at 1,500 messages a second. Each cell is th
 
 An hour of equal noise at 10 messages a second moved no leader in 11 of 12 settings: 3 and 6 nodes, with 0.5 and 2% loss, stalls of 25 and 80 ms, and CPUs 250 and 350 times slower.
 **The twelfth, six nodes at 350, moved 242.** Two nodes were found sick 13 times, from the 23rd minute on. The nodes had different numbers of shards, and so of idle work. That is the likely cause, and is not shown.
-Hours at a realistic rate were not run.
+At 3,000 a second on six nodes, six settings moved no leader in two minutes each. An hour at that rate was not run, since the simulator keeps every message in memory.
 
 On six real nodes at 17,500 a second, 40 s of 40% loss gave a p99 of 47 ms on the node's streams, and a longest wait of 1,025 ms. With the first detector those were 512 ms and 1.5 s.
 Stalls of 500 ms on another node followed at once, and were found at the second stall. Their p99 was 548 ms, but the first node was still catching up, so some streams had no healthy majority.
+In a second run, with faults of 31 s, 5% loss gave 14 ms and 199. Stalls of 500 ms gave **142 ms** and 625, all from one second at the onset.
+The slow-disk detector was not tried under a real overload.
 
 ## Overload, and late successors
 

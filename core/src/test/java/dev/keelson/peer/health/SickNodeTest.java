@@ -375,7 +375,7 @@ class SickNodeTest {
     assertThat(overload.mostLeaderChanges()).isZero();
   }
 
-  /** {@code -Dnoise.seconds=3600 -Dnoise.rate=300} runs each for an hour, under more load. */
+  /** {@code -Dnoise.seconds} and {@code -Dnoise.rate} make each run longer and busier. */
   @ParameterizedTest
   @MethodSource("equalNoises")
   void noiseThatAllNodesShareMovesNextToNoLeaders(int nodes, Noise noise, double size) {
