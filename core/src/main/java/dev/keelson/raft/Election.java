@@ -156,6 +156,8 @@ final class Election {
       raft.stepDown();
     } else if (raft.role() instanceof Leader leader) {
       leader.onLinkChanged(from);
+    } else if (raft.role() instanceof Follower follower && follower.leader() != NOBODY) {
+      follower.onPreVoteRefused(from, request);
     } else if (free && prefersItself) {
       // The sender has no leader and cannot win, so this replica campaigns at once, without its
       // back-off. Even a learner campaigns: the sender takes it for a voter, and perhaps no other

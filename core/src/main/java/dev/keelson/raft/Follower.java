@@ -9,9 +9,11 @@ import dev.keelson.raft.Message.FromLeader;
 import dev.keelson.raft.Message.InstallSnapshot;
 import dev.keelson.raft.Message.ReadIndex;
 import dev.keelson.raft.Message.ReadIndexResponse;
+import dev.keelson.raft.Message.RequestPreVote;
 import dev.keelson.raft.Message.Resigned;
 import dev.keelson.raft.Message.TimeoutNow;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Copies one leader's log for one term, or waits for a leader. Learners are followers too. */
 final class Follower implements Role {
@@ -33,6 +35,10 @@ final class Follower implements Role {
 
   /** The lowest committed index at which this leader's log is known to differ. */
   private long conflictIndex = Long.MAX_VALUE;
+
+  private record RefusedPreVote(long from, RequestPreVote request, long atNanos) {}
+
+  private @Nullable RefusedPreVote refused;
 
   Follower(Raft raft, long leader, long leaderlessFromNanos) {
     this.raft = raft;
@@ -152,10 +158,21 @@ final class Follower implements Role {
     acknowledge(false);
   }
 
+  /**
+   * The sender may only have been the first to miss the leader. If this replica soon misses the
+   * leader too, it answers again, so that the election need not wait for the sender's back-off.
+   */
+  void onPreVoteRefused(long from, RequestPreVote request) {
+    refused = new RefusedPreVote(from, request, raft.host.nanos());
+  }
+
   @Override
   public void onLinkChanged(long member) {
     if (member == leader) {
       raft.become(new Follower(raft, NOBODY, raft.host.nanos()));
+      if (refused != null && raft.host.nanos() < refused.atNanos + Election.PATIENCE_NANOS) {
+        raft.election.answer(refused.from, refused.request);
+      }
       raft.tick();
     }
   }

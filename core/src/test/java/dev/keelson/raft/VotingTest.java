@@ -74,6 +74,18 @@ class VotingTest {
   }
 
   @Test
+  void preVoteThatWasRefusedForTheLeadersSakeIsGrantedWhenTheLeaderIsLost() {
+    group.cut(1, 2);
+    second.raft.election.preVote();
+    assertThat(group.deliver()).contains("3>2 PreVote no");
+
+    group.cut(1, 3);
+    group.deliver();
+
+    assertThat(second.raft.isEstablished()).isTrue();
+  }
+
+  @Test
   void leaderOfAnIdleGroupAnswersAPreVoteByShowingItself() {
     second.raft.stepDown();
 
