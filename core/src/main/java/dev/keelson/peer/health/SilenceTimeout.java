@@ -4,8 +4,8 @@ import dev.keelson.loop.Nanos;
 
 /**
  * How long one peer may be silent before its link counts as down. That is as short as the link's
- * own record allows: the gap that the peer has promised, some slack, and twice the most by which it
- * has lately overrun such a promise.
+ * own record allows: the gap that the peer has promised, and some slack. The slack is at least
+ * twice the most by which the peer has lately overrun such a promise.
  */
 public final class SilenceTimeout {
   private static final long MIN_SLACK_NANOS = Nanos.millis(100);
@@ -14,14 +14,19 @@ public final class SilenceTimeout {
   /** An overrun is remembered for between one and two of these. */
   private static final long PERIOD_NANOS = Nanos.seconds(10);
 
+  private boolean hasHadLink;
   private long periodEndNanos;
   private long worstNanos;
   private long earlierWorstNanos;
 
-  /** Nothing is known of a new link, and the last may have been given up too soon. */
+  /**
+   * A first link has no record, so it gets twice the usual slack. A later link gets the most, since
+   * the last may have been given up too soon.
+   */
   public void onLinkUp(long nowNanos) {
     periodEndNanos = nowNanos + PERIOD_NANOS;
-    earlierWorstNanos = LONGEST_NANOS;
+    earlierWorstNanos = hasHadLink ? LONGEST_NANOS : MIN_SLACK_NANOS;
+    hasHadLink = true;
   }
 
   /** The peer has been heard, this much later than it had promised. That is usually negative. */
@@ -36,6 +41,6 @@ public final class SilenceTimeout {
 
   public long nanos(long promisedGapNanos) {
     long overrunNanos = Math.max(worstNanos, earlierWorstNanos);
-    return Math.min(promisedGapNanos + MIN_SLACK_NANOS + 2 * overrunNanos, LONGEST_NANOS);
+    return Math.min(promisedGapNanos + Math.max(MIN_SLACK_NANOS, 2 * overrunNanos), LONGEST_NANOS);
   }
 }
