@@ -62,6 +62,12 @@ public interface Partitions {
   boolean isCutOff();
 
   /**
+   * Calls the listener as soon as this node is cut off, and again at each tick while that lasts.
+   * Only for the control loop.
+   */
+  void onCutOff(Runnable listener);
+
+  /**
    * Whether this node is slow in a way that forwarding cannot hide, so that clients should be sent
    * to their leaders.
    */

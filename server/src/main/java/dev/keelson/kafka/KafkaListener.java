@@ -45,7 +45,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.metrics.PublishListener;
 import dev.keelson.partition.Partitions;
-import dev.keelson.peer.node.Links;
 import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.Poller;
@@ -59,12 +58,6 @@ import org.apache.kafka.common.utils.internals.ImplicitLinkedHashMultiCollection
 public final class KafkaListener implements ApiRegistry {
 
   private static final long EVICTION_INTERVAL_NANOS = Nanos.millis(50);
-
-  /**
-   * The period of the core's ticks. Clients are then dismissed in the cycle that fails their
-   * publishes, before they can ask this node who leads.
-   */
-  private static final long CUT_OFF_CHECK_NANOS = Links.TICK_NANOS;
 
   private final Partitions partitions;
   private final Cluster cluster;
@@ -166,7 +159,7 @@ public final class KafkaListener implements ApiRegistry {
     register(new DescribeClientQuotasApi(cluster));
     register(new AlterClientQuotasApi(cluster));
     loop.every(EVICTION_INTERVAL_NANOS, connections::evict);
-    loop.every(CUT_OFF_CHECK_NANOS, this::dismissIfCutOff);
+    partitions.onCutOff(connections::hangUp);
   }
 
   @Override
@@ -225,11 +218,5 @@ public final class KafkaListener implements ApiRegistry {
         connections.decodedBytes(),
         connections.responseBudget().heldBytes(),
         dispatcher.failures());
-  }
-
-  private void dismissIfCutOff() {
-    if (partitions.isCutOff()) {
-      dismissClients();
-    }
   }
 }

@@ -162,17 +162,31 @@ class KafkaConnectionTest {
   }
 
   @Test
-  void nodeThatIsCutOffAnswersWhatIsPendingAndSendsClientsAway() {
+  void nodeThatStopsAnswersWhatIsPendingAndSendsClientsAway() {
     node.memoryPartitions.savesAtOnce = false;
     client.send(12, produce("scans", batch("a")), fetch("scans", 0));
 
-    node.memoryPartitions.cutOff = true;
-    node.runMillis(50);
+    node.listener.dismissClients();
 
     assertThat(errorOf(client.answer(ProduceResponseData.class)))
         .isEqualTo(Errors.REQUEST_TIMED_OUT);
     client.answer(FetchResponseData.class);
     assertThat(client.isOpen()).isFalse();
+  }
+
+  @Test
+  void nodeThatIsCutOffHangsUpOnPublishersAtOnceAndOnOtherConnectionsAMomentLater() {
+    var bootstrap = node.connect();
+    node.memoryPartitions.savesAtOnce = false;
+    client.send(12, produce("scans", batch("a")));
+
+    node.memoryPartitions.cutOff();
+
+    assertThat(client.hasAnswer()).isFalse();
+    assertThat(client.isOpen()).isFalse();
+    assertThat(bootstrap.isOpen()).isTrue();
+    node.runMillis(25);
+    assertThat(bootstrap.isOpen()).isFalse();
     assertThat(node.connect().isOpen()).isFalse();
     node.memoryPartitions.cutOff = false;
     assertThat(node.connect().isOpen()).isTrue();

@@ -31,6 +31,7 @@ final class MemoryPartitions implements Partitions {
 
   private final Map<Long, Led> leaderships = new HashMap<>();
   private final List<Consumer<LeaderHandle>> listeners = new ArrayList<>();
+  private Runnable onCutOff = () -> {};
 
   Led lead(long partitionId, int epoch) {
     var leadership = new Led(partitionId, epoch);
@@ -88,6 +89,16 @@ final class MemoryPartitions implements Partitions {
   @Override
   public boolean isCutOff() {
     return cutOff;
+  }
+
+  @Override
+  public void onCutOff(Runnable listener) {
+    onCutOff = listener;
+  }
+
+  void cutOff() {
+    cutOff = true;
+    onCutOff.run();
   }
 
   @Override

@@ -16,6 +16,12 @@ final class Leaderships {
 
   private final Map<Long, Known> byPartition = new ConcurrentHashMap<>();
   private final AtomicInteger led = new AtomicInteger();
+  private final Runnable onLastEnded;
+
+  /** {@code onLastEnded} runs, on a shard, each time this node is left leading nothing. */
+  Leaderships(Runnable onLastEnded) {
+    this.onLastEnded = onLastEnded;
+  }
 
   Known add(long partitionId) {
     var known = new Known();
@@ -30,7 +36,9 @@ final class Leaderships {
   /** Records that a leadership has begun or, with null, ended. */
   void set(Known known, @Nullable LeaderHandle handle) {
     known.handle = handle;
-    led.addAndGet(handle == null ? -1 : 1);
+    if (led.addAndGet(handle == null ? -1 : 1) == 0) {
+      onLastEnded.run();
+    }
   }
 
   @Nullable LeaderHandle handleOf(long partitionId) {

@@ -51,7 +51,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final Loops loops;
   private final Links links;
   private final LateDirectory directory = new LateDirectory();
-  private final Leaderships leaderships = new Leaderships();
+  private final Leaderships leaderships;
   private final ProduceBudget.Totals totals;
   private final PerLoop<ProduceBudget> budgets;
   private final PerLoop<FetchRouter> fetchRouters;
@@ -62,6 +62,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final ProducerEviction eviction;
   private final List<Consumer<NodeEvent>> eventListeners = new ArrayList<>();
   private final List<Consumer<LeaderHandle>> leadershipListeners = new ArrayList<>();
+  private final List<Runnable> cutOffListeners = new ArrayList<>();
   private LongConsumer onSetAside = _ -> {};
 
   private volatile boolean inMinority;
@@ -77,6 +78,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     this.control = control;
     this.links = links;
     loops = control.loops();
+    leaderships = new Leaderships(() -> control.execute(this::reportIfCutOff));
     totals = new ProduceBudget.Totals(account, unansweredBudgetBytes);
     budgets = loops.each(loop -> new ProduceBudget(loop, links.of(loop), totals));
     fetchRouters =
@@ -132,7 +134,14 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     hearPeers();
     eviction.tick();
     coldReads.notePublishes();
+    reportIfCutOff();
+  }
+
+  private void reportIfCutOff() {
     inMinority = links.isInMinority();
+    if (isCutOff()) {
+      cutOffListeners.forEach(Runnable::run);
+    }
   }
 
   /**
@@ -251,6 +260,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   @Override
   public boolean isCutOff() {
     return links.isWithdrawn() || (inMinority && !leaderships.leadsAny());
+  }
+
+  @Override
+  public void onCutOff(Runnable listener) {
+    cutOffListeners.add(listener);
   }
 
   @Override

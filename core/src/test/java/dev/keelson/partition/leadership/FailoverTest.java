@@ -12,6 +12,7 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -33,13 +34,13 @@ class FailoverTest {
   }
 
   @Test
-  void partitionsAreServedAgainWithinHalfASecondOfAPowerCut() {
-    assertFailsOverWithin(millis(500), SimNode::cutPower);
+  void partitionsAreServedAgainWithin300MillisecondsOfAPowerCut() {
+    assertFailsOverWithin(millis(300), SimNode::cutPower);
   }
 
   @Test
-  void partitionsAreServedAgainWithinHalfASecondOfANetworkCut() {
-    assertFailsOverWithin(millis(500), node -> node.host().isolate());
+  void partitionsAreServedAgainWithin300MillisecondsOfANetworkCut() {
+    assertFailsOverWithin(millis(300), node -> node.host().isolate());
   }
 
   @Test
@@ -141,6 +142,20 @@ class FailoverTest {
 
   private static long countLedBy(SimNode node) {
     return node.store().logs().stream().filter(log -> node.leadership(log.id()) != null).count();
+  }
+
+  @Test
+  void nodeReportsThatItIsCutOffAsSoonAsItHasLostItsLastPartition() {
+    var depot = new LoadedCluster(60, 20);
+    SimNode lost = depot.cluster.node(3);
+    var isReported = new AtomicBoolean();
+    lost.core().partitions().onCutOff(() -> isReported.set(true));
+
+    lost.host().isolate();
+    depot.cluster.await("the cut", lost.core().partitions()::isCutOff);
+    depot.cluster.runFor(millis(1));
+
+    assertThat(isReported).isTrue();
   }
 
   @Test

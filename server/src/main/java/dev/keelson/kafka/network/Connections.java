@@ -8,6 +8,7 @@ import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.partition.Partitions;
@@ -33,6 +34,8 @@ import java.util.stream.IntStream;
 public final class Connections {
   /** How many connections a shard may have beyond one and a half times its share. */
   private static final int SLACK = 4;
+
+  private static final long CLOSE_UNUSED_AFTER_NANOS = Nanos.millis(25);
 
   final Loop control;
   final List<Poller> pollers;
@@ -87,6 +90,18 @@ public final class Connections {
 
   public void dismissAll() {
     List.copyOf(open).forEach(KafkaConnection::dismiss);
+  }
+
+  /**
+   * Closes every connection in the way that sends a Java client to a new leader soonest. That
+   * client backs off if a connection closes while it is about to ask for metadata, or has asked on
+   * that connection. So it gets no error before the close, and its unused bootstrap connection
+   * closes a moment later. That second step also closes the sockets of a shard that is stuck.
+   */
+  public void hangUp() {
+    List<KafkaConnection> all = List.copyOf(open);
+    all.forEach(KafkaConnection::hangUpIfUsed);
+    control.schedule(CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(each -> each.socket().close()));
   }
 
   /** Closes connections whose memory others need. */

@@ -98,9 +98,6 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   private boolean lastPublishRefused;
   private boolean outlivesClient;
 
-  /** Belongs to the control loop. */
-  private boolean dismissed;
-
   KafkaConnection(Connections shared, Channel channel) {
     this.shared = shared;
     allocator = channel.alloc();
@@ -499,16 +496,18 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     }
   }
 
-  /**
-   * Answers what can be answered at once, and closes. Called on the control loop. If it has to be
-   * called again, the connection's shard may be stuck, so the client is told without it.
-   */
+  /** Closes with no answer, if the client has published or fetched here. Any loop may call. */
+  void hangUpIfUsed() {
+    socket.execute(
+        () -> {
+          if (habit != Habit.NONE) {
+            dispose();
+          }
+        });
+  }
+
+  /** Answers what can be answered at once, and closes. Any loop may call. */
   void dismiss() {
-    if (dismissed) {
-      socket.close();
-      return;
-    }
-    dismissed = true;
     socket.execute(
         () -> {
           if (state != State.CLOSED) {
