@@ -62,6 +62,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   private final MetadataWaiters metadataWaiters;
   private final PerLoop<BatchValidator> validator;
   private final Recompressor recompressor;
+  private final ProducerMover mover;
   private final Supplier<MessageDigest> sha256;
   private PerLoop<PublishReports> reports;
   private volatile boolean redirecting;
@@ -81,6 +82,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     this.metadataWaiters = metadataWaiters;
     this.validator = validator;
     this.recompressor = recompressor;
+    this.mover = new ProducerMover(loop);
     this.sha256 = loop.loops().each(_ -> newSha256())::get;
     this.reports = loop.loops().each(each -> new PublishReports(each, (_, _, _, _) -> {}));
   }
@@ -410,18 +412,19 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
       /**
        * Whether to send the producer to the leader rather than forward the batch, because this node
-       * is sick, is stopping or was to be relieved of the partition. Only an idempotent producer is
-       * sure to retry, and in order. With a leader hint it retries at once, whereas a closed
-       * connection would make it back off. A sick node cannot serve anyone well, so it sends on
-       * every producer that reads its answers.
+       * is sick, is stopping, was to be relieved of the partition or has forwarded for long enough.
+       * Only an idempotent producer is sure to retry, and in order. With a leader hint it retries
+       * at once, whereas a closed connection would make it back off. A sick node cannot serve
+       * anyone well, so it sends on every producer that reads its answers.
        */
       private boolean shouldGoElsewhere(DefaultRecordBatch batch) {
         return (batch.hasProducerId() || (partitions.isSick() && acks != 0))
-            && ((redirecting || partitions.isSick())
-                ? routing.otherLeaderOf(partitionId) != null
-                : call.version() >= FIRST_VERSION_WITH_HINTS
-                    && routing.hasMovedForTraffic(partitionId))
-            && partitions.leadership(partitionId) == null;
+            && partitions.leadership(partitionId) == null
+            && routing.otherLeaderOf(partitionId) != null
+            && (redirecting
+                || partitions.isSick()
+                || (call.version() >= FIRST_VERSION_WITH_HINTS
+                    && (routing.hasMovedForTraffic(partitionId) || mover.tryMove(call.client()))));
       }
 
       private void refuse(Refusal refusal) {

@@ -145,7 +145,13 @@ final class ClientConnection implements FrameSocket.Listener {
   @Override
   public void connected() {
     if (!closed) {
-      call(new ApiVersionsRequestData(), answer -> agree((ApiVersionsResponseData) answer));
+      // A node treats clients by their software's name, and these behave as the Java client does.
+      versions[ApiKeys.API_VERSIONS.id] = 3;
+      call(
+          new ApiVersionsRequestData()
+              .setClientSoftwareName("apache-kafka-java")
+              .setClientSoftwareVersion("keelson-bench"),
+          answer -> agree((ApiVersionsResponseData) answer));
     }
   }
 

@@ -258,7 +258,7 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   }
 
   private void refused(ClientConnection via, Errors error, @Nullable KnownLeader hint) {
-    loop.measurements().error("produce", error.name());
+    loop.measurements().error(hint == null ? "produce" : "hint", error.name());
     retrying = true;
     if (hint != null) {
       leader = hint;
