@@ -1,0 +1,60 @@
+# Failover within 300 ms
+
+**The problem.** The referee's `failover` allows no wait over 300 ms, and a p99 of 20 ms on the streams of the lost node. At 088dcdc it had 362 and 23.7.
+`crash` had a p99 of 33.6, where 0f687c9 had 8.0. `FailoverTest` allowed half a second, and failed at 300 ms.
+
+The runs below were shortened, and made once each on a virtual machine with 32 cores whose host was often short of memory.
+
+## The longest wait
+
+We recorded the debug log of all 150 Java producers through a cut, which cost 498 ms in that run.
+
+| what the logs showed | what was changed |
+|---|---|
+| The peers gave up their links after 125 to 190 ms. Any stall of the last 20 s was added twice to the timeout, however far below it the stall had stayed. | The slack is 100 ms or twice the worst overrun, whichever is more, and no longer their sum. |
+| A follower that missed the leader first was refused its pre-vote, and then backed off. | The other follower answers again when it misses the leader too. |
+| The old leader looked every 25 ms whether it was cut off. | The end of its last leadership tells the listener. |
+| Two clients of 90 got an error, asked the old leader for metadata on the same connection, lost that connection and backed off. | A node that is cut off closes without answering. |
+| A client whose bootstrap connection closed together with the one in use counted a failed lookup, and backed off. One whose bootstrap connection closed first sent a new batch to the new leader ahead of its retries, and lost 200 ms. | Connections that have neither published nor fetched close 25 ms later. |
+
+**A wrong guess:** we had taken the fourth row for the main cause. It was the rarest.
+
+`FailoverTest` cuts links that are a few seconds old, and those had the longest timeout, 350 ms. A first link to a peer now has 225 ms if it is busy. A link that replaces a lost one still has 350.
+
+| in the simulator, ms from a cut until every partition has a leader, over 8 or 12 seeds | before | after |
+|---|---|---|
+| the nodes' ticks are out of phase (all of the gain is the pre-vote's) | 160 to 177 | 144 to 154 |
+| two nodes have lately stood still for 60 ms | 213 to 245 | 130 to 152 |
+| for 100 ms | 307 to 364 | 198 to 230 |
+
+Not built: a timer at the exact end of a silence, in place of the tick. It would gain 12 ms on average, which a shorter slack would too.
+
+## Why the p99 was high
+
+A failover delays a third of the lost node's streams for a quarter of a second. That is under 1% of a fault that lasts 10 s, though not by much. The rest came from single nodes that stood still
+for 40 to 70 ms, again and again, in the seconds after a fault. Some were then found sick. In two runs made one after the other, 088dcdc's launcher had collections of 45 to 71 ms, and 0f687c9's none over 6 ms.
+
+The launcher had come to ask for transparent huge pages, for a heap that was not touched in advance. A node that takes over partitions grows into fresh heap. This host takes free memory back,
+and the first touch of 2 MB then seems to cost 45 ms. That figure is inferred from the stalls, which all had about that length and went away with the option.
+
+RESULTS
+
+## A lost rack
+
+A client that has lost its leader asks any node for the next, and a third of them are lost too. The server can do little: a silent machine says nothing, and one that is cut off already closes at once.
+We considered having a cut-off node answer with only the nodes that it cannot reach. But if those are dead, and the survivor is then recovered alone, its clients would have forgotten its address.
+
+So the rest is [in the client's settings](../docs/operations.md#failover-and-clients), which `ProducersUnderFaultsIT` reads from the guide. These figures are rough. Nine nodes in three racks had 60 Java producers of each kind at once, each writing to three partitions.
+
+| each producer's longest wait in ms: the median, the worst | defaults | the guide's settings |
+|---|---|---|
+| a rack is cut off from its peers | 27, 936 | 51, 470 |
+| a rack's processes are frozen for 10 s | 9,922, 10,239 | 1,024, 2,132 |
+
+A silent rack therefore still costs more than a second: one request timeout for the leader, and one more for each silent node that the client asks. Consumers were not measured with these settings.
+
+## What is left
+
+- For 0.1 s after the first error, the referee's producers use 10 to 13 cores instead of 2.4, and every stream's round trip takes 20 to 50 ms. The nodes' shards are no busier than before. The Java client then repeats its five batches one at a time.
+- When a process is killed, all its connections close together, so many Java clients back off for 100 ms.
+- A batch that is parked at the leader holds up the answers behind it on its connection. If those answer the retries of the batches that it waits for, the client waits out the 200 ms of parking.
