@@ -32,12 +32,26 @@ Not built: a timer at the exact end of a silence, in place of the tick. It would
 ## Why the p99 was high
 
 A failover delays a third of the lost node's streams for a quarter of a second. That is under 1% of a fault that lasts 10 s, though not by much. The rest came from single nodes that stood still
-for 40 to 70 ms, again and again, in the seconds after a fault. Some were then found sick. In two runs made one after the other, 088dcdc's launcher had collections of 45 to 71 ms, and 0f687c9's none over 6 ms.
+for 40 to 70 ms, again and again, in the seconds after a fault. Some were then found sick. In two runs made one after the other, this build with 088dcdc's options had collections of 45 to 71 ms, and 0f687c9's none over 6 ms.
 
 The launcher had come to ask for transparent huge pages, for a heap that was not touched in advance. A node that takes over partitions grows into fresh heap. This host takes free memory back,
 and the first touch of 2 MB then seems to cost 45 ms. That figure is inferred from the stalls, which all had about that length and went away with the option.
 
-RESULTS
+There are two cures, and both were run with `warmup=20 seconds=75` and faults of the usual lengths.
+
+| `failover` | no huge pages | **huge pages, touched in advance** |
+|---|---|---|
+| p99 on the lost nodes' streams, ms | 16.2 | 12.8 |
+| longest wait after a crash; a power loss; a cut | 264; 298; 218 | 192; **441**; 217 |
+| the same without the producer that waited longest after the power loss | | 192; 175; 217 |
+| the referee's verdict | passed | **failed** |
+| longest collection, ms; peak memory, MB | 13; 670 | 13; 739 |
+
+The first passed, but by luck. The kernel closes a killed process's sockets only after it has freed the memory, and without huge pages nearly every client waited some 80 ms longer, most likely for that.
+So the heap is touched in advance. That costs an idle node about 170 MB, and some time at the start.
+
+The 441 ms was one producer, both of whose streams had been led by the lost node. Its log was not recorded. Two back-offs in a row would fit, and so would a Metadata request that was held for its full 400 ms.
+In the simulator the same sequence of faults always had its new leaders within 5 ms of the reset. **So `failover` can still fail on one client.**
 
 ## A lost rack
 

@@ -30,7 +30,7 @@ The benchmark's producers follow hints as the Java client does, so they now give
 
 ## Results
 
-The referee's `slow-disk` with `seed=1`, on a virtual machine with 32 cores. The two builds ran one after the other, once each. Forwarding alone is 088dcdc, and neither build had [huge pages](failover.md#why-the-p99-was-high).
+The referee's `slow-disk` with `seed=1`, on a virtual machine with 32 cores. The two builds ran one after the other, once each. Forwarding alone is 088dcdc, and both ran without [huge pages](failover.md#why-the-p99-was-high).
 Waits are in ms, on the streams that have a replica on the slow disk.
 
 | | forwarding alone | **moving** |
