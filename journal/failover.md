@@ -69,6 +69,8 @@ A silent rack therefore still costs more than a second: one request timeout for 
 
 ## What is left
 
+- `crash` has not been run since these changes.
+- A first version told the control loop of every last leadership, even in a healthy cluster. That one extra message changed the simulator's schedule, and `SickNodeTest`'s hour of relapses had 9 moves against its limit of 7. So that test depends on the schedule.
 - For 0.1 s after the first error, the referee's producers use 10 to 13 cores instead of 2.4, and every stream's round trip takes 20 to 50 ms. The nodes' shards are no busier than before. The Java client then repeats its five batches one at a time.
 - When a process is killed, all its connections close together, so many Java clients back off for 100 ms.
 - A batch that is parked at the leader holds up the answers behind it on its connection. If those answer the retries of the batches that it waits for, the client waits out the 200 ms of parking.

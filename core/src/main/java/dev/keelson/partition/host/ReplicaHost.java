@@ -78,7 +78,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     this.control = control;
     this.links = links;
     loops = control.loops();
-    leaderships = new Leaderships(() -> control.execute(this::reportIfCutOff));
+    leaderships = new Leaderships(this::onLastLeadershipEnded);
     totals = new ProduceBudget.Totals(account, unansweredBudgetBytes);
     budgets = loops.each(loop -> new ProduceBudget(loop, links.of(loop), totals));
     fetchRouters =
@@ -135,6 +135,13 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     eviction.tick();
     coldReads.notePublishes();
     reportIfCutOff();
+  }
+
+  /** Runs on a shard. If the control loop has yet to find the minority, its tick reports that. */
+  private void onLastLeadershipEnded() {
+    if (inMinority) {
+      control.execute(this::reportIfCutOff);
+    }
   }
 
   private void reportIfCutOff() {
