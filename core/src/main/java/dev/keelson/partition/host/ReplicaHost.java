@@ -51,7 +51,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final Loops loops;
   private final Links links;
   private final LateDirectory directory = new LateDirectory();
-  private final Leaderships leaderships = new Leaderships();
+  private final Leaderships leaderships;
   private final ProduceBudget.Totals totals;
   private final PerLoop<ProduceBudget> budgets;
   private final PerLoop<FetchRouter> fetchRouters;
@@ -62,6 +62,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final ProducerEviction eviction;
   private final List<Consumer<NodeEvent>> eventListeners = new ArrayList<>();
   private final List<Consumer<LeaderHandle>> leadershipListeners = new ArrayList<>();
+  private final List<Runnable> cutOffListeners = new ArrayList<>();
   private LongConsumer onSetAside = _ -> {};
 
   private volatile boolean inMinority;
@@ -77,6 +78,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     this.control = control;
     this.links = links;
     loops = control.loops();
+    leaderships = new Leaderships(this::onLastLeadershipEnded);
     totals = new ProduceBudget.Totals(account, unansweredBudgetBytes);
     budgets = loops.each(loop -> new ProduceBudget(loop, links.of(loop), totals));
     fetchRouters =
@@ -131,7 +133,21 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     hearPeers();
     eviction.tick();
     coldReads.notePublishes();
+    reportIfCutOff();
+  }
+
+  /** Runs on a shard. If the control loop has yet to find the minority, its tick reports that. */
+  private void onLastLeadershipEnded() {
+    if (inMinority) {
+      control.execute(this::reportIfCutOff);
+    }
+  }
+
+  private void reportIfCutOff() {
     inMinority = links.isInMinority();
+    if (isCutOff()) {
+      cutOffListeners.forEach(Runnable::run);
+    }
   }
 
   /**
@@ -250,6 +266,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   @Override
   public boolean isCutOff() {
     return links.isWithdrawn() || (inMinority && !leaderships.leadsAny());
+  }
+
+  @Override
+  public void onCutOff(Runnable listener) {
+    cutOffListeners.add(listener);
   }
 
   @Override

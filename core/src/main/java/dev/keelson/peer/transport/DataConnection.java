@@ -31,10 +31,7 @@ final class DataConnection {
     void onFrame();
   }
 
-
-
   private static final int FULL_FRAME_BYTES = 256 << 10;
-
 
   private final ShardLoop reader;
   private final FrameChannel channel;

@@ -87,7 +87,13 @@ final class ClientConnection extends OrderedConnection {
 
   @Override
   void greet() {
-    call(new ApiVersionsRequestData(), answer -> agree((ApiVersionsResponseData) answer));
+    // A node treats clients by their software's name, and these behave as the Java client does.
+    versions[ApiKeys.API_VERSIONS.id] = 3;
+    call(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("apache-kafka-java")
+            .setClientSoftwareVersion("keelson-bench"),
+        answer -> agree((ApiVersionsResponseData) answer));
   }
 
   private void agree(ApiVersionsResponseData theirs) {

@@ -228,7 +228,7 @@ final class LoadProducer extends Publisher implements OrderedConnection.Listener
   }
 
   private void refused(ClientConnection via, Errors error, @Nullable KnownLeader hint) {
-    loop.measurements().error("produce", error.name());
+    loop.measurements().error(hint == null ? "produce" : "hint", error.name());
     retrying = true;
     if (hint != null) {
       leader = hint;
