@@ -1,4 +1,5 @@
 package dev.keelson.node.net;
+import dev.keelson.peer.node.Links;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
@@ -172,11 +173,11 @@ public final class EventLoop implements Loop {
     return timers.add(delayNanos, task);
   }
 
-  /** Runs are due at multiples of the period, so that most periodic tasks share one wake-up. */
+  /** Runs are due at the times of ticks, so that most periodic tasks share one wake-up. */
   @Override
   public void every(long periodNanos, Runnable task) {
     schedule(
-        periodNanos - nanos() % periodNanos,
+        periodNanos - nanos() % Math.min(periodNanos, Links.TICK_NANOS),
         () -> {
           every(periodNanos, task);
           task.run();
