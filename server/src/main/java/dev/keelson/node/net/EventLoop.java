@@ -1,10 +1,10 @@
 package dev.keelson.node.net;
-import dev.keelson.peer.node.Links;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.Timers;
+import dev.keelson.peer.node.Links;
 import dev.keelson.socket.Poller;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

@@ -32,11 +32,25 @@ class ThreadCountTest {
   }
 
   @Test
-  void everySteadyLoadSettlesOnOneCount() {
+  void everySteadyLoadTriesFewerThreadsAtMostOnceInFiveMinutes() {
     for (double work = 0.05; work < 7; work += 0.05) {
-      countsIn(100, work);
-      assertThat(countsIn(100, work)).as("%s threads' worth", work).containsOnly(count.get());
+      countsIn(10_000, work);
+      int[] counts = countsIn(3_000, work);
+      assertThat(IntStream.range(1, counts.length).filter(i -> counts[i] < counts[i - 1]))
+          .as("%s threads' worth", work)
+          .hasSizeLessThanOrEqualTo(1);
     }
+  }
+
+  @Test
+  void lightLoadReturnsToOneThreadThoughEachThreadsTurnsCostAFifthOfItsTime() {
+    countsIn(10, 100);
+
+    for (int period = 0; period < 100; period++) {
+      count.review(0.2 + 0.3 / count.get());
+    }
+
+    assertThat(count.get()).isEqualTo(1);
   }
 
   @Test
