@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.kafka.network.KafkaConnection;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -172,6 +173,20 @@ class KafkaConnectionTest {
         .isEqualTo(Errors.REQUEST_TIMED_OUT);
     client.answer(FetchResponseData.class);
     assertThat(client.isOpen()).isFalse();
+  }
+
+  /** The node hangs up at every tick, which must not pile up tasks for a shard that runs none. */
+  @Test
+  void connectionOnAStuckShardIsClosedAndThenLeftAlone() {
+    node.memoryPartitions.savesAtOnce = false;
+    client.send(12, produce("scans", batch("a")));
+    node.loop.loops().shards().forEach(shard -> node.loop.stall(shard, Nanos.seconds(1)));
+
+    node.memoryPartitions.cutOff();
+    node.runMillis(25);
+
+    assertThat(client.isOpen()).isFalse();
+    assertThat(node.listener.stats().connections()).isZero();
   }
 
   @Test

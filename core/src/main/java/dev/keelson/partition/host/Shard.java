@@ -82,8 +82,8 @@ final class Shard {
 
   /**
    * How long a leader that has lost its quorum keeps its publishes. If the whole node is being cut
-   * off, its clients are dismissed meanwhile. One that got an error first would ask this node who
-   * leads, and would have to back off when it is dismissed after all.
+   * off, it hangs up on its clients meanwhile. One that got an error first would ask this node who
+   * leads, and would have to back off when its connection closes after all.
    */
   private static final long GIVE_UP_AFTER_NANOS = Nanos.millis(60);
 

@@ -100,6 +100,7 @@ public final class Connections {
    */
   public void hangUp() {
     List<KafkaConnection> all = List.copyOf(open);
+    open.clear(); // Or each call would queue more tasks for a shard that is stuck.
     all.forEach(KafkaConnection::hangUpIfUsed);
     control.schedule(CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(each -> each.socket().close()));
   }
