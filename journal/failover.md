@@ -11,7 +11,7 @@ We recorded the debug log of all 150 Java producers through a cut, which cost 49
 
 | what the logs showed | what was changed |
 |---|---|
-| The peers gave up their links after 125 to 190 ms. Any stall of the last 20 s was added twice to the timeout, however far below it the stall had stayed. | The slack is 100 ms or twice the worst overrun, whichever is more, and no longer their sum. |
+| The peers gave up their links after 125 to 190 ms. Any stall of the last 20 s was added twice to the timeout. | It is [added once](#how-much-slack). |
 | A follower that missed the leader first was refused its pre-vote, and then backed off. | The other follower answers again when it misses the leader too. |
 | The old leader looked every 25 ms whether it was cut off. | The end of its last leadership tells the listener. |
 | Two clients of 90 got an error, asked the old leader for metadata on the same connection, lost that connection and backed off. | A node that is cut off closes without answering. |
@@ -28,6 +28,19 @@ We recorded the debug log of all 150 Java producers through a cut, which cost 49
 | for 100 ms | 307 to 364 | 198 to 230 |
 
 Not built: a timer at the exact end of a silence, in place of the tick. It would gain 12 ms on average, which a shorter slack would too.
+
+## How much slack
+
+The simulator's figures above, and the referee's below, are for a slack of 100 ms or twice the worst recent overrun, whichever is more. That rule learns nothing from a stall under 75 ms,
+which is the warning that a noisy host gives. So we counted how often each rule gives up a healthy link, in a model of the timeout alone, with 100 hours of random stalls for each figure.
+
+| links given up in an hour, if the slack is | 100 ms and twice the overrun | the greater of the two | **100 ms and the overrun** |
+|---|---|---|---|
+| 2 stalls a second, exponential with a mean of 20 ms | 0.2 | 5.7 | 0.9 |
+| 1 a second, with a mean of 30 ms | 1.9 | 18 | 6.1 |
+| 2 a second, log-normal with a median of 10 ms and a sigma of 1 | 7.4 | 23 | 13 |
+
+The last rule is kept. It is up to 50 ms slower than the second after a stall, and as quick on a steady link. It still gives up two to five times as many links as the first, which is the price of 300 ms.
 
 ## Why the p99 was high
 
@@ -48,9 +61,10 @@ There are two cures, and both were run with `warmup=20 seconds=75` and faults of
 | longest collection, ms; peak memory, MB | 13; 670 | 13; 739 |
 
 The first passed, but by luck. The kernel closes a killed process's sockets only after it has freed the memory, and without huge pages nearly every client waited some 80 ms longer, most likely for that.
-So the heap is touched in advance. That costs an idle node about 170 MB, and some time at the start.
+So the heap is touched in advance. That costs an idle node about 170 MB. For the default heap it added under 0.2 s to a JVM's start in two tries, and over 2 s in a third, when the host had probably taken the memory back.
 
-The 441 ms was one producer, both of whose streams had been led by the lost node. Its log was not recorded. Two back-offs in a row would fit, and so would a Metadata request that was held for its full 400 ms.
+The 441 ms was one producer, both of whose streams had been led by the lost node. Its log was not recorded. Back-offs in a row would fit, and so would a Metadata request that was held for its full 400 ms.
+A [parked batch](#what-is-left) would not: both streams had their first answers together, about 400 ms after the other producers' first, and all the rest within 23 ms.
 In the simulator the same sequence of faults always had its new leaders within 5 ms of the reset. **So `failover` can still fail on one client.**
 
 ## A lost rack
@@ -69,8 +83,9 @@ A silent rack therefore still costs more than a second: one request timeout for 
 
 ## What is left
 
-- `crash` has not been run since these changes.
+- `crash` passed with `warmup=20 seconds=72` and faults of 20 s: a p99 of 8.7 ms, and a longest wait of 230. Neither it nor `failover` has been run with the last rule for the slack.
 - A first version told the control loop of every last leadership, even in a healthy cluster. That one extra message changed the simulator's schedule, and `SickNodeTest`'s hour of relapses had 9 moves against its limit of 7. So that test depends on the schedule.
 - For 0.1 s after the first error, the referee's producers use 10 to 13 cores instead of 2.4, and every stream's round trip takes 20 to 50 ms. The nodes' shards are no busier than before. The Java client then repeats its five batches one at a time.
 - When a process is killed, all its connections close together, so many Java clients back off for 100 ms.
 - A batch that is parked at the leader holds up the answers behind it on its connection. If those answer the retries of the batches that it waits for, the client waits out the 200 ms of parking.
+  That takes a client which hears of the new leader before its old connection closes.

@@ -4,8 +4,8 @@ import dev.keelson.loop.Nanos;
 
 /**
  * How long one peer may be silent before its link counts as down. That is as short as the link's
- * own record allows: the gap that the peer has promised, and some slack. The slack is at least
- * twice the most by which the peer has lately overrun such a promise.
+ * own record allows: the gap that the peer has promised, some slack, and the most by which the peer
+ * has lately overrun such a promise.
  */
 public final class SilenceTimeout {
   private static final long MIN_SLACK_NANOS = Nanos.millis(100);
@@ -41,6 +41,6 @@ public final class SilenceTimeout {
 
   public long nanos(long promisedGapNanos) {
     long overrunNanos = Math.max(worstNanos, earlierWorstNanos);
-    return Math.min(promisedGapNanos + Math.max(MIN_SLACK_NANOS, 2 * overrunNanos), LONGEST_NANOS);
+    return Math.min(promisedGapNanos + MIN_SLACK_NANOS + overrunNanos, LONGEST_NANOS);
   }
 }

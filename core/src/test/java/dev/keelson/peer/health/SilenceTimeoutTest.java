@@ -14,8 +14,8 @@ class SilenceTimeoutTest {
   private final SilenceTimeout timeout = new SilenceTimeout();
 
   @ParameterizedTest
-  @CsvSource({"0, 125", "40, 125", "80, 185", "200, 350"})
-  void onlyAnOverrunThatCameNearTheLimitRaisesIt(long overrunMillis, long limitMillis) {
+  @CsvSource({"0, 125", "40, 165", "100, 225", "300, 350"})
+  void recentOverrunRaisesTheLimitByAsMuch(long overrunMillis, long limitMillis) {
     timeout.onLinkUp(0);
     timeout.onHeard(millis(overrunMillis), seconds(10));
 
