@@ -53,4 +53,7 @@ The second comparison flatters moving, since the host was busier during the othe
 
 **Moving is kept, and it has a price.** Each producer logs a warning for each move. And both runs at 60,000 a second miss 20 ms, each because of one stall of 0.2 s. With moving, that stall began with the first move
 and ended long before the last. It held up all 100 producers, and the referee's own sending too. They share one JVM, which probably discarded its compiled code at their first error; a profile shows [the same in a failover](failover.md#what-is-left).
-A busy application would pay that once. The stall in the other run has no known cause.
+A busy application would pay that once. The run without moving had a stall of the same length and size, with no hint and no known cause.
+
+Parking did not cause the stall: a batch that waits in vain is parked for 200 ms, and the longest wait was 95. We also took 30 Java producers, each with six partitions and no linger, through a hand-off and a hand-back on an overloaded machine.
+They got 52 hints, and no other error in the seconds of those moves. All 990,000 messages had the offsets expected.
