@@ -11,7 +11,6 @@ import java.util.random.RandomGenerator;
  * {@link Loops.Runner} calls {@link #runCycle}, from one thread at a time.
  */
 public final class ShardLoop implements Loop {
-
   private record Posted(Runnable task, long atNanos) {}
 
   private final Loops loops;
@@ -90,6 +89,7 @@ public final class ShardLoop implements Loop {
     runner.wake(this);
   }
 
+  @Override
   public void atTurnEnd(Runnable task) {
     addInTurn(turnEnd, task);
   }
@@ -143,13 +143,11 @@ public final class ShardLoop implements Loop {
    */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Other threads only read the count.
   public boolean runCycle(int maxTasks) {
-
     int tasks = 0;
     for (Posted posted; tasks < maxTasks && (posted = mailbox.poll()) != null; tasks++) {
       run(posted.task);
     }
     timers.runDue(nanos(), run);
-
     runAll(cycleEnd);
     cyclesRun++;
     return tasks < maxTasks;

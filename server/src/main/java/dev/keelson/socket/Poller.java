@@ -137,10 +137,10 @@ public final class Poller {
   public void await(long timeoutNanos) {
     long maxNanos = isCongested ? RECHECK_CONGESTION_NANOS : MAX_WAIT_NANOS;
     timeout.setAtIndex(JAVA_LONG, 1, Math.clamp(timeoutNanos, 0, maxNanos));
+    long watched = isCongested ? 2 : 3; // The publishers are the last entry.
     int found;
     try {
-      found =
-          (int) POLL.invokeExact(entries.address(), isCongested ? 2L : 3L, timeout.address(), 0L);
+      found = (int) POLL.invokeExact(entries.address(), watched, timeout.address(), 0L);
     } catch (Throwable e) {
       throw new LinkageError("cannot call ppoll in the C library", e);
     }

@@ -93,7 +93,6 @@ public final class PeerRpc {
     dialled.clear();
     sought.clear();
     for (Outbox outbox : List.copyOf(outboxes.values())) {
-
       if (loop.nanos() - outbox.sinceNanos > WAIT_FOR_LINK_NANOS
           || (outbox.wantsRoute && pathTo(outbox.node) != null)) {
         abandon(outbox.node);

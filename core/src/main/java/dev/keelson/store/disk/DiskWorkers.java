@@ -130,7 +130,6 @@ public final class DiskWorkers {
     }
 
     public <T> void time(Task<T> task, TimedCallback<T> done) {
-
       queue.submit(() -> stopped.get() ? _ -> {} : attempt(task, done), completions);
     }
 

@@ -393,8 +393,7 @@ public final class Wal {
     private void startSync() {
       syncDue = false;
       // Set first, so that a thread that becomes free cannot miss it. The write also lets a job
-      // that
-      // starts from now on see that this loop has done copying.
+      // that starts from now on see that this loop has done copying.
       awaitsFreeThread = true;
       boolean isCovered = syncQueued.get() || memory.end() <= takenPosition;
       if (!isCovered && pendingSyncs.size() >= workers.size()) {

@@ -22,7 +22,6 @@ import java.util.Set;
  * may use the rest.
  */
 public final class Connections {
-
   final Loop control;
   final List<Poller> pollers;
   final Dispatcher dispatcher;

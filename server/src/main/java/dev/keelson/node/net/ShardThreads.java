@@ -119,6 +119,7 @@ final class ShardThreads implements Loops.Runner {
     return workers.get(shard % threads);
   }
 
+  @Override
   public long nanos() {
     Thread thread = Thread.currentThread();
     if (thread instanceof Worker worker) {

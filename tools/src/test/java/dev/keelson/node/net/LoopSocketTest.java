@@ -269,7 +269,7 @@ class LoopSocketTest {
     if (loop.random().nextBoolean()) {
       socket.flush();
     } else {
-      socket.flush();
+      loop.atTurnEnd(socket::flush);
     }
     if (number + 1 < records) {
       loop.execute(() -> write(loop, socket, number + 1, records));
