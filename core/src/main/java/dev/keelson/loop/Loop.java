@@ -58,7 +58,10 @@ public interface Loop extends Executor {
     loops().require(this);
   }
 
-  /** Runs {@code task} for ever, with {@code periodNanos} between runs. */
+  /**
+   * Runs {@code task} for ever, once in each period. The loop picks the phase, so the first run, or
+   * one that follows a late run, may come sooner.
+   */
   default void every(long periodNanos, Runnable task) {
     schedule(
         periodNanos,
