@@ -317,6 +317,7 @@ final class ShardThreads implements Loops.Runner {
           home.askToTakeStock();
         }
       }
+      advanceClock(); // A shard's last thread may have read the clock since this turn began.
     }
 
     private void gatherUntil(long untilNanos) {
