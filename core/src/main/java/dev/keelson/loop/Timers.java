@@ -31,6 +31,11 @@ public final class Timers {
     return timer;
   }
 
+  /** How many timers are kept, cancelled or not. */
+  int size() {
+    return heap.size();
+  }
+
   /** When the first is due, or Long.MAX_VALUE. */
   public long dueNanos() {
     while (!heap.isEmpty() && heap.element().task == null) {

@@ -176,17 +176,19 @@ class LoopsTest implements Loops.Runner {
 
   @Test
   void cancelledTimersDoNotPileUp() {
+    var timers = new Timers(first);
     runOn(
         first,
         () -> {
-          first.schedule(Nanos.seconds(10), note("cancelled")).cancel();
+          timers.add(Nanos.seconds(10), note("cancelled")).cancel();
+          timers.add(Nanos.seconds(20), note("wanted"));
           for (int i = 0; i < 1_000; i++) {
-            first.schedule(Nanos.seconds(30), note("cancelled")).cancel();
+            timers.add(Nanos.seconds(30), note("cancelled")).cancel();
           }
-          first.schedule(Nanos.seconds(20), note("wanted"));
         });
 
-    assertThat(first.dueNanos()).isEqualTo(Nanos.seconds(20));
+    assertThat(timers.size()).isLessThan(100);
+    assertThat(timers.dueNanos()).isEqualTo(Nanos.seconds(20));
   }
 
   @Test
