@@ -75,8 +75,9 @@ public final class PeerRpc {
     Paths before = paths;
     paths = next;
     if (next != before) {
-      before.upExceptIn(next).forEach(this::abandon);
+      // In this order, what a failed call goes on to send cannot overtake what has waited.
       next.upExceptIn(before).forEach(this::sendWaiting);
+      before.upExceptIn(next).forEach(this::abandon);
     }
   }
 
