@@ -12,6 +12,7 @@ import dev.keelson.security.Tls;
 import dev.keelson.security.setup.Keyring;
 import dev.keelson.socket.LoopSocket;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -182,6 +183,26 @@ class LoopSocketTest {
         });
 
     real.runUntil(() -> far.records.get() == 1);
+  }
+
+  @Test
+  void recordWithMorePartsThanOneWriteTakesArrivesWhole() throws IOException {
+    assumeTrue(Epoll.isAvailable());
+    connect();
+    near.move();
+    real.runUntil(() -> !near.channel.isRegistered());
+    ByteBuf whole = record(0, 0, 2_000);
+    CompositeByteBuf parts = buffers.compositeDirectBuffer(Integer.MAX_VALUE);
+    while (whole.isReadable()) {
+      parts.addComponent(true, buffers.directBuffer(2).writeBytes(whole, 2));
+    }
+    whole.release();
+
+    near.socket.send(parts);
+    near.socket.send(record(0, 1, 100));
+    near.socket.flush();
+
+    real.runUntil(() -> far.records.get() == 2);
   }
 
   @Test
