@@ -176,7 +176,7 @@ public final class EventLoop implements Loop {
   @Override
   public void every(long periodNanos, Runnable task) {
     schedule(
-        periodNanos - nanos() % periodNanos,
+        periodNanos - nanos() % Math.max(1, periodNanos),
         () -> {
           every(periodNanos, task);
           task.run();
