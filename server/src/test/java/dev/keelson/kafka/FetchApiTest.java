@@ -200,7 +200,7 @@ class FetchApiTest {
 
     consumer.send(12, next(at(0, 1)));
     first.save(batch("b"));
-    node.runMillis(1);
+    node.runMillis(2);
     scans.get(1).save(batch("c"));
     assertThat(consumer.hasAnswer()).isFalse();
 
@@ -262,7 +262,7 @@ class FetchApiTest {
     assertThat(answeredValues()).containsExactly("live");
 
     first.finishDiskReads();
-    node.runMillis(2);
+    node.runMillis(3);
     consumer.send(12, next(at(1, 1)));
 
     assertThat(answeredValues()).containsExactly("old");
