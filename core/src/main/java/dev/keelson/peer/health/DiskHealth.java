@@ -36,10 +36,8 @@ public final class DiskHealth {
   private long secondQuickestPeerNanos;
   private long pendingAtTickNanos;
 
-  /**
-   * What {@link #secondQuickestPeerNanos} was as the oldest pending write began to be the oldest.
-   */
-  private long peerAtWriteNanos;
+  /** How slow both this disk and its peers were as the oldest pending write became the oldest. */
+  private long sharedLatencyNanos;
 
   /** {@link #assess} must be called every {@code tickNanos}. */
   public DiskHealth(
@@ -98,7 +96,9 @@ public final class DiskHealth {
     secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];
     // When all disks recover together, one of them is the last to end its slow write.
     if (pendingNanos <= pendingAtTickNanos || pendingNanos < tickNanos) {
-      peerAtWriteNanos = secondQuickestPeerNanos;
+      sharedLatencyNanos = Math.min(lastSyncNanos, secondQuickestPeerNanos);
+    } else if (pendingNanos > sharedLatencyNanos + sharedLatencyNanos / 4) {
+      sharedLatencyNanos = 0; // This write is slower still, and the disk may have frozen.
     }
     pendingAtTickNanos = pendingNanos;
 
@@ -108,7 +108,7 @@ public final class DiskHealth {
     detector.observe(
         tickNanos * (behind ? speedUp : 1),
         waitNanos,
-        Math.max(secondQuickestPeerNanos, peerAtWriteNanos));
+        Math.max(secondQuickestPeerNanos, sharedLatencyNanos));
 
     // An idle disk gets a test write, to notice if it fails and to give a slow peer a fair
     // comparison.

@@ -197,6 +197,22 @@ class SlowDiskTest {
   }
 
   @Test
+  void diskThatFreezesJustBeforeTheOthersThawIsNotExcused() {
+    var depot = new LoadedCluster(30, 2);
+    SimNode frozen = depot.cluster.node(2);
+    var others = depot.cluster.nodes().stream().filter(node -> !node.equals(frozen)).toList();
+
+    others.forEach(node -> node.disk().freeze());
+    depot.cluster.runFor(seconds(5));
+    frozen.disk().freeze();
+    depot.cluster.runFor(millis(200));
+    others.forEach(node -> node.disk().thaw());
+    depot.cluster.runFor(seconds(10));
+
+    assertThat(depot.ledBy(frozen)).isEmpty();
+  }
+
+  @Test
   void nothingPilesUpBehindTheFrozenDiskOfAnIdleNode() {
     var cluster = Simulation.ofNodes(3);
     SimNode frozen = cluster.node(3);
