@@ -23,7 +23,6 @@ import java.util.Set;
  * may use the rest.
  */
 public final class Connections {
-
   private static final long CLOSE_UNUSED_AFTER_NANOS = Nanos.millis(25);
 
   final Loop control;

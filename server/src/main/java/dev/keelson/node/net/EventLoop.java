@@ -177,7 +177,7 @@ public final class EventLoop implements Loop {
   @Override
   public void every(long periodNanos, Runnable task) {
     schedule(
-        periodNanos - nanos() % Math.min(periodNanos, Links.TICK_NANOS),
+        periodNanos - nanos() % Math.clamp(periodNanos, 1, Links.TICK_NANOS),
         () -> {
           every(periodNanos, task);
           task.run();

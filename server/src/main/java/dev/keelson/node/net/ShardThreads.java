@@ -120,6 +120,7 @@ final class ShardThreads implements Loops.Runner {
     return workers.get(shard % threads);
   }
 
+  @Override
   public long nanos() {
     Thread thread = Thread.currentThread();
     if (thread instanceof Worker worker) {
@@ -329,6 +330,7 @@ final class ShardThreads implements Loops.Runner {
           home.askToTakeStock();
         }
       }
+      advanceClock(); // A shard's last thread may have read the clock since this turn began.
     }
 
     private void gatherUntil(long untilNanos) {
