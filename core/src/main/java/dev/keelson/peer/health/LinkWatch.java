@@ -26,10 +26,10 @@ public final class LinkWatch {
    * @param report null if the peer's release is too early to send one
    */
   public void onHeartbeat(long delayNanos, @Nullable Lateness report) {
+    isDown = false;
     if (report != null) {
       theirs = report;
       periodsUnheard = 0;
-      isDown = false;
       worstDelayNanos = Math.max(worstDelayNanos, delayNanos - report.waitNanos());
       theirWorstNanos = Math.max(theirWorstNanos, report.linkNanos());
     }

@@ -28,12 +28,13 @@ class NoisyNetworkTest {
     }
   }
 
-  private final SplittableRandom random = new SplittableRandom(Integer.getInteger("seed", 1));
+  private final SplittableRandom random = new SplittableRandom(1);
   private final List<Node> nodes = Stream.generate(Node::new).limit(NODES).toList();
   private long nowNanos;
   private double lossShare;
   private double othersLossShare;
   private long delayNanos;
+  private int firstOfEarlierRelease = NODES;
 
   @Test
   void noiseAloneMakesNobodySick() {
@@ -68,23 +69,41 @@ class NoisyNetworkTest {
     assertThat(turnsSickWithin(seconds(3))).isTrue();
   }
 
+  @Test
+  void nodeThatHasWithdrawnRecoversThoughMostOfItsPeersReportNoLateness() {
+    firstOfEarlierRelease = 4;
+    assertThat(turnsSickWithin(seconds(30))).isFalse();
+    delayNanos = millis(15);
+    assertThat(turnsSickWithin(seconds(10))).isTrue();
+
+    nodes.getFirst().links.forEach(LinkWatch::onLinkDown);
+    delayNanos = 0;
+
+    assertThat(becomesWithin(seconds(10), false)).isTrue();
+  }
+
   private boolean turnsSickWithin(long nanos) {
+    return becomesWithin(nanos, true);
+  }
+
+  private boolean becomesWithin(long nanos, boolean sick) {
     SickNodeDetector suspect = nodes.getFirst().detector;
-    for (long end = nowNanos + nanos; nowNanos < end && suspect.sickness() == null; ) {
+    for (long end = nowNanos + nanos; nowNanos < end && (suspect.sickness() != null) != sick; ) {
       nowNanos += PERIOD_NANOS;
       for (int from = 0; from < NODES; from++) {
         Node sender = nodes.get(from);
         sender.detector.endPeriod(nowNanos, sender.links);
         for (int to = 0; to < NODES; to++) {
           if (to != from) {
-            Lateness report = sender.detector.report(sender.links.get(to));
+            Lateness report =
+                from < firstOfEarlierRelease ? sender.detector.report(sender.links.get(to)) : null;
             nodes.get(to).links.get(from).onHeartbeat(roundTripNanos(from, to), report);
           }
         }
       }
       assertThat(nodes.subList(1, NODES)).allMatch(node -> node.detector.sickness() == null);
     }
-    return suspect.sickness() != null;
+    return (suspect.sickness() != null) == sick;
   }
 
   /** A lost heartbeat is sent again when the next one shows the gap. */
