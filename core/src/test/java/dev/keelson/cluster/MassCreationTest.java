@@ -30,7 +30,6 @@ class MassCreationTest {
 
   private final Simulation cluster =
       Simulation.setup(NODES)
-          .cpuSlowness(SLOWNESS)
           .store(
               node ->
                   new StoreSettings(

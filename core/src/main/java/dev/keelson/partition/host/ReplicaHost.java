@@ -97,6 +97,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
             (before, after) -> control.execute(() -> wantedLinks.replace(before, after)),
             event -> control.execute(() -> eventListeners.forEach(each -> each.accept(event))),
             leadership -> control.execute(() -> announce(leadership)),
+            () -> control.execute(links::onReplicaCreated),
             partitionId -> onSetAside.accept(partitionId));
     shards =
         loops.shards().stream()

@@ -68,6 +68,7 @@ final class Shard {
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
       Consumer<LeaderHandle> onLeadership,
+      Runnable onReplicaCreated,
       LongConsumer onSetAside) {}
 
   private static final int TICKS_PER_RECONFIGURATION = 8;
@@ -207,6 +208,7 @@ final class Shard {
     Hosted hosted = byPartition.get(partitionId);
     if (hosted == null) {
       hosted = open(node.store.create(partitionId, generation), true);
+      node.onReplicaCreated.run();
     }
     Replica replica = hosted.replica;
     if (replica.log().generation() < assignment.recovery().version()) {

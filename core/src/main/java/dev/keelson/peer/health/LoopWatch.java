@@ -8,8 +8,8 @@ import org.slf4j.LoggerFactory;
 /**
  * How long work waits in this node's loops, and why. A loop whose thread runs meanwhile is
  * <i>busy</i>, which clients can bring about. A loop whose thread does not run is <i>stalled</i>,
- * which they cannot. A shard that ends no cycle for a second is <i>stuck</i>, whichever it is. This
- * belongs to the control loop.
+ * as when its core is taken. A shard that ends no cycle for a second is <i>stuck</i>, whichever it
+ * is. This belongs to the control loop.
  */
 public final class LoopWatch {
   private static final Logger LOG = LoggerFactory.getLogger(LoopWatch.class);

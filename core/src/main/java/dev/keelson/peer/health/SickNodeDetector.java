@@ -12,9 +12,8 @@ import org.jspecify.annotations.Nullable;
  * lost in the last five seconds, once to its own stalls and once on its links. It is sick if either
  * sum is far above the noise that its peers report in their heartbeats.
  *
- * <p>What is left out makes that safe. Busy time is left out, so no client makes a node sick. The
- * worst half second is, so one stall does not. Links far worse than the median are, so bad links
- * and sick peers do not.
+ * <p>Three things are left out, so that they make no node sick: the time for which a thread is
+ * busy, the worst half second, and links far worse than the median.
  */
 public final class SickNodeDetector {
   // The lost time that is too much among peers that lose none: five stalled ticks, or four lost
@@ -31,6 +30,9 @@ public final class SickNodeDetector {
   /** A cluster that forms can swamp a node's network, and a new process is slow. Both pass. */
   private static final long WARM_UP_NANOS = Nanos.seconds(5);
 
+  /** How long new replicas can excuse stalls, since streams may be created all day long. */
+  private static final long LONGEST_EXCUSE_NANOS = Nanos.seconds(20);
+
   private static final long WELL_AFTER_NANOS = Nanos.seconds(3);
 
   private static final Comparator<LinkWatch> BEST_FIRST =
@@ -45,6 +47,8 @@ public final class SickNodeDetector {
   private boolean relapsed;
   private int mostPeers;
   private long sinceNewPeerNanos;
+  private long sinceNewReplicaNanos;
+  private long wellAtNanos;
   private long wellForNanos;
 
   /** {@link #endPeriod} must be called every {@code periodNanos}. */
@@ -68,7 +72,8 @@ public final class SickNodeDetector {
     mostPeers = Math.max(mostPeers, links.size());
 
     Sickness found = links.size() < 2 ? null : diagnose(links);
-    if (found != null && sickness == null && sinceNewPeerNanos > WARM_UP_NANOS) {
+    sinceNewReplicaNanos += periodNanos;
+    if (found != null && sickness == null && !isExcused(found, nowNanos)) {
       sickness = found;
       relapsed = holdDown.holds();
       holdDown.onUnwell();
@@ -78,8 +83,21 @@ public final class SickNodeDetector {
     wellForNanos = found != null || mostAreDown ? 0 : wellForNanos + periodNanos;
     if (wellForNanos > WELL_AFTER_NANOS) {
       sickness = null;
+      wellAtNanos = nowNanos;
       holdDown.onWell(periodNanos);
     }
+  }
+
+  public void onReplicaCreated() {
+    sinceNewReplicaNanos = 0;
+  }
+
+  /** A machine that shares its cores stalls while it opens many replicas, and that passes. */
+  private boolean isExcused(Sickness found, long nowNanos) {
+    return sinceNewPeerNanos <= WARM_UP_NANOS
+        || (found == Sickness.STALLING
+            && sinceNewReplicaNanos <= WARM_UP_NANOS
+            && nowNanos - wellAtNanos <= LONGEST_EXCUSE_NANOS);
   }
 
   private @Nullable Sickness diagnose(List<LinkWatch> links) {

@@ -230,6 +230,11 @@ public final class Links implements Peers {
     return identity.seeds();
   }
 
+  /** Says that the node has one-off work, for which it should not be found sick. */
+  public void onReplicaCreated() {
+    sickNode.onReplicaCreated();
+  }
+
   /** Null unless this node is sick. */
   public @Nullable Sickness sickness() {
     return sickNode.sickness();
