@@ -192,6 +192,19 @@ class SickNodeTest {
   }
 
   @Test
+  void newReplicasDoNotExcuseStallsForEver() {
+    Simulation cluster = Simulation.ofNodes(3);
+    cluster.runFor(seconds(16));
+
+    Fault.STUTTER.begin(cluster.node(2));
+    for (long end = cluster.nanos() + seconds(23); cluster.nanos() < end; ) {
+      cluster.withStream("s" + cluster.nanos()).runFor(seconds(1));
+    }
+
+    assertThat(cluster.node(2).core().partitions().isSick()).isTrue();
+  }
+
+  @Test
   void sickNodeGivesWayToFollowersThatHaveJustRestarted() {
     Simulation cluster = Simulation.ofNodes(3).withStream("scans");
     cluster.runFor(seconds(16));
@@ -248,7 +261,7 @@ class SickNodeTest {
     assertThat(cluster.node(2).core().partitions().isSick()).isTrue();
   }
 
-  /** A severe loss still costs the first second: see the journal. */
+  /** At the onset of a severe loss a wait can pass a second: see journal/peer-one-rule.md. */
   @ParameterizedTest
   @MethodSource("lossesAndStalls")
   void streamsAreQuickAgainWhateverTheSizeOfTheFault(int nodes, Noise noise, double size) {
@@ -260,7 +273,8 @@ class SickNodeTest {
     OpenLoad.Span onset = load.runFor(seconds(5));
     OpenLoad.Span after = load.runFor(seconds(15));
 
-    assertThat(onset.acks(load.partitions).maxNanos()).isLessThan(seconds(2));
+    boolean isSevereLoss = noise == Noise.LOSS_PERCENT && size >= 20;
+    assertThat(onset.acks(load.partitions).maxNanos()).isLessThan(seconds(isSevereLoss ? 2 : 1));
     assertThat(after.acks(load.partitions).maxNanos()).isLessThan(seconds(1));
     assertThat(after.acks(load.partitionsOn(sick)).p99Nanos()).isLessThan(millis(20));
     assertThat(onset.mostLeaderChanges() + after.mostLeaderChanges()).isLessThanOrEqualTo(2);
