@@ -10,7 +10,8 @@ Pings remain, but only so that silence is noticed sooner.
 
 The age of waiting work cannot tell them apart, since it is high in both. A thread's CPU clock can: work that waits while its thread runs is waiting for other work.
 The collector's pauses count as work, since clients make the garbage. The whole process's CPU time was rejected, because it would excuse one stalled thread among several that run.
-The excuse for a node that has just been given replicas is gone. `MassCreationTest` had made its small machines by starving them, and now gives them slow processors from the start.
+A node that has just been given replicas is still excused its stalls, for 20 s at most. Without that, `MassCreationTest` had 1,364 needless elections,
+and 1,373 when its machines were slow but not starved, except that half of them had a third of a core.
 
 The same age goes in each heartbeat, and is taken off the round trip. What is left is the network's doing.
 
@@ -66,6 +67,29 @@ On six real nodes at 17,500 a second, 40 s of 40% loss gave a p99 of 47 ms on th
 Stalls of 500 ms on another node followed at once, and were found at the second stall. Their p99 was 548 ms, but the first node was still catching up, so some streams had no healthy majority.
 In a second run, with faults of 31 s, 5% loss gave 14 ms and 199. Stalls of 500 ms gave **142 ms** and 625, all from one second at the onset.
 The slow-disk detector was not tried under a real overload.
+
+## Where the first detector was better
+
+Both were run on the same simulated faults and seeds. Times are medians of four or five seeds.
+
+| | the first detector | this rule |
+|---|---|---|
+| one node's connections carry less than its load needs | found in 0.9 s, and p99 is then 3 ms | **never found, and p99 is 4 to 10 s** |
+| time to find stalls of 80 ms, 5 s after all nodes had such stalls for 10 s | 6 s | 47 s, with a p99 of 74 ms meanwhile |
+| false verdicts in 12 runs of a minute, with all CPUs 350 times slower, on 3 and 6 nodes | 0 and 1 | 6 and 12 |
+| time to find a loss of 5%, on one node and on a rack | 1.4 and 1.9 s | 2.1 and 3.3 s |
+| seeds in 100 for which `NoisyNetworkTest` does not find a loss of 5% in 3 s | 0 | 14 |
+| time to find stalls of 12 ms | 1.4 s | 2.5 to 2.8 s |
+| time to find a lag of 6 ms each way, on 3 and 6 nodes | 0.9 s | never, with a p99 of 15 ms; and 4.2 s |
+| longest wait with a loss of 20% on one node of six, while another is cut off | 4.1 s | 6.0 s |
+
+The first row is the price of not timing the queue of data: to this rule, a narrow link looks like a busy one.
+
+**A client can still steer both on a node that is short of cores.** On three real nodes, five kinds of flood moved no leader under this rule.
+With the flooded node confined to one core after it had started on 32, each detector found it sick twice in 20 s.
+
+This rule was quicker to find a loss of 2%, stalls of 500 ms, stalls of single loops, and a lag among stalling peers.
+It also had fewer false verdicts when all of three nodes lost 5%: 4 against 19.
 
 ## Overload, and late successors
 
