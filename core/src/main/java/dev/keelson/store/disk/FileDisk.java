@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.keelson.loop.Nanos;
 import dev.keelson.store.UnusableFolderException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,9 +26,6 @@ import java.util.stream.Stream;
 
 /** A real folder, locked against other processes until it is closed. */
 public final class FileDisk implements Disk, Closeable {
-  /** A sync that is quicker than this costs less than waking another thread to make it. */
-  private static final long QUICK_SYNC_NANOS = Nanos.micros(50);
-
   private final Path folder;
   private final FileChannel lock;
   private final FileStore fileSystem;
@@ -37,8 +33,6 @@ public final class FileDisk implements Disk, Closeable {
   private final FileIdentity identity = new FileIdentity();
   private final ExecutorService syncers =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-sync-", 0).daemon().factory());
-
-  private volatile boolean lastSyncWasQuick;
 
   private FileDisk(Path folder, FileChannel lock) throws IOException {
     this.folder = folder;
@@ -132,12 +126,12 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void syncTogether(List<String> names) throws IOException {
-    int synced = 0;
-    while (synced < names.size() && (lastSyncWasQuick || names.size() == 1)) {
-      syncIfPresent(names.get(synced++));
+    if (names.size() == 1) {
+      syncIfPresent(names.getFirst());
+      return;
     }
     List<Callable<Boolean>> syncs = new ArrayList<>();
-    names.subList(synced, names.size()).forEach(name -> syncs.add(() -> syncIfPresent(name)));
+    names.forEach(name -> syncs.add(() -> syncIfPresent(name)));
     try {
       for (Future<Boolean> sync : syncers.invokeAll(syncs)) {
         sync.get();
@@ -163,9 +157,7 @@ public final class FileDisk implements Disk, Closeable {
 
   private boolean syncIfPresent(String name) throws IOException {
     try (File file = open(name)) {
-      long startNanos = System.nanoTime();
       file.sync();
-      lastSyncWasQuick = System.nanoTime() - startNanos < QUICK_SYNC_NANOS;
       return true;
     } catch (NoSuchFileException missing) {
       return false;
