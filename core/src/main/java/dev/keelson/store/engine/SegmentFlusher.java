@@ -92,23 +92,13 @@ final class SegmentFlusher implements ShardFlusher.Pace {
    */
   void start(boolean hasRecoveredLogs) {
     long periodNanos = settings.flushIntervalNanos();
-    flushAfter(periodNanos + loop.random().nextLong(periodNanos));
+    loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::flush));
     wal.onSync(_ -> flushIfNeeded());
     if (hasRecoveredLogs) {
       // Recovery has written segments that no snapshot covers, so take a checkpoint soon. By the
       // next cycle the logs have owners, which supply the snapshots.
       loop.schedule(0, () -> checkpointNow(() -> {}));
     }
-  }
-
-  /** Not {@link Loop#every}, which would not keep the phase. */
-  private void flushAfter(long delayNanos) {
-    loop.schedule(
-        delayNanos,
-        () -> {
-          flushAfter(settings.flushIntervalNanos());
-          flush();
-        });
   }
 
   /**
