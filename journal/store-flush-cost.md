@@ -16,7 +16,6 @@ deletion of a segment also woke the control loop.
   were, and an earlier release rebuilds the empty ones as it would damaged ones.
 - **The maintenance thread goes from file to file by itself** (`SegmentSyncer`). The control loop hears once for each checkpoint.
 - **A segment that has grown by 256 KB at most is only synced.** Sending it ahead took a second descriptor and a second wait, for the same one write.
-- **Files whose syncs return at once are synced on one thread.** Waking a thread for each cost 60 µs. This came last, and is in none of the figures below.
 
 ## Results
 
