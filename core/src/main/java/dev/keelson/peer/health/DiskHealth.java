@@ -97,8 +97,8 @@ public final class DiskHealth {
     // When all disks recover together, one of them is the last to end its slow write.
     if (pendingNanos <= pendingAtTickNanos || pendingNanos < tickNanos) {
       sharedLatencyNanos = Math.min(lastSyncNanos, secondQuickestPeerNanos);
-    } else if (pendingNanos > sharedLatencyNanos + sharedLatencyNanos / 4) {
-      sharedLatencyNanos = 0; // This write is slower still, and the disk may have frozen.
+    } else if (pendingNanos > 2 * sharedLatencyNanos) {
+      sharedLatencyNanos = 0; // A write may take two syncs. Beyond that the disk may be frozen.
     }
     pendingAtTickNanos = pendingNanos;
 
