@@ -96,7 +96,9 @@ Each is one run at light load, where runs of the same code differ by 5% and more
 
 The common cause is a fact that a shard read directly, ahead of the messages that explain it. What must be in order with messages has to be a message.
 
-## Left open
+## Left open at the time
+
+[What a turn costs](turns.md) takes up light load and the links, [the rule for sick nodes](peer-one-rule.md) the overload, and [once or twice](store-once-or-twice.md) large batches.
 
 - **One shard reads each link for all.** Its stall delays that link, it has more work than the others, and it copies what it passes on. The copy is
   the likely reason why large batches cost a fifth more CPU than with lanes. A connection for each shard would avoid all three, and has not been built.
