@@ -21,6 +21,8 @@ public final class LinkWatch {
   private long lastLateNanos;
 
   /**
+   * Takes a heartbeat that has just come.
+   *
    * @param delayNanos the heartbeat's round trip or, if longer, the time for which data that was
    *     sent before it has not moved
    * @param report null if the peer's release is too early to send one

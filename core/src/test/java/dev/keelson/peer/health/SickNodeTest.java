@@ -311,7 +311,7 @@ class SickNodeTest {
 
     for (int i = 0; i < 20; i++) {
       load.cluster.node(1).host().cutTo(load.cluster.node(2).host());
-      load.runFor(millis(40 * i));
+      load.runFor(millis(40L * i));
       load.cluster.network().heal();
       load.runFor(millis(500));
     }
