@@ -8,6 +8,7 @@
  *   <li>{@code ResponseBudget}: fetched batches and encoded responses, until the socket takes them.
  *   <li>{@code RequestThrottle}: how many requests may start in one cycle of a loop.
  *   <li>{@code PublishLine}: the publishes that wait while the node is congested.
+ *   <li>{@code ShardSeats}: how many connections each shard serves. It has no queue.
  * </ul>
  *
  * <p>They know a connection only as a {@code BudgetedConnection}. Any loop charges the three

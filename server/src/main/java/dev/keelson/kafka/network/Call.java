@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A call belongs to the loop on which its API runs: the connection's for Produce and Fetch, and
  * otherwise the control loop. What it does to a connection on another loop goes there by message.
  */
-public final class Call {
+public final class Call extends Pipeline.Entry {
   /**
    * More than a consumer's client ID may have. The rest is cut off, so that keeping a call costs
    * little.
@@ -44,11 +44,6 @@ public final class Call {
 
   private long startWeightBytes;
   private int throttleMillis;
-
-  // These belong to the connection's Pipeline.
-  boolean isFinished;
-  @Nullable ByteBuf answer;
-  @Nullable Call next;
 
   /** Null unless the request changes something. */
   private @Nullable Audit audit;
@@ -124,6 +119,7 @@ public final class Call {
     return api;
   }
 
+  @Override
   int frameBytes() {
     return frameBytes;
   }
@@ -404,10 +400,11 @@ public final class Call {
   }
 
   /** Called on the connection's loop. */
+  @Override
   void interrupt() {
     if (isOnConnection()) {
       runOnInterrupt();
-    } else if (!isFinished) {
+    } else if (!isFinished()) {
       loop.execute(this::runOnInterrupt);
     }
   }

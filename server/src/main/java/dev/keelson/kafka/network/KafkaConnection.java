@@ -1,8 +1,10 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.kafka.budget.BudgetedConnection;
+import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestThrottle;
+import dev.keelson.kafka.budget.ShardAffinity;
 import dev.keelson.kafka.network.Dispatcher.BadRequestException;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.socket.LoopSocket;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class KafkaConnection extends BudgetedConnection implements LoopSocket.Handler {
   private static final Logger log = LoggerFactory.getLogger(KafkaConnection.class);
 
-  public static final int MAX_CALLS = 256;
+  public static final int MAX_CALLS = Pipeline.MAX_CALLS;
 
   private enum State {
     OPEN,

@@ -12,6 +12,25 @@ import org.jspecify.annotations.Nullable;
  * taken them. It belongs to the connection's loop.
  */
 final class Pipeline {
+  /** A call, as its pipeline sees it. */
+  abstract static class Entry {
+    private boolean isFinished;
+    private @Nullable ByteBuf answer;
+    private @Nullable Entry next;
+
+    /** The size of the request, as it was sent. */
+    abstract int frameBytes();
+
+    /** The connection is ending. */
+    abstract void interrupt();
+
+    /** Only for the connection's loop. */
+    final boolean isFinished() {
+      return isFinished;
+    }
+  }
+
+  static final int MAX_CALLS = 256;
   private static final int MAX_CALL_BYTES = 8 << 20;
   private static final int MAX_UNSENT_BYTES = 256 << 10;
 
@@ -28,8 +47,8 @@ final class Pipeline {
   private final ResponseBudget budget;
 
   // The calls are linked through themselves, so that an idle connection holds no array.
-  private @Nullable Call oldest;
-  private @Nullable Call newest;
+  private @Nullable Entry oldest;
+  private @Nullable Entry newest;
   private int calls;
   private int requestBytes;
 
@@ -54,9 +73,7 @@ final class Pipeline {
   }
 
   boolean hasRoom() {
-    return calls < KafkaConnection.MAX_CALLS
-        && requestBytes < MAX_CALL_BYTES
-        && unsentBytes < MAX_UNSENT_BYTES;
+    return calls < MAX_CALLS && requestBytes < MAX_CALL_BYTES && unsentBytes < MAX_UNSENT_BYTES;
   }
 
   /** Any loop may ask. */
@@ -69,7 +86,7 @@ final class Pipeline {
     return Math.min(parkedSinceNanos, socket.blockedSinceNanos());
   }
 
-  void add(Call call) {
+  void add(Entry call) {
     if (newest == null) {
       oldest = call;
     } else {
@@ -81,7 +98,7 @@ final class Pipeline {
   }
 
   /** Ends a call, and takes its answer if it has one. Returns whether {@link #send} is due. */
-  boolean finish(Call call, @Nullable ByteBuf answer) {
+  boolean finish(Entry call, @Nullable ByteBuf answer) {
     call.isFinished = true;
     call.answer = answer;
     if (answer != null) {
@@ -113,9 +130,8 @@ final class Pipeline {
     }
   }
 
-  /** See {@link Call#onInterrupt}. */
   void interruptAll() {
-    for (Call call = oldest; call != null; call = call.next) {
+    for (Entry call = oldest; call != null; call = call.next) {
       call.interrupt();
     }
   }
@@ -124,13 +140,13 @@ final class Pipeline {
   void discard() {
     charge(-unsentBytes);
     flushedBytes = 0;
-    for (Call call; (call = oldest) != null; ) {
+    for (Entry call; (call = oldest) != null; ) {
       ReferenceCountUtil.release(remove(call));
       call.interrupt();
     }
   }
 
-  private @Nullable ByteBuf remove(Call first) {
+  private @Nullable ByteBuf remove(Entry first) {
     oldest = first.next;
     if (oldest == null) {
       newest = null;

@@ -45,6 +45,7 @@ final class ShardThreads implements Loops.Runner {
   private final AtomicReferenceArray<Worker> workerOfShard;
   private final ThreadCount count;
   private final CpuClocks cpuClocks = new CpuClocks();
+  private final CpuClocks cpuSinceReview = new CpuClocks();
   private final boolean shuffles;
   private volatile int threads;
   private volatile long gatherNanos;
@@ -96,7 +97,7 @@ final class ShardThreads implements Loops.Runner {
     reviewedAtNanos = nowNanos;
     double[] loads =
         workers.stream()
-            .mapToDouble(worker -> Math.min(1, worker.busyNanos.getAndSet(0) / periodNanos))
+            .mapToDouble(worker -> Math.clamp(takeBusyNanos(worker) / periodNanos, 0, 1))
             .toArray();
     loops.shards().forEach(shard -> shard.setThreadLoad(loads[shard.index() % threads]));
     count.review(Arrays.stream(loads).max().orElse(0));
@@ -104,6 +105,14 @@ final class ShardThreads implements Loops.Runner {
     if (wanted != threads) {
       use(wanted);
     }
+  }
+
+  /**
+   * Time in which a thread could not run does not count: more threads would only lose more of it.
+   */
+  private long takeBusyNanos(Worker worker) {
+    long inTurnsNanos = worker.busyNanos.getAndSet(0);
+    return inTurnsNanos == 0 ? 0 : Math.min(inTurnsNanos, cpuSinceReview.takeNanos(worker));
   }
 
   private void use(int wanted) {

@@ -1,4 +1,4 @@
-package dev.keelson.kafka.network;
+package dev.keelson.kafka.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.keelson.kafka.network;
+package dev.keelson.kafka.budget;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  *
  * <p>Any loop may call. The counts may be a little off while connections move.
  */
-final class ShardSeats {
-  static final long REVIEW_NANOS = Nanos.millis(100);
+public final class ShardSeats {
+  public static final long REVIEW_NANOS = Nanos.millis(100);
 
   /** How many seats a shard may have beyond one and a half times its share. */
   private static final int SLACK = 4;
@@ -30,37 +30,37 @@ final class ShardSeats {
   private final AtomicIntegerArray takenByLoop;
   private final AtomicIntegerArray seats;
 
-  ShardSeats(Loops loops) {
+  public ShardSeats(Loops loops) {
     this.loops = loops;
     takenByLoop = new AtomicIntegerArray(loops.count());
     seats = new AtomicIntegerArray(loops.shards().size());
     loops.shards().forEach(shard -> seats.set(shard.index(), Integer.MAX_VALUE));
   }
 
-  void take(Loop loop) {
+  public void take(Loop loop) {
     takenByLoop.incrementAndGet(loops.indexOf(loop));
   }
 
-  void leave(Loop loop) {
+  public void leave(Loop loop) {
     takenByLoop.decrementAndGet(loops.indexOf(loop));
   }
 
   /** Negative for a shard that has too many connections. */
-  int free(ShardLoop shard) {
+  public int free(ShardLoop shard) {
     return Math.min(seats.get(shard.index()), mostSeats()) - takenByLoop.get(shard.index());
   }
 
   /** Whether the shard is so busy that some of its connections should leave. */
-  boolean isCrowded(ShardLoop shard) {
+  public boolean isCrowded(ShardLoop shard) {
     return takenByLoop.get(shard.index()) > seats.get(shard.index());
   }
 
-  ShardLoop emptiest() {
+  public ShardLoop emptiest() {
     return Collections.max(loops.shards(), Comparator.comparingInt(this::free));
   }
 
   /** Called on the control loop, every {@link #REVIEW_NANOS}. */
-  void review() {
+  public void review() {
     double mean = loops.shards().stream().mapToDouble(ShardLoop::threadLoad).average().orElse(0);
     for (ShardLoop shard : loops.shards()) {
       int had = seats.get(shard.index());

@@ -1,4 +1,4 @@
-package dev.keelson.kafka.network;
+package dev.keelson.kafka.budget;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ShardLoop;
@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Which shard a connection's batches go to. A producer that keeps to one shard is best served
  * there, since its publishes then never leave one core.
  */
-final class ShardAffinity {
+public final class ShardAffinity {
   /** How many batches in a row must go to one other shard before the connection follows them. */
   private static final int BATCHES_BEFORE_MOVE = 16;
 
@@ -17,7 +17,7 @@ final class ShardAffinity {
   /** The first batch is enough: a device may send only one a second. */
   private int batchesUntilMove = 1;
 
-  void onBatch(ShardLoop destination, Loop here) {
+  public void onBatch(ShardLoop destination, Loop here) {
     if (batchesWentTo != null && !destination.equals(batchesWentTo)) {
       batchesUntilMove = BATCHES_BEFORE_MOVE;
     }
@@ -28,7 +28,7 @@ final class ShardAffinity {
   }
 
   /** The shard to follow the batches to, if it is time. The count then starts again. */
-  @Nullable ShardLoop takeMove() {
+  public @Nullable ShardLoop takeMove() {
     if (batchesUntilMove > 0) {
       return null;
     }

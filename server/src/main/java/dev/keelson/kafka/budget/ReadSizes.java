@@ -1,7 +1,5 @@
-package dev.keelson.kafka.network;
+package dev.keelson.kafka.budget;
 
-import dev.keelson.kafka.budget.BudgetedConnection;
-import dev.keelson.kafka.budget.RequestBudget;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 
 /**
@@ -9,7 +7,7 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
  * memory is short the reads shrink, since any of 30,000 connections may have to keep what it read.
  */
 public final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
-  static final int SCARCE_BYTES = 2 << 10;
+  public static final int SCARCE_BYTES = 2 << 10;
   private static final int USUAL_BYTES = 16 << 10;
   private static final int BULK_BYTES = 128 << 10;
 
