@@ -55,7 +55,7 @@ The first and last columns' light-load runs alternated, and the host took 0.3% o
 | the log's threads | 0.70 | 0.73 | 0.68 |
 
 So half of the gap is the control loop, which wakes 300 times a second to cold caches. The other half is having eight shards: each has two epoll
-sets, its own frames to each peer, and a copy of what another shard read for it. Not yet tried: one epoll set and one frame for each thread.
+sets, its own frames to each peer, and a copy of what another shard read for it. One epoll set and one frame for each thread [came later](turns.md).
 
 At 330,000 a second a message costs 54 µs, and 46% of that is in the kernel. The one `recv` and one `send` for each publish are over a quarter.
 The aim of 33 µs is out of reach on this machine unless requests hold more than one message.
@@ -68,7 +68,7 @@ The aim of 33 µs is out of reach on this machine unless requests hold more than
 
 At light load, runs in which nodes stayed on two threads after the warm-up gave 4,400 to 4,650 a CPU-second, against about 5,000 on one.
 That they had stayed is inferred from their context switches. So the number follows the load. The first rule split at 70% and merged below 25%,
-which kept those nodes on two threads. The first column is from splitting at 85%, which costs 3 ms. It now splits at 75% and merges below 35%.
+which kept those nodes on two threads. The first column is from splitting at 85%, which costs 3 ms. The next split at 75% and merged below 35%, and [changed again](turns.md).
 
 ## What did not help, and wrong guesses
 

@@ -22,7 +22,7 @@ that only more CPU shortens: the leader's next turn, a follower's next sync, and
 | 800 µs | 5.8 | 8.7 | 2.32 |
 | only as a sync ends | 7.5 | 12.6 | 2.13 |
 
-So a millisecond of p99 is worth about half a core, and waiting that can be removed for nothing can be sold for CPU. There were two such waits.
+So a millisecond of p99 is worth about half a core, and any other wait that is removed can be sold for CPU. We found two.
 
 - **A sync started just before the turn that would have filled it.** The disk thread went from one sync to the next, and the end of a sync also wakes the shards.
   What they then read had just missed that sync. Now the turn starts the sync (`Wal`). That is where the 0.3 ms had gone: one thread had done this by accident.
@@ -65,7 +65,7 @@ Allowing traps and hiding the branch counts instead gained nothing in one spoilt
 | 60,000 a second from stock clients: p99 on the slow disk's partitions; a CPU-second | 23.4; 10,212 | 12.1; 9,308 |
 
 The last row looked decisive, but its extra CPU suggested that those nodes had merely gone on to four threads. With the shared connection and an earlier split, it was 11.0.
-What is left is 0.7 ms at the peak, against 3% at light load, nine connections to each peer instead of two, and a stall to watch for on each. On a network where packets are dear it
+What is left is 0.7 ms of the p50 and 1.9 of the p99 at the peak, against 3% at light load, nine connections to each peer instead of two, and a stall to watch for on each. On a network where packets are dear it
 would lose by more. **The shared connection stays.** Its price is that a stall of the thread that reads a link delays that link.
 
 ## Fixed threads, or a number that follows the load
@@ -74,8 +74,9 @@ would lose by more. **The shared connection stays.** Its price is that a stall o
 At 250,000 a second, a limit of four threads gave 19,861 messages a CPU-second and a p99 of 68, and eight gave 14,936 and 21.5. No fixed number suits both, so the number
 follows the load. Beyond the first thread it now splits at 55% and not 75%.
 
-The rule for merging had assumed that half the threads would each be twice as busy. Turns cost the same on every thread, so it is nearer one and a half. On a slow host, nodes
+The rule for merging had assumed that half the threads would each be twice as busy. Turns cost the same on every thread, so it is less, and the rule now takes 1.7. On a slow host, nodes
 that had split while the compiler warmed up never merged again, and cost half as much more. A merge is now tried sooner, and a failed trial doubles the wait for the next.
+Time in which a thread could not run no longer counts as load.
 
 ## Sockets even out the threads
 

@@ -59,8 +59,8 @@ public interface Loop extends Executor {
   }
 
   /**
-   * Runs {@code task} for ever, once in each period. The loop picks the phase, so the first run, or
-   * one that follows a late run, may come sooner.
+   * Runs {@code task} for ever, once in each period. A run may come up to a tick early, to share a
+   * wake-up with others.
    */
   default void every(long periodNanos, Runnable task) {
     schedule(

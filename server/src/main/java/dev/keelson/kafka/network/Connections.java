@@ -1,10 +1,12 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.kafka.budget.PublishLine;
+import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestHeap;
 import dev.keelson.kafka.budget.RequestThrottle;
 import dev.keelson.kafka.budget.ResponseBudget;
+import dev.keelson.kafka.budget.ShardSeats;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;

@@ -96,9 +96,7 @@ final class ShardThreads implements Loops.Runner {
     double periodNanos = (double) Math.max(1, nowNanos - reviewedAtNanos);
     reviewedAtNanos = nowNanos;
     double[] loads =
-        workers.stream()
-            .mapToDouble(worker -> Math.clamp(takeBusyNanos(worker) / periodNanos, 0, 1))
-            .toArray();
+        workers.stream().mapToDouble(worker -> takeLoad(worker, periodNanos)).toArray();
     loops.shards().forEach(shard -> shard.setThreadLoad(loads[shard.index() % threads]));
     count.review(Arrays.stream(loads).max().orElse(0));
     int wanted = shuffles ? 1 + control.random().nextInt(workers.size()) : count.get();
@@ -107,12 +105,13 @@ final class ShardThreads implements Loops.Runner {
     }
   }
 
-  /**
-   * Time in which a thread could not run does not count: more threads would only lose more of it.
-   */
-  private long takeBusyNanos(Worker worker) {
+  /** Time in which a thread could not run is left out: more threads would only lose more of it. */
+  private double takeLoad(Worker worker, double periodNanos) {
     long inTurnsNanos = worker.busyNanos.getAndSet(0);
-    return inTurnsNanos == 0 ? 0 : Math.min(inTurnsNanos, cpuSinceReview.takeNanos(worker));
+    long ranNanos =
+        inTurnsNanos == 0 ? 0 : Math.min(inTurnsNanos, cpuSinceReview.takeNanos(worker));
+    double couldRunNanos = Math.max(periodNanos - (inTurnsNanos - ranNanos), periodNanos / 2);
+    return Math.clamp(ranNanos / couldRunNanos, 0, 1);
   }
 
   private void use(int wanted) {

@@ -44,10 +44,14 @@ final class ThreadCount {
   /** Takes the share of the last period for which the busiest thread was busy. */
   void review(double busiest) {
     load = (load + busiest) / 2;
-    idlePeriods = MERGED_LOAD_FACTOR * load < splitAbove(threads / 2) ? idlePeriods + 1 : 0;
+    idlePeriods =
+        MERGED_LOAD_FACTOR * load < splitAbove(threads / 2)
+            ? idlePeriods + 1
+            : Math.max(0, idlePeriods - SHORTEST_WAIT_PERIODS);
     if (load > splitAbove(threads) && threads < max) {
       threads = Math.min(2 * threads, max);
       load /= 2;
+      idlePeriods = 0;
       if (trialPeriodsLeft > 0) {
         waitPeriods = Math.min(2 * waitPeriods, LONGEST_WAIT_PERIODS);
         trialPeriodsLeft = 0;
