@@ -28,7 +28,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Limits** | [overload](stream-overload.md) · [quotas](quotas.md) · [floods](floods.md) · [room for administrators](cluster-room.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [fifty thousand partitions](stream-many-partitions.md) · [what clients can cost](kafka-bounds.md) · [what a request may cost](request-cost.md) · [one bounded decoder](batch-decoder.md) · [Kafka clients and memory](kafka-memory.md) · [what a connection can hold](node-connection-memory.md) · [all budgets at once](node-heap-account.md) |
 | **Upgrades** | [formats that can change](formats-and-levels.md) |
 | **Kafka's features** | [topic settings](kafka-topic-settings.md) · [replicas placed by hand, and the other admin calls](kafka-admin-calls.md) |
-| **Cores** | [shards and a control loop](shards.md) · [what a turn costs](turns.md) · [lanes in rounds](lanes.md) · [TLS in lanes](tls-in-lanes.md) · [the peak on three nodes](peak-bottlenecks.md) · [runs before lanes](earlier-runs.md) |
+| **Cores** | [shards and a control loop](shards.md) · [what a turn costs](turns.md) · [an hour on noisy machines](an-hour-on-noisy-machines.md) · [lanes in rounds](lanes.md) · [TLS in lanes](tls-in-lanes.md) · [the peak on three nodes](peak-bottlenecks.md) · [runs before lanes](earlier-runs.md) |
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) · [the store at full speed](store-throughput.md) · [what flushing costs](store-flush-cost.md) · [large batches, once or twice](store-once-or-twice.md) · [volumes with caps](store-capped-volumes.md) · [compaction](store-compaction.md) · [deleting through the log](cleanup-through-the-log.md) |
 | **Cluster** | [the controller](cluster-controller.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) · [two replicas](cluster-two-replicas.md) · [balancing by traffic](cluster-balance.md) · [many failures at once](cluster-storms.md) |
 | **Real machines** | [why the first runs missed](fleet-first-runs.md) · [chosen machines, power cuts and a thousand nodes](fleet-chosen-machines.md) · [machines as they come](fleet-as-they-come.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) |
