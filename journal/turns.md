@@ -54,6 +54,21 @@ intrinsic behind every lambda that captures: making one takes 40 ns in a loop in
 hottest places now use classes. Less inlining (paired: 4,607 against 4,659) shortens the compiler's work, which still took 0.12 cores after a minute, against 0.06.
 Allowing traps and hiding the branch counts instead gained nothing in one spoilt pair, and was not pursued. Huge pages for `malloc` showed nothing.
 
+Last, code that runs only at each tick is now compiled sooner, so that the compiler is done sooner. No figure above includes that.
+
+## The result at light load: close, and still behind
+
+| alternating | 0f687c9 | before the last two changes | 0f687c9 | b618840 |
+|---|---|---|---|---|
+| p99, ms | 7.1; 7.1; 7.0 | 7.1; 7.4; 8.8 | 6.9; 7.2; 7.1 | 7.2; 7.0; 9.6 |
+| messages a CPU-second | 5,779; 5,678; 5,565 | 5,351; 5,174; 5,196 | 5,726; 5,628; 5,739 | 5,469; 5,596; 5,337 |
+| p99 to a consumer, ms | 8.6; 8.8; 8.5 | 10.0; 10.4; 11.8 | 8.5; 8.6; 8.6 | 10.0; 10.0; 12.4 |
+| stolen %, mean | 0.1; 0.1; 0.1 | 0.1; 0.5; 0.2 | 0.5; 0; 0 | 0.1; 0; 0.9 |
+
+The two changes are the sooner compiling, and leaving stolen time out of a thread's load. The gap in CPU is 4%, from 11%. Both runs with a long p99 had bursts of stolen time,
+but so had a run of 0f687c9 whose p99 was 6.9, so this build may be the more sensitive. The most promising step left is to allow traps again, which one spoilt comparison
+put at 6%, and to keep hand-offs from springing them with profiles from a training run that includes hand-offs.
+
 ## A connection to each peer for every shard, or a shared one
 
 3513358 has both, and 865c3e1 removes the loser. One run each.
@@ -83,6 +98,9 @@ Time in which a thread could not run no longer counts as load.
 A shard's partitions are fixed, but sockets are nearly half of a busy thread's work, and can be served anywhere. The hot partition's shard had been *attracting* connections.
 `ShardSeats` takes seats from a shard whose thread is clearly the busier. One partition at 150,000 a second from 3,000 connections: p99 28.5 without, 8.9 with.
 With 2,000 partitions at 250,000 a second the machine itself is full, and no gain showed (28.5 without; 49 with, while the load generator was twice as late).
+
+**Not understood:** stock clients that each write to 300 partitions had a p99 of 53; 114; 76 before any fault, where single runs of 088dcdc had 24 and 65 through one.
+Nobody has yet looked whether the clients or the nodes are behind.
 
 ## Two faults that the new timing brought out
 
