@@ -69,3 +69,8 @@ they are now left out. The table above was measured with them.
 
 The cache can also hold the compiler's profiles, and they are turned off. A node's compiled code [makes no bets](node-first-hand-off.md),
 so nothing would discard code that was shaped by a training of three publishes. Useful profiles need a real load in every build.
+
+## With two of three nodes restarting
+
+The longest wait, where the limit is 5 s, was 3.8 s in a whole run on a quiet machine. On one that is slow to supply fresh pages it was **6.8 s**, and 4.0 and 4.6 s in shortened runs.
+Without touching the heap in advance, which [failover](failover.md) asked for, those two took 3.9 s. So the touching may have caused the failure.
