@@ -7,7 +7,8 @@ import java.util.Arrays;
  * cluster's feature level has reached the feature's own. Ask {@code Metadata.isOn}.
  */
 public enum Feature {
-  COMPACTION(2, "compacted streams");
+  COMPACTION(2, "compacted streams"),
+  SAFEGUARDS(3, "safeguards against losses and stale answers");
 
   /** The level of a cluster that uses none of these. */
   public static final int FIRST_LEVEL = 1;

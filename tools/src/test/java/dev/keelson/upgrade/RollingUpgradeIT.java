@@ -67,9 +67,7 @@ class RollingUpgradeIT {
 
       assertThat(keelson(2, "status").output())
           .contains(Version.current() + " on 3 nodes", "every node supports " + NEW_LEVEL);
-      if (Feature.COMPACTION.level() == NEW_LEVEL) {
-        assertThat(keelson(2, CREATE_COMPACTED).err()).contains("feature level is too low");
-      }
+      assertThat(keelson(2, CREATE_COMPACTED).err()).contains("feature level is too low");
       assertThat(keelson(2, "feature raise").err()).contains("add --yes");
       assertThat(keelson(2, "feature raise --yes").output()).contains("now at level " + NEW_LEVEL);
       keelson(2, CREATE_COMPACTED).output();
