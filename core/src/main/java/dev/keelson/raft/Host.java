@@ -41,7 +41,10 @@ public interface Host {
 
   void send(long to, Message message);
 
-  /** The follower has entries to come. The host passes them to {@link Raft#send} when it can. */
+  /**
+   * The follower has entries or a snapshot to come. The host calls {@link Raft#send} or {@link
+   * Raft#sendSnapshot} when it can.
+   */
   void replicateTo(Progress follower);
 
   /** A majority has answered {@link Raft#requestReadIndex()} for this round and all before it. */

@@ -95,24 +95,37 @@ final class Leader implements Role {
     }
   }
 
-  /** Asks whether the follower has the entry before its next index. */
-  void probe(Progress follower) {
+  /**
+   * Asks whether the follower has the entry before its next index. If the log no longer has that
+   * entry, the follower needs a snapshot, which waits for the host as entries do.
+   */
+  private void probe(Progress follower) {
     follower.probed(host.nanos());
     if (follower.next > log.baseIndex()) {
       sendAppend(follower, true, List.of());
     } else {
-      long base = log.baseIndex();
-      follower.next = base + 1;
-      host.send(
-          follower.member,
-          new InstallSnapshot(
-              term,
-              base,
-              log.termAt(base),
-              raft.stateMachine.stateIndex(),
-              raft.committedMembership(),
-              raft.stateMachine.encodeState()));
+      follower.awaitsSnapshot = true;
+      host.replicateTo(follower);
     }
+  }
+
+  int sendSnapshot(Progress follower) {
+    Raft.check(follower.next <= log.baseIndex(), "a snapshot goes only where entries cannot");
+    long base = log.baseIndex();
+    follower.probed(host.nanos());
+    follower.next = base + 1;
+    ByteBuffer state = raft.stateMachine.encodeState();
+    int bytes = state.remaining();
+    host.send(
+        follower.member,
+        new InstallSnapshot(
+            term,
+            base,
+            log.termAt(base),
+            raft.stateMachine.stateIndex(),
+            raft.committedMembership(),
+            state));
+    return bytes;
   }
 
   private void probeFromEnd(Progress follower) {

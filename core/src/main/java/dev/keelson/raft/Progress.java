@@ -19,6 +19,7 @@ public final class Progress {
   long commitSent;
   int failedTransfers;
   long readIndexRound;
+  boolean awaitsSnapshot;
   private boolean streaming;
   private boolean caughtUp;
   private long heardAtNanos;
@@ -56,6 +57,11 @@ public final class Progress {
     return streaming;
   }
 
+  /** Whether the follower has said that its log ends, or differs, before the leader's begins. */
+  public boolean awaitsSnapshot() {
+    return awaitsSnapshot;
+  }
+
   /** Whether the follower has fsynced all that was committed at the leader's previous check. */
   public boolean isCaughtUp() {
     return streaming && caughtUp;
@@ -76,6 +82,7 @@ public final class Progress {
    */
   void startStreaming(long verified) {
     streaming = true;
+    awaitsSnapshot = false;
     next = verified + 1;
     commitSent = 0;
     retryNanos = FIRST_RETRY_NANOS;
@@ -86,6 +93,7 @@ public final class Progress {
       heardAtNanos = nowNanos;
     }
     streaming = false;
+    awaitsSnapshot = false;
   }
 
   void probed(long nowNanos) {

@@ -210,9 +210,9 @@ public final class Raft {
     leading().send(follower, entries);
   }
 
-  /** Starts again with a follower whose next entry the log no longer has. */
-  public void resynchronize(Progress follower) {
-    leading().probe(follower);
+  /** For a follower whose next entry the log no longer has. Returns the state's size in bytes. */
+  public int sendSnapshot(Progress follower) {
+    return leading().sendSnapshot(follower);
   }
 
   /** Whether the follower is answering, or has only just been asked. */

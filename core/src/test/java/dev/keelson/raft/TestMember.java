@@ -80,8 +80,8 @@ final class TestMember implements Host, Log, StateMachine {
   void work() {
     for (Progress follower : List.copyOf(raft.followers())) {
       long next = follower.nextIndex();
-      if (follower.isStreaming() && next <= baseIndex) {
-        raft.resynchronize(follower);
+      if (follower.awaitsSnapshot() || (follower.isStreaming() && next <= baseIndex)) {
+        raft.sendSnapshot(follower);
       } else if (follower.isStreaming() && next <= lastIndex()) {
         int first = (int) (next - baseIndex - 1);
         raft.send(follower, List.copyOf(entries.subList(first, entries.size())));

@@ -87,6 +87,7 @@ final class Replicator {
     private boolean keepsUp() {
       return !isBehind()
           || (!wasBehind
+              && follower.isStreaming()
               && peerFitness == Fitness.FIT
               && replica.log().cached(follower.nextIndex()) != null);
     }
@@ -96,7 +97,8 @@ final class Replicator {
     }
 
     private boolean hasEntriesToSend() {
-      return follower.isStreaming() && follower.nextIndex() <= replica.log().lastIndex();
+      return follower.awaitsSnapshot()
+          || (follower.isStreaming() && follower.nextIndex() <= replica.log().lastIndex());
     }
 
     /** Whether the partition has committed without this follower. */
@@ -303,7 +305,7 @@ final class Replicator {
       return false;
     }
     if (cursor.follower.nextIndex() <= replica.log().baseIndex()) {
-      replica.raft().resynchronize(cursor.follower);
+      pace(replica.raft().sendSnapshot(cursor.follower));
       return true;
     }
     List<Entry> entries = cursor.cached(pacedChunkBytes(cursor));
@@ -357,10 +359,13 @@ final class Replicator {
   }
 
   private void sendPaced(FollowerCursor cursor, List<Entry> entries) {
-    int bytes = RaftCodec.encodedBytes(entries);
-    throttle.spend(bytes);
-    window.sent(bytes);
-    bytesSinceAckAsked += bytes;
+    pace(RaftCodec.encodedBytes(entries));
     cursor.send(entries);
+  }
+
+  private void pace(int sentBytes) {
+    throttle.spend(sentBytes);
+    window.sent(sentBytes);
+    bytesSinceAckAsked += sentBytes;
   }
 }
