@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A partition is <i>stalled</i> if it saves far more slowly than others on this node can, or not
  * at all. Stalled partitions together may fill only half of the budget, so that they never make the
  * node stop reading from the clients of the rest.
+ *
+ * <p>A node cannot stop reading from its peers, so what they forward could keep the budget full for
+ * ever. A quarter of it is therefore reserved for the node's own clients.
  */
 public final class ProduceBudget {
   private static final long STUCK_AFTER_NANOS = Nanos.seconds(1);
@@ -35,6 +38,7 @@ public final class ProduceBudget {
   public static final class Totals {
     private final HeapAccount.Share unanswered;
     private final AtomicLong stalledBytes = new AtomicLong();
+    private final AtomicLong forwardedBytes = new AtomicLong();
     private final AtomicLong savedAtNanos = new AtomicLong();
     private final AtomicLong newestSavedArrivedNanos = new AtomicLong();
     private volatile ForwardedListener forwardedListener = (_, _) -> {};
@@ -76,7 +80,13 @@ public final class ProduceBudget {
 
   /** Whether the listeners should stop reading from their clients. */
   public boolean isCongested() {
-    return unansweredBytes() >= budgetBytes();
+    return unansweredBytes() >= budgetBytes() && unusedReserveBytes() == 0;
+  }
+
+  /** Publishes to stalled partitions do not count, or they would use the reserve up. */
+  private long unusedReserveBytes() {
+    long ownBytes = unansweredBytes() - stalledBytes.get() - totals.forwardedBytes.get();
+    return Math.max(0, budgetBytes() / 4 - Math.max(0, ownBytes));
   }
 
   /**
@@ -92,7 +102,11 @@ public final class ProduceBudget {
   }
 
   public boolean hasRoom() {
-    return unansweredBytes() < unanswered.limitBytes();
+    return unansweredBytes() < unanswered.limitBytes() || unusedReserveBytes() > 0;
+  }
+
+  boolean hasRoomForForwarded() {
+    return unansweredBytes() + unusedReserveBytes() < unanswered.limitBytes();
   }
 
   /**
@@ -130,6 +144,11 @@ public final class ProduceBudget {
   /** Counts bytes that are already charged toward the stalled partitions' share. */
   void chargeAsStalled(long bytes) {
     stalledBytes.addAndGet(bytes);
+  }
+
+  /** Counts bytes that are already charged as a peer's, in a partition that is not stalled. */
+  void chargeAsForwarded(long bytes) {
+    totals.forwardedBytes.addAndGet(bytes);
   }
 
   void onSaved(PendingProduce saved, long nowNanos) {

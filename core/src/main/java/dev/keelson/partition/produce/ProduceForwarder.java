@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,8 @@ final class ProduceForwarder {
   /** For each source, the partitions whose publishes are being sent back to it. */
   private final Map<Source, LongHashSet> sentBack = new HashMap<>();
 
+  private final Int2ObjectHashMap<ForwardWindow> windows = new Int2ObjectHashMap<>();
+
   ProduceForwarder(LoopLinks links, ProduceService service) {
     this.links = links;
     this.service = service;
@@ -86,6 +89,20 @@ final class ProduceForwarder {
 
   void onLinkDown(int peer) {
     sentBack.keySet().removeIf(source -> source.from == peer);
+  }
+
+  /** A link's queue can shrink with no word of it. */
+  void tick() {
+    List.copyOf(windows.values()).forEach(ForwardWindow::giveTurns);
+  }
+
+  ForwardWindow windowTo(int node) {
+    ForwardWindow window = windows.get(node);
+    if (window == null) {
+      window = new ForwardWindow(links.rpc(), node);
+      windows.put(node, window);
+    }
+    return window;
   }
 
   /** {@code isFirst} if no other publish to the partition is on its way from this node. */
@@ -114,6 +131,7 @@ final class ProduceForwarder {
           .rpc()
           .call(leader, Service.FORWARD, request.flip(), timeoutNanos, Reply::decode, onReply);
     }
+    windowTo(leader).sent(length);
   }
 
   private void receive(int from, Request request, Consumer<ByteBuffer> reply) {

@@ -48,6 +48,10 @@ final class ProduceRouter implements PendingProduce.Owner {
   private final List<PendingProduce> sentBack = new ArrayList<>(0);
   private long arrivals;
   private long heldBytes;
+
+  /** The part of those bytes that other nodes have forwarded here. */
+  private long fromPeersBytes;
+
   private long progressAtNanos;
   private long routableAtNanos;
   private long leaderlessUntilNanos;
@@ -108,7 +112,7 @@ final class ProduceRouter implements PendingProduce.Owner {
     var publish =
         new PendingProduce(this, arrivals++, nowNanos, kind, payload, epoch, sendBack, done);
     unanswered.addLast(publish);
-    charge(publish.sizeBytes);
+    charge(publish, publish.sizeBytes);
     return publish;
   }
 
@@ -119,11 +123,14 @@ final class ProduceRouter implements PendingProduce.Owner {
     }
   }
 
-  private void charge(long bytes) {
+  private void charge(PendingProduce publish, long bytes) {
     heldBytes += bytes;
+    fromPeersBytes += publish.cameFromPeer() ? bytes : 0;
     budget.charge(bytes);
     if (stalled) {
       budget.chargeAsStalled(bytes);
+    } else if (publish.cameFromPeer()) {
+      budget.chargeAsForwarded(bytes);
     }
   }
 
@@ -138,6 +145,7 @@ final class ProduceRouter implements PendingProduce.Owner {
     if (stalls != stalled) {
       stalled = stalls;
       budget.chargeAsStalled(stalls ? heldBytes : -heldBytes);
+      budget.chargeAsForwarded(stalls ? -fromPeersBytes : fromPeersBytes);
     }
   }
 
@@ -170,7 +178,7 @@ final class ProduceRouter implements PendingProduce.Owner {
 
   @Override
   public void onEnded(PendingProduce publish) {
-    charge(-publish.sizeBytes);
+    charge(publish, -publish.sizeBytes);
     while (!unanswered.isEmpty() && unanswered.getFirst().isAnswered()) {
       unanswered.removeFirst();
     }
@@ -263,6 +271,8 @@ final class ProduceRouter implements PendingProduce.Owner {
         return false;
       }
       appender.take(queue.removeFirst());
+    } else if (!forwarder.windowTo(leader).admits(this)) {
+      return false;
     } else {
       forwarded++;
       forwardedTo = leader;

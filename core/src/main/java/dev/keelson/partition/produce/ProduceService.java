@@ -94,7 +94,7 @@ public final class ProduceService {
     PendingProduce publish =
         router(partitionId)
             .admit(
-                budget.hasRoom(),
+                budget.hasRoomForForwarded(),
                 Entry.Kind.DATA,
                 payload,
                 PendingProduce.ANY_EPOCH,
@@ -129,6 +129,7 @@ public final class ProduceService {
    * leader.
    */
   public void tick(boolean isCutOff) {
+    forwarder.tick();
     if (!dueForTick.isEmpty()) {
       List<ProduceRouter> due = List.copyOf(dueForTick);
       dueForTick.clear();

@@ -190,6 +190,15 @@ public final class PeerRpc {
   }
 
   /**
+   * Runs {@code done} once the node has read all that this loop has sent it by the present path, or
+   * that path has failed, or the time has run out.
+   */
+  public void afterArrival(int node, long timeoutNanos, Runnable done) {
+    ByteBuffer empty = ByteBuffer.allocate(0);
+    call(node, Service.PROBE, empty, timeoutNanos, ByteBuffer::remaining, _ -> done.run());
+  }
+
+  /**
    * The way that a call to another node would take now, or null if there is none yet; a relay is
    * then looked for. Calls keep their order for as long as the paths that they take are equal.
    */
