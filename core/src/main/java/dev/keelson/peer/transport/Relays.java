@@ -52,7 +52,8 @@ final class Relays {
    * need no order.
    */
   static final Set<Service> RELAYED =
-      EnumSet.of(Service.FORWARD, Service.READ, Service.FIND_BY_TIME, Service.CONTROLLER, Service.PROBE);
+      EnumSet.of(
+          Service.FORWARD, Service.READ, Service.FIND_BY_TIME, Service.CONTROLLER, Service.PROBE);
 
   private static final List<Service> SERVICES = List.of(Service.values());
 

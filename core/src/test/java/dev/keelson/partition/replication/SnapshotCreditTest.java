@@ -30,8 +30,7 @@ class SnapshotCreditTest {
     }
 
     frozen.disk().thaw();
-    cluster.await(
-        "the catch-up", () -> logOf(frozen).durableIndex() == logOf(leader).lastIndex());
+    cluster.await("the catch-up", () -> logOf(frozen).durableIndex() == logOf(leader).lastIndex());
   }
 
   @Test
