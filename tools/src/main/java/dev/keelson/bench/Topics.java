@@ -109,6 +109,7 @@ public final class Topics implements AutoCloseable {
               new KnownLeader(broker(partition.leader()), -1),
               0,
               0,
+              -1,
               rates[index],
               producers[index]));
     }
@@ -120,7 +121,8 @@ public final class Topics implements AutoCloseable {
             t ->
                 t.withLog(
                     requireNonNull(ends.get(new TopicPartition(t.topic(), 0))).offset(),
-                    keptMillis(requireNonNull(settings.get(resource(t))))))
+                    keptMillis(requireNonNull(settings.get(resource(t)))),
+                    keptBytes(requireNonNull(settings.get(resource(t))))))
         .toList();
   }
 
@@ -133,10 +135,11 @@ public final class Topics implements AutoCloseable {
     return retrying("cannot read the streams' settings", () -> admin.describeConfigs(topics).all());
   }
 
+  private static long keptBytes(Config settings) {
+    return Long.parseLong(settings.get(TopicConfig.RETENTION_BYTES_CONFIG).value());
+  }
+
   private static long keptMillis(Config settings) {
-    if (Long.parseLong(settings.get(TopicConfig.RETENTION_BYTES_CONFIG).value()) >= 0) {
-      return 0;
-    }
     long millis = Long.parseLong(settings.get(TopicConfig.RETENTION_MS_CONFIG).value());
     return millis < 0 ? Long.MAX_VALUE : millis;
   }

@@ -122,7 +122,7 @@ final class StreamCommand {
       throws IOException {
     ObjectNode all = JsonNodeFactory.instance.objectNode();
     ArrayNode streams = all.putArray("streams");
-    var table = new TextTable("NAME", "PARTITIONS", "MESSAGES", "SIZE", "STATE");
+    var table = new TextTable("NAME", "PARTITIONS", "OFFSETS", "SIZE", "STATE");
     for (JsonNode answer : api.client().pages("/v1/streams", prefix)) {
       answer.path("streams").forEach(streams::add);
       StreamList page = ApiClient.as(StreamList.class, answer);

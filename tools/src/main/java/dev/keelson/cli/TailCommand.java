@@ -244,6 +244,9 @@ final class TailCommand implements Callable<Integer> {
     private long firstEndOffset = -1;
     private boolean failing;
 
+    /** How many of the messages from its position on come before the last few. */
+    private long surplus;
+
     Cursor(ApiClient client, int number, String position, int limit) {
       this.client = client;
       this.number = number;
@@ -264,13 +267,13 @@ final class TailCommand implements Callable<Integer> {
     }
 
     void readPatiently(int waitSeconds) throws Exception {
-      take(api.persist(() -> get(waitSeconds)));
+      take(api.persist(() -> nextPage(waitSeconds)));
     }
 
     /** False if the partition cannot be read just now, which is said once for each outage. */
     boolean tryRead(int waitSeconds) throws IOException {
       try {
-        take(get(waitSeconds));
+        take(nextPage(waitSeconds));
         failing = false;
         return true;
       } catch (IOException e) {
@@ -285,20 +288,71 @@ final class TailCommand implements Callable<Integer> {
       }
     }
 
-    private JsonNode get(int waitSeconds) throws IOException {
+    private JsonNode nextPage(int waitSeconds) throws IOException {
+      JsonNode page = get(position, waitSeconds);
+      long start = page.path("startOffset").asLong();
+      long end = page.path("endOffset").asLong();
+      boolean mayLackSome = page.path("messages").size() < last && end - last > start;
+      if (from != null || !position.startsWith("-") || !mayLackSome) {
+        return page;
+      }
+      return pageWithFirstOfLast(start, end);
+    }
+
+    /** Compaction leaves gaps among the offsets, so this counts messages, ever further back. */
+    private JsonNode pageWithFirstOfLast(long start, long end) throws IOException {
+      long found = 0;
+      long offset = end;
+      try {
+        while (found < last && offset > start) {
+          long earlier = Math.max(start, offset - Math.max(last, end - offset));
+          found += countMessages(earlier, offset);
+          offset = earlier;
+        }
+        JsonNode page = get(Long.toString(offset), 0);
+        surplus = Math.max(0, found - last);
+        return page;
+      } catch (ApiException e) {
+        if (!e.isOutOfRange()) {
+          throw e;
+        }
+        return nextPage(0); // The start has moved meanwhile.
+      }
+    }
+
+    private long countMessages(long first, long end) throws IOException {
+      long count = 0;
+      for (long offset = first; offset < end; ) {
+        JsonNode page = get(Long.toString(offset), 0);
+        count +=
+            page.path("messages")
+                .valueStream()
+                .filter(m -> m.path("offset").asLong() < end)
+                .count();
+        offset = page.path("next").asLong();
+      }
+      return count;
+    }
+
+    private JsonNode get(String where, int waitSeconds) throws IOException {
       return client.get(
           "%s/messages?partition=%d&from=%s&limit=%d&wait=%d"
               .formatted(
                   ApiClient.streamPath(stream),
                   number,
-                  ApiClient.escape(position),
+                  ApiClient.escape(where),
                   limit,
                   waitSeconds));
     }
 
     private void take(JsonNode page) {
-      page.path("messages")
-          .forEach(each -> unprinted.add(((ObjectNode) each).put("partition", number)));
+      for (JsonNode each : page.path("messages")) {
+        if (surplus > 0) {
+          surplus--;
+        } else {
+          unprinted.add(((ObjectNode) each).put("partition", number));
+        }
+      }
       nextOffset = page.path("next").asLong();
       position = Long.toString(nextOffset);
       firstEndOffset = firstEndOffset < 0 ? page.path("endOffset").asLong() : firstEndOffset;

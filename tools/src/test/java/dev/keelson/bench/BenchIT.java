@@ -171,7 +171,7 @@ class BenchIT {
     try (var cluster = LocalCluster.ofNodes(1).start();
         var topics = new Topics(cluster.bootstrapServers(), null, "bench", 1)) {
       topics.create(1, Map.of());
-      Target beyondTheEnd = topics.targets(workload, 0, 1).getFirst().withLog(1000, 0);
+      Target beyondTheEnd = topics.targets(workload, 0, 1).getFirst().withLog(1000, 0, -1);
 
       Result result = run(job(topics, workload, List.of(beyondTheEnd)));
 

@@ -26,6 +26,27 @@ class OperatorIT {
   }
 
   @Test
+  void compactedStreamIsTailedByItsMessagesAndListedByItsOffsets() throws Exception {
+    keelson(
+            "stream create stock --set cleanup.policy=compact --set max.compaction.lag.ms=1000"
+                + " --set segment.ms=1000")
+        .output();
+    var messages =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> Map.of("key", i < 3 ? "once" + i : "k" + i % 2, "value", "v" + i))
+            .toList();
+    new ApiClient(cluster.node(1).httpUri("/"))
+        .send("POST", "/v1/streams/stock/batches", Map.of("messages", messages));
+    while (piped("tail stock --from start", "").output().lines().count() > 5) {
+      Thread.sleep(200);
+    }
+
+    assertThat(piped("tail stock -n 4", "").output()).isEqualTo("v1\nv2\nv998\nv999\n");
+    assertThat(piped("tail stock -n 9", "").output().lines()).hasSize(5);
+    assertThat(keelson("stream list").output()).contains("OFFSETS").doesNotContain("MESSAGES");
+  }
+
+  @Test
   void streamsAreMadeFilledReadAndDeleted() {
     assertThat(keelson("stream create scans --retention 2.5h --max-message-size 16K").output())
         .isEqualTo("Created scans, with 1 partition and 3 replicas.\n");

@@ -115,12 +115,14 @@ final class GroupReport {
         stream.name(), number, committed, log.startOffset(), log.endOffset(), lag, position.member);
   }
 
+  /** Where the group has committed nothing, only its members know how much they have read. */
   private static @Nullable Long totalLag(List<Partition> partitions) {
     long total = 0;
     for (Partition partition : partitions) {
       if (partition.lag() != null) {
         total += partition.lag();
-      } else if (partition.committedOffset() != null) {
+      } else if (partition.endOffset() == null
+          || !partition.endOffset().equals(partition.startOffset())) {
         return null;
       }
     }

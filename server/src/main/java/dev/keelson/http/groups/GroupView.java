@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A consumer group, with its lag in each partition that it has committed in or been assigned.
  *
  * @param protocolType "consumer", or another name if the members are not consumers
- * @param lag the sum over the partitions that have a committed offset; null if the leader of one of
- *     them did not answer
+ * @param lag the sum over the partitions; null if the leader of one of them did not answer, or if
+ *     one has messages and no committed offset
  */
 public record GroupView(
     String name,

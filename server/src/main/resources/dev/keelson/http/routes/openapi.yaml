@@ -279,7 +279,7 @@ paths:
                         state: &groupState {enum: [empty, rebalancing, stable]}
                         members: {type: integer}
                         streams: {type: array, items: {type: string}}
-                        lag: &groupLag {type: [integer, "null"], description: Over all partitions with a committed offset. Null if a leader did not answer.}
+                        lag: &groupLag {type: [integer, "null"], description: Over all its partitions. Null if a leader did not answer or if the group holds a partition that has messages and no committed offset.}
                   total: {type: integer}
                   next: {type: [string, "null"]}
                   complete: {type: boolean, description: "False if a coordinator did not answer, so that groups may be missing."}

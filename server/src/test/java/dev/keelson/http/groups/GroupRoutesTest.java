@@ -104,6 +104,14 @@ class GroupRoutesTest {
   }
 
   @Test
+  void totalLagIsUnknownWhileAPartitionWithMessagesIsHeldAndHasNoCommit() {
+    reset("dispatch", "'offset':0,'stream':'scans','partitions':[1]");
+    join("dispatch", new TopicPartition("scans", 0), new TopicPartition("scans", 1));
+
+    assertThat(client.get("/v1/groups/dispatch").json().get("lag").isNull()).isTrue();
+  }
+
+  @Test
   void groupWithAMemberIsShownButNeitherResetNorDeleted() {
     reset("dispatch", "'offset':1,'stream':'scans','partitions':[0]");
     String member = join("dispatch", new TopicPartition("scans", 1), new TopicPartition("no", 7));

@@ -104,6 +104,7 @@ public final class Audit {
         recentAcks.isYoung(latestDueNanos, nowNanos)
             ? nextOffset
             : Math.clamp(recentAcks.firstYoungOffset(nowNanos), nextOffset, offset);
+    firstYoung = Math.clamp(recentAcks.firstOffsetWithinSize(), firstYoung, offset);
     findings.countExpired(firstYoung - nextOffset);
     if (firstYoung < offset) {
       report(

@@ -2,7 +2,9 @@ package dev.keelson.bench.audit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.keelson.bench.job.Target;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sample of one stream's latest acknowledgments, which tells its consumers what retention may not
@@ -18,11 +20,30 @@ public final class RecentAcks {
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private volatile long nextSampleNanos;
 
-  public RecentAcks(long keptMillis) {
-    this.keptNanos = MILLISECONDS.toNanos(keptMillis);
+  /** Null if the stream has no limit in bytes. */
+  private final @Nullable NewestBytes newestBytes;
+
+  public RecentAcks(Target target, int maxMessageBytes) {
+    keptNanos = MILLISECONDS.toNanos(target.keptMillis());
+    newestBytes = target.keptBytes() < 0 ? null : new NewestBytes(target, maxMessageBytes);
+  }
+
+  /** A message is about to be sent, or sent again. */
+  public void sent(int messageBytes) {
+    if (newestBytes != null) {
+      newestBytes.sent(messageBytes);
+    }
+  }
+
+  /** The lowest offset that the limit in bytes cannot have taken, or {@code Long.MAX_VALUE}. */
+  long firstOffsetWithinSize() {
+    return newestBytes == null ? 0 : newestBytes.firstKeptOffset();
   }
 
   public void add(long offset, long dueNanos) {
+    if (newestBytes != null) {
+      newestBytes.acknowledged(offset);
+    }
     if (keptNanos > 0 && dueNanos >= nextSampleNanos && offset != AckedOffsets.OFFSET_UNKNOWN) {
       synchronized (this) {
         nextSampleNanos = dueNanos + keptNanos / SAMPLES;

@@ -9,8 +9,8 @@ import java.util.List;
  *
  * @param index its rank by rate in the whole workload
  * @param startOffset the offset that the run's first message will get
- * @param keptMillis the age before which the stream's retention takes no message: 0 if it has a
- *     limit in bytes
+ * @param keptMillis the age before which the stream's limit in time takes no message
+ * @param keptBytes how much of the newest messages its limit in bytes leaves; -1 if it has none
  */
 public record Target(
     int index,
@@ -20,11 +20,13 @@ public record Target(
     KnownLeader leader,
     long startOffset,
     long keptMillis,
+    long keptBytes,
     double rate,
     int producers) {
 
-  public Target withLog(long offset, long kept) {
-    return new Target(index, topic, topicId, replicas, leader, offset, kept, rate, producers);
+  public Target withLog(long offset, long millis, long bytes) {
+    return new Target(
+        index, topic, topicId, replicas, leader, offset, millis, bytes, rate, producers);
   }
 
   /**

@@ -46,7 +46,9 @@ abstract sealed class Publisher implements Sender permits LoadProducer, HttpPubl
   abstract void advance();
 
   final ByteBuffer message(int sequence, long dueNanos) {
-    return loop.payloads().message(stream, number, sequence, dueNanos);
+    ByteBuffer message = loop.payloads().message(stream, number, sequence, dueNanos);
+    recentAcks.sent(message.remaining());
+    return message;
   }
 
   final void measureAck(long offset, long dueNanos) {

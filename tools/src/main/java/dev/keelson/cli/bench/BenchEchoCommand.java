@@ -85,7 +85,7 @@ final class BenchEchoCommand implements Callable<Integer> {
       int id = i % servers.size();
       var route =
           new KnownLeader(new Broker(id, servers.get(id).host(), servers.get(id).port()), -1);
-      targets.add(new Target(i, "", "", List.of(id), route, 0, 0, run.rate / connections, 1));
+      targets.add(new Target(i, "", "", List.of(id), route, 0, 0, -1, run.rate / connections, 1));
     }
     return new Job(
         Job.Protocol.ECHO,

@@ -22,6 +22,15 @@ public final class ApiException extends IOException {
     return status == 413;
   }
 
+  /** Whether the node has done nothing, and may later. */
+  public boolean isUnavailable() {
+    return status == 503;
+  }
+
+  public boolean isOutOfRange() {
+    return status == 416;
+  }
+
   /** Whether a failure is a refusal that no repetition of the request would overcome. */
   public static boolean isFinal(IOException failure) {
     return failure instanceof ApiException refusal && !refusal.isTransient();

@@ -34,22 +34,8 @@ class AuditTest {
 
   private final Payloads payloads = new Payloads(42, Sizes.USUAL);
   private final Findings findings = new Findings();
-  private final RecentAcks recentAcks = new RecentAcks(KEPT_MILLIS);
-  private final Audit audit =
-      new Audit(
-          new Target(
-              STREAM,
-              "scans",
-              "",
-              List.of(1),
-              new KnownLeader(new Broker(1, "", 0), 0),
-              START,
-              KEPT_MILLIS,
-              1,
-              2),
-          payloads,
-          recentAcks,
-          findings);
+  private RecentAcks recentAcks = new RecentAcks(target(-1), payloads.maxBytes());
+  private Audit audit = new Audit(target(-1), payloads, recentAcks, findings);
   private final List<byte[]> log = new ArrayList<>();
   private final List<AckedOffsets> acked = Arrays.asList(AckedOffsets.NONE, AckedOffsets.NONE);
 
@@ -136,6 +122,37 @@ class AuditTest {
     audit.startsAt(START + 90, MESSAGES * 200_000_000L);
     assertThat(readAll()).isEqualTo(Map.of(LOST, 14L));
     assertThat(findings.expiredUnread()).isEqualTo(76);
+  }
+
+  @Test
+  void messagesThatGoFromAStreamFarBelowItsLimitInBytesAreLost() {
+    sendWithLimitInBytes(10_000_000_000L);
+    audit.startsAt(START + 70, 0);
+    assertThat(readAll()).isEqualTo(Map.of(LOST, 70L));
+  }
+
+  @Test
+  void limitInBytesExcusesAllButTheNewestMessages() {
+    sendWithLimitInBytes(50 * 1_000);
+    audit.startsAt(START + 90, 0);
+    // Fifty fit in the limit, and ten more may have been in flight.
+    assertThat(findings.expiredUnread()).isBetween(50L, 63L);
+    assertThat(readAll()).isEqualTo(Map.of(LOST, 90 - findings.expiredUnread()));
+  }
+
+  /** Each message counts as 1,000 bytes. */
+  private void sendWithLimitInBytes(long keptBytes) {
+    recentAcks = new RecentAcks(target(keptBytes), 744);
+    audit = new Audit(target(keptBytes), payloads, recentAcks, findings);
+    for (int i = 0; i < MESSAGES; i++) {
+      recentAcks.sent(744);
+      recentAcks.add(START + i, 0);
+    }
+  }
+
+  private static Target target(long keptBytes) {
+    var leader = new KnownLeader(new Broker(1, "", 0), 0);
+    return new Target(STREAM, "scans", "", List.of(1), leader, START, KEPT_MILLIS, keptBytes, 1, 2);
   }
 
   @Test

@@ -57,7 +57,7 @@ class OfferedLoadTest {
     var route = new KnownLeader(new Broker(1, "", 0), 0);
     var targets =
         IntStream.range(0, 2000)
-            .mapToObj(i -> new Target(i, "", "", List.of(i % 120), route, 0, 0, rates[i], 1))
+            .mapToObj(i -> new Target(i, "", "", List.of(i % 120), route, 0, 0, -1, rates[i], 1))
             .toList();
 
     var shards = Target.split(targets, 12);
