@@ -2,9 +2,10 @@ package dev.keelson.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.Ran;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import dev.keelson.security.setup.Keyring;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** How a node's process starts and ends. */
 @Timeout(180)
 class ServerIT {
+  private static final Pattern STALL = Pattern.compile("stood still|gone silent|too sick");
+
   private static final int FEW_FILES = 400;
 
   @TempDir Path scratch;
@@ -159,26 +163,72 @@ class ServerIT {
     }
   }
 
+  /** Freed memory that malloc keeps, and compilations side by side, count toward promise 11. */
+  @Test
+  void smallNodeCompilesLittleAtOnceAndGivesTheCompilersMemoryBack() {
+    var plan = LocalCluster.ofNodes(1).flags("--memory", "256m");
+    try (var cluster = plan.environment("KEELSON_JAVA_OPTS", "-Xlog:trimnative").start()) {
+      String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+      String pid = String.valueOf(cluster.node(1).pid());
+
+      assertThat(Ran.program("", jcmd, pid, "VM.flags").output()).contains("CICompilerCount=3");
+      cluster.node(1).awaitLog("Periodic Trim");
+    }
+  }
+
   @Test
   void aDeviceThatNeverPausesDoesNotHoldUpAStopAndKnowsWhatWasSaved() throws Exception {
     try (var cluster = LocalCluster.ofNodes(3).start()) {
       var device = new ApiClient(cluster.node(1).httpUri("/"));
       device.send("PUT", "/v1/streams/scans", null);
-      var scan = Map.of("messages", List.of(Map.of("value", "parcel 7 left the depot")));
-      device.send("POST", "/v1/streams/scans/batches", scan);
+      var saved = new ArrayList<>(List.of(publishScan(device, 0)));
+      var unknown = new ArrayList<String>();
+      var failures = new ArrayList<IOException>();
+      List<Integer> logged = cluster.nodes().stream().map(node -> node.log().length()).toList();
 
       var exitStatus = CompletableFuture.supplyAsync(cluster.node(1)::stop);
 
-      assertThatThrownBy(
-              () -> {
-                while (true) {
-                  device.send("POST", "/v1/streams/scans/batches", scan);
-                }
-              })
-          .as("refused, rather than cut off")
-          .isInstanceOf(ConnectException.class);
+      for (int number = 1; ; number++) {
+        try {
+          saved.add(publishScan(device, number));
+        } catch (ConnectException refused) {
+          break;
+        } catch (IOException failure) {
+          failures.add(failure);
+          if (!(failure instanceof ApiException answer && answer.isUnavailable())) {
+            unknown.add(scan(number));
+          }
+        }
+      }
+
       assertThat(exitStatus.get()).isZero();
+      List<String> stored = readScans(cluster.node(2));
+      assertThat(stored).doesNotHaveDuplicates();
+      assertThat(stored).filteredOn(scan -> !unknown.contains(scan)).isEqualTo(saved);
+      // A stall is a fault, in which a node may rightly refuse, or not learn of a commit.
+      if (cluster.nodes().stream()
+          .noneMatch(node -> STALL.matcher(node.log()).find(logged.get(node.id() - 1)))) {
+        assertThat(failures).as("refused, rather than cut off").isEmpty();
+      }
     }
+  }
+
+  private static String scan(int number) {
+    return "parcel " + number + " left the depot";
+  }
+
+  private static String publishScan(ApiClient device, int number) throws IOException {
+    var batch = Map.of("messages", List.of(Map.of("value", scan(number))));
+    device.send("POST", "/v1/streams/scans/batches", batch);
+    return scan(number);
+  }
+
+  private static List<String> readScans(LocalNode node) {
+    String launcher = LocalCluster.launcher().toString();
+    return Ran.program("", launcher, "tail", "scans", "--from=start", "--server=" + node.http())
+        .output()
+        .lines()
+        .toList();
   }
 
   @Test
