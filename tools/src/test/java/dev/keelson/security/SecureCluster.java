@@ -6,10 +6,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import dev.keelson.loop.Nanos;
 import dev.keelson.node.ManyThreads;
 import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.setup.Keyring;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -21,7 +24,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.CreateAclsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Real nodes, secured as an operator would secure them, and ways to reach them. */
@@ -101,9 +108,28 @@ public final class SecureCluster implements AutoCloseable {
   public void settle() throws IOException {
     for (LocalNode node : nodes.nodes()) {
       if (node.isRunning()) {
-        try (var wire = KafkaWire.signedIn(node.kafka(), admin)) {
-          var response = (CreateAclsResponseData) wire.call(GuardedRequests.createAcls("barrier"));
-          assertThat(response.results().getFirst().errorCode()).isZero();
+        assertThat(changeThrough(node)).isEqualTo(Errors.NONE);
+      }
+    }
+  }
+
+  /**
+   * A node that a busy machine has stopped for a moment loses its links, and sends its clients away
+   * until it has them back. So this tries again, as Kafka's own clients do.
+   */
+  private Errors changeThrough(LocalNode node) throws IOException {
+    long deadlineNanos = System.nanoTime() + Nanos.millis(KafkaWire.HANG_MILLIS);
+    for (; ; LockSupport.parkNanos(Nanos.millis(100))) {
+      boolean isLastTry = System.nanoTime() - deadlineNanos > 0 || !node.isRunning();
+      try (var wire = KafkaWire.signedIn(node.kafka(), admin)) {
+        var response = (CreateAclsResponseData) wire.call(GuardedRequests.createAcls("barrier"));
+        Errors error = Errors.forCode(response.results().getFirst().errorCode());
+        if (isLastTry || !(error.exception() instanceof RetriableException)) {
+          return error;
+        }
+      } catch (EOFException | SocketException | SSLException closed) {
+        if (isLastTry) {
+          throw closed;
         }
       }
     }
