@@ -40,6 +40,11 @@ public final class NodeHealth {
   private static final long FIRST_CONTACT_NANOS = Nanos.seconds(5);
 
   /**
+   * Machines that are switched on together start seconds apart, and a first link comes after that.
+   */
+  private static final long AFTER_START_NANOS = Nanos.seconds(8);
+
+  /**
    * A node that has refuted a suspicion is alive, though this node cannot reach it. It may die
    * later, so it is suspected again after this long.
    */
@@ -169,7 +174,8 @@ public final class NodeHealth {
 
   private void missing(int node) {
     long nowNanos = awakeNanos();
-    if (nowNanos >= suspectAtNanos.computeIfAbsent(node, _ -> nowNanos + FIRST_CONTACT_NANOS)) {
+    long firstSuspicionNanos = Math.max(nowNanos + FIRST_CONTACT_NANOS, AFTER_START_NANOS);
+    if (nowNanos >= suspectAtNanos.computeIfAbsent(node, _ -> firstSuspicionNanos)) {
       suspectAtNanos.put(node, nowNanos + SUSPECT_AGAIN_NANOS);
       Status known = statusOf(node);
       learn(node, new Status(known.sequence(), true, known.fitness()));

@@ -119,7 +119,7 @@ public final class ClusterMember implements Cluster {
         new ReplicaReconciler(
             peers.self(), loop, store, replicaManager, cache, client, relink::ask);
     registration = new Registration(loop, peers, settings, cache, gossip.leaders());
-    var forwarder = new RegistrationForwarder(loop, cache, client);
+    var forwarder = new RegistrationForwarder(loop, cache, client, peers::onNewMemberRegistered);
     peers
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));

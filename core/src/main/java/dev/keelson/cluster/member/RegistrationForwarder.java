@@ -31,15 +31,18 @@ final class RegistrationForwarder {
 
   private static final long LONGEST_GAP_NANOS = Nanos.millis(500);
 
-  private record Pending(Node node, Consumer<ByteBuffer> reply) {}
+  private record Pending(Node node, boolean isNew, Consumer<ByteBuffer> reply) {}
 
   private final Loop loop;
   private final MetadataCache cache;
   private final ControllerClient client;
+  private final Runnable onNewMember;
   private final SequencedMap<Integer, Pending> waiting = new LinkedHashMap<>();
   private boolean busy;
 
-  RegistrationForwarder(Loop loop, MetadataCache cache, ControllerClient client) {
+  RegistrationForwarder(
+      Loop loop, MetadataCache cache, ControllerClient client, Runnable onNewMember) {
+    this.onNewMember = onNewMember;
     this.loop = loop;
     this.cache = cache;
     this.client = client;
@@ -55,7 +58,7 @@ final class RegistrationForwarder {
       reply.accept(new ControllerReply.NotNow().encode());
       return;
     }
-    waiting.put(node.id(), new Pending(node, reply));
+    waiting.put(node.id(), new Pending(node, cache.metadata().node(node.id()) == null, reply));
     if (!busy) {
       forward();
     }
@@ -81,6 +84,9 @@ final class RegistrationForwarder {
           result instanceof CommandResult.Decided(var verdicts) && verdicts.size() == batch.size()
               ? replyTo(pending.node(), verdicts.get(i))
               : new ControllerReply.NotNow();
+      if (pending.isNew() && reply instanceof ControllerReply.Decided) {
+        onNewMember.run();
+      }
       pending.reply().accept(reply.encode());
     }
     long gapNanos = GAP_PER_NODE_NANOS * cache.metadata().nodes().size();

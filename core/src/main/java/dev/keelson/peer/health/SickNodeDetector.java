@@ -88,6 +88,11 @@ public final class SickNodeDetector {
     }
   }
 
+  /** A node that joins through this one is a new peer too, though it opens no link. */
+  public void onNewMemberRegistered() {
+    sinceNewPeerNanos = 0;
+  }
+
   public void onReplicaCreated() {
     sinceNewReplicaNanos = 0;
   }

@@ -235,6 +235,11 @@ public final class Links implements Peers {
     sickNode.onReplicaCreated();
   }
 
+  @Override
+  public void onNewMemberRegistered() {
+    sickNode.onNewMemberRegistered();
+  }
+
   /** Null unless this node is sick. */
   public @Nullable Sickness sickness() {
     return sickNode.sickness();

@@ -43,6 +43,9 @@ public interface Peers {
   /** For a single request to a node with which this node has no link. */
   BootstrapRpc bootstrapRpc();
 
+  /** Says that a node has just joined through this one. Many that do can swamp its network. */
+  void onNewMemberRegistered();
+
   /** For finding out whether two processes use the same node id. */
   DuplicateIds duplicateIds();
 

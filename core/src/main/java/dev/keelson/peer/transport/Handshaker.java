@@ -8,8 +8,10 @@ import dev.keelson.peer.transport.HandshakeMessage.Attach;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.peer.transport.HandshakeMessage.Request;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -36,6 +38,9 @@ final class Handshaker {
   /** A node that has been linked before is not slow from starting, and a partition may need it. */
   private static final long RELINK_TIMEOUT_NANOS = Nanos.seconds(1);
 
+  /** One step of a handshake may take this many times as long as the whole of the last. */
+  private static final int SLOWER_BY = 4;
+
   private static final long OWN_DIAL_PRIORITY_NANOS = Nanos.millis(500);
   private static final int MAX_PENDING = 4096;
   private static final int UNKNOWN = -1;
@@ -52,7 +57,11 @@ final class Handshaker {
   /** The nodes whose last link ended in a stall. */
   private final Set<Integer> stalled = new HashSet<>();
 
-  private final Set<Integer> linkedBefore = new HashSet<>();
+  /**
+   * For the nodes that have been linked before. One whose last handshake was slow may be swamped,
+   * and would never be linked again if it were given up on before it could answer.
+   */
+  private final Map<Integer, Long> relinkTimeoutNanos = new HashMap<>();
 
   /**
    * In order of their last progress, so that the first is the one to drop when there are too many.
@@ -60,6 +69,7 @@ final class Handshaker {
   private final List<Handshake> pending = new ArrayList<>();
 
   private final class Handshake {
+    final long begunNanos = loop.nanos();
     long startedNanos = loop.nanos();
     final boolean outgoing;
     final FrameChannel control;
@@ -90,8 +100,7 @@ final class Handshaker {
     }
 
     boolean hasTimedOut() {
-      return loop.nanos() - startedNanos
-          > (linkedBefore.contains(node) ? RELINK_TIMEOUT_NANOS : TIMEOUT_NANOS);
+      return loop.nanos() - startedNanos > relinkTimeoutNanos.getOrDefault(node, TIMEOUT_NANOS);
     }
 
     int trialsWanted() {
@@ -275,7 +284,9 @@ final class Handshaker {
     handshake.control.trust();
     data.trust();
     stalled.remove(hello.node());
-    linkedBefore.add(hello.node());
+    long tookNanos = loop.nanos() - handshake.begunNanos;
+    relinkTimeoutNanos.put(
+        hello.node(), Math.clamp(SLOWER_BY * tookNanos, RELINK_TIMEOUT_NANOS, TIMEOUT_NANOS));
     listener.established(hello, handshake.control, data, attach.heartbeat());
   }
 

@@ -1,0 +1,61 @@
+package dev.keelson.cluster;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** What now and then went wrong in a {@link MassStartTest}, one cause at a time. */
+class SwampedStartTest {
+  @Test
+  void seedIsNotFoundSickWhileNewNodesJoinThroughIt() {
+    var cluster = Simulation.setup(30).seedNodes(1).start();
+    cluster.runFor(seconds(10));
+    SimNode seed = cluster.node(1);
+    BooleanSupplier isSick = () -> seed.core().replicaManager().disk().fitness() == Fitness.SICK;
+
+    for (int joined = 0; joined < 4; joined++) {
+      cluster.addNode();
+      assertThat(cluster.runUntil(isSick, seconds(1))).isFalse();
+      seed.host().setLagNanos(millis(40));
+      assertThat(cluster.runUntil(isSick, seconds(2))).isFalse();
+    }
+
+    assertThat(cluster.runUntil(isSick, seconds(5))).as("once they have joined").isTrue();
+  }
+
+  @Test
+  void nodeWhoseHandshakeWasSlowIsGivenAsLongAsANewOne() {
+    var cluster = Simulation.ofNodes(3);
+    SimNode swamped = cluster.node(3);
+    BooleanSupplier isLinked = () -> cluster.node(1).core().peers().isUp(3);
+    swamped.host().setLagNanos(millis(100));
+    swamped.host().resetConnections();
+    cluster.runFor(seconds(3));
+
+    swamped.host().setLagNanos(millis(300));
+    swamped.host().resetConnections();
+    cluster.await("the link's end", () -> !isLinked.getAsBoolean());
+
+    assertThat(cluster.runUntil(isLinked, seconds(10))).isTrue();
+  }
+
+  @Test
+  void nodeThatStartsSecondsAfterTheOthersIsNotTakenForDead() {
+    var cluster = Simulation.ofNodes(3);
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.node(1).start();
+    cluster.node(2).start();
+    BooleanSupplier isTakenForDead = () -> !cluster.node(1).core().cluster().isUp(3);
+    cluster.runFor(seconds(1));
+
+    assertThat(cluster.runUntil(isTakenForDead, seconds(6))).isFalse();
+    assertThat(cluster.runUntil(isTakenForDead, seconds(3))).as("if it stays away").isTrue();
+  }
+}
