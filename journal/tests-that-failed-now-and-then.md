@@ -1,0 +1,25 @@
+# Tests that failed now and then
+
+`ChaosIT` has [a page of its own](bug-f23-compilers-memory.md).
+
+## `MassStartTest`
+
+It is deterministic, but any change to the code deals its dice anew. Of 24 other seeds, 3 failed while the cluster formed, and of 17, 3 failed when all nodes came back together. There were three causes, all in the system. `SwampedStartTest` shows each alone.
+
+| what happened | fix | cost |
+|---|---|---|
+| A seed that was swamped by joining nodes was found sick, since they open no links and so were no new peers. It handed the controller off, or closed all its links, and their reopening made over 300 connections. | A node that joins through a seed counts as that seed's new peer. | That seed is not found sick for 5 s. |
+| A link to a swamped seed was lost as soon as it was up. Every later handshake got 1 s for each step, where the first had got 2 s, and timed out. The node was taken for dead. | A step may take four times as long as the whole of the last handshake, between 1 and 2 s. | None where a handshake takes under 250 ms. |
+| A node that started 4.5 s after its neighbour, and needed 2 s for its first link, was taken for dead. | A node suspects no neighbour that it has never reached until it has itself run for 8 s. | After a start of all its neighbours, a node that stays away counts as down 3 s later. |
+
+MASS The seeds' queues are meant to be nearly full in this test, so a rare failure remains possible.
+
+## `LoopTouchesNoFileIT`
+
+The EOFException in `SecureCluster.settle` came twice in about 20 runs on an overloaded machine. Both times the node had just stood still for over 330 ms. Its peers had dropped their links, so it found itself in a minority and closed its Kafka connections, as it should. Kafka's clients connect again, and the tests' barrier did not. Now it does.
+
+## `ServerIT.aDeviceThatNeverPauses…`
+
+With nodes stopped at random for 200 to 600 ms, it failed once in 24 runs, with a 504: the stopping node had lost its links while a publish was under way. That is a true answer, so the test asked more than is promised. It also never looked at the stream.
+
+It now numbers its messages and reads them back from another node. Every acknowledged one must be there once and in order, and no refused one. Any failure but a refused connection still fails the test, unless a node has logged a stall since the stop began.
