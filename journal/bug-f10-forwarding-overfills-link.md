@@ -12,4 +12,4 @@ The link's own credit would not do. It stands for room in the store, and a leade
 
 **Cost.** A shard forwards at most 2 MiB to one node in a round trip, and there is a 9 KB answer for each MiB. Earlier releases answer that call already, so the protocol is the same.
 
-**What is left.** A relay has no limit of its own, so batches of several MiB from many shards or nodes at once can still overfill its link to the leader. A leader that is forwarded more than its budget refuses the excess, where its own clients would wait.
+**What is left.** A relay has no limit of its own. By arithmetic, batches of several MiB from many shards or nodes at once could still overfill its link to the leader; a simulated burst of 8 MB batches from one node with eight shards did not. A leader that is forwarded more than its budget refuses the excess, where its own clients would wait.

@@ -9,7 +9,8 @@
 | the most that a node held in `ChaosIT`, on a busy machine | runs | MiB |
 |---|---|---|
 | before | 9 | 441 to 474 |
-| after | RUNS |
+| with the trim and two threads | 6 | 421 to 447 |
+| with the limit on the start's code too, on a far busier machine | 6 | 428 to 436 |
 
 The 512 MiB itself did not come again in those nine runs.
 

@@ -12,7 +12,7 @@ It is deterministic, but any change to the code deals its dice anew. Of 24 other
 | A link to a swamped seed was lost as soon as it was up. Every later handshake got 1 s for each step, where the first had got 2 s, and timed out. The node was taken for dead. | A step may take four times as long as the whole of the last handshake, between 1 and 2 s. | None where a handshake takes under 250 ms. |
 | A node that started 4.5 s after its neighbour, and needed 2 s for its first link, was taken for dead. | A node suspects no neighbour that it has never reached until it has itself run for 8 s. | After a start of all its neighbours, a node that stays away counts as down 3 s later. |
 
-MASS The seeds' queues are meant to be nearly full in this test, so a rare failure remains possible.
+Now 1 of 60 seeds fails while the cluster forms, and none of 30 when it comes back. In that one a seed's queue stayed at 0.7 s for ten seconds. Its new links were given up as silent before the first heartbeat could come, and a suspicion was believed before its refutation arrived. A longer silence for a link whose handshake was slow might cure that, but would also delay failover on a link that loses packets. It was not tried.
 
 ## `LoopTouchesNoFileIT`
 
