@@ -22,4 +22,4 @@ The EOFException in `SecureCluster.settle` came twice in about 20 runs on an ove
 
 With nodes stopped at random for 200 to 600 ms, it failed once in 24 runs, with a 504: the stopping node had lost its links while a publish was under way. That is a true answer, so the test asked more than is promised. It also never looked at the stream.
 
-It now numbers its messages and reads them back from another node. Every acknowledged one must be there once and in order, and no refused one. Any failure but a refused connection still fails the test, unless a node has logged a stall since the stop began.
+It now numbers its messages and reads them back from another node. Every acknowledged one must be there once and in order, and no refused one. Any failure but a refused connection still fails the test, unless a node has logged a stall since the stop began. The message before the stop is sent by `keelson publish`, which tries again.

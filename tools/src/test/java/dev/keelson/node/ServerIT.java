@@ -181,7 +181,9 @@ class ServerIT {
     try (var cluster = LocalCluster.ofNodes(3).start()) {
       var device = new ApiClient(cluster.node(1).httpUri("/"));
       device.send("PUT", "/v1/streams/scans", null);
-      var saved = new ArrayList<>(List.of(publishScan(device, 0)));
+      String first = "--server=" + cluster.node(1).http();
+      Ran.keelson("publish", "scans", scan(0), "--producer-id=first", first).output();
+      var saved = new ArrayList<>(List.of(scan(0)));
       var unknown = new ArrayList<String>();
       var failures = new ArrayList<IOException>();
       List<Integer> logged = cluster.nodes().stream().map(node -> node.log().length()).toList();
