@@ -132,17 +132,24 @@ class BenchIT {
     assertThat(folder.resolve("svg")).content().contains("Keelson");
   }
 
-  /** The same deletion is retention's right on one stream, and a loss on the other. */
+  /**
+   * The same deletion is retention's right on a stream that need keep nothing, and a loss on one
+   * that is far below its limit in bytes or has none.
+   */
   @Test
   void consumerSkipsWhatIsGoneAndCallsItLostOnlyIfItMayNotExpire() throws Exception {
-    var workload = new Workload(2, 2, 200, 0, 0, 1, Sizes.USUAL, Bursts.NONE);
+    var workload = new Workload(3, 3, 200, 0, 0, 1, Sizes.USUAL, Bursts.NONE);
     try (var cluster = LocalCluster.ofNodes(1).start();
         var admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrapServers()));
-        var first = new Topics(cluster.bootstrapServers(), null, "bench", 1);
-        var topics = new Topics(cluster.bootstrapServers(), null, "bench", 2)) {
+        var first = new Topics(cluster.bootstrapServers(), null, "bench", 2);
+        var topics = new Topics(cluster.bootstrapServers(), null, "bench", 3)) {
       first.create(1, Map.of("retention.bytes", "1000000000"));
       topics.create(1, Map.of());
-      var targets = topics.targets(workload, 0, 1);
+      // Only the check is told of the limit of 0, or retention would race with the consumer.
+      var targets =
+          topics.targets(workload, 0, 1).stream()
+              .map(t -> t.index() == 0 ? t.withLog(t.startOffset(), t.keptMillis(), 0) : t)
+              .toList();
       for (Target target : targets) {
         publishAsAStranger(cluster, target.topic());
         admin
@@ -156,9 +163,9 @@ class BenchIT {
 
       assertThat(result.findings().expiredUnread()).isEqualTo(1);
       assertThat(result.findings().examples())
-          .singleElement()
-          .asString()
-          .startsWith("LOST: bench-1");
+          .satisfiesExactlyInAnyOrder(
+              example -> assertThat(example).startsWith("LOST: bench-1"),
+              example -> assertThat(example).startsWith("LOST: bench-2"));
       assertThat(result.findings().verifiedReads())
           .isEqualTo(new ResultReport(result).all().offered());
     }

@@ -28,7 +28,9 @@ final class NewestBytes {
     maxInFlightBytes =
         (long) target.producers() * AckedOffsets.MAX_IN_FLIGHT * (maxMessageBytes + OVERHEAD_BYTES);
     ackedEndOffset = target.startOffset();
-    samples.add(new Sample(target.startOffset(), 0));
+    if (keptBytes > 0) {
+      samples.add(new Sample(target.startOffset(), 0));
+    }
   }
 
   synchronized void sent(int messageBytes) {
