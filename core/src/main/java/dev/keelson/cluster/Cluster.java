@@ -67,9 +67,15 @@ public interface Cluster {
   /**
    * Has the controller carry out a command, at most once however often it must be resent. {@code
    * done} is called once, later, within half a minute. What it changes is recorded in the audit log
-   * under the name of {@code actor}.
+   * under the name of {@code actor}. It is never carried out over a command that was made after its
+   * client gave up, nor once the client has lost the right to it.
    */
-  void submit(Actor actor, Command command, Consumer<CommandResult> done);
+  void submit(Actor actor, Requester requester, Command command, Consumer<CommandResult> done);
+
+  /** For a command that no client waits for. */
+  default void submit(Actor actor, Command command, Consumer<CommandResult> done) {
+    submit(actor, Requester.NONE, command, done);
+  }
 
   AuditLog audit();
 

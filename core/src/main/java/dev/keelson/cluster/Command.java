@@ -136,6 +136,12 @@ public sealed interface Command {
   /** Forgets a node that has been drained. */
   record RemoveNode(int node) implements Command {}
 
+  /**
+   * Gives the operator's word that a node which is down or removed, or a process that was replaced
+   * under that id, will not run again from its data folder. Deletions stop waiting for it.
+   */
+  record DeclareDead(int node) implements Command {}
+
   /** Stores a small value in the metadata, and so on every node. */
   record PutValue(String key, ByteBuffer value, boolean onlyIfAbsent) implements Command {}
 

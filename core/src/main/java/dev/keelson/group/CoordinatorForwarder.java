@@ -1,6 +1,7 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.group.Envelope.Answer;
 import dev.keelson.loop.Loop;
@@ -12,7 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Requests are addressed to one coordinator, not to a node. Once that coordinator has refused a
  * request it refuses all later ones, so when they are sent again, in order, to its successor, an
- * old commit cannot overwrite a newer one that has been acknowledged.
+ * old commit cannot overwrite a newer one that has been acknowledged. A request is sent only if its
+ * client is still waiting, so a successor gets none that was given up before its time. See also
+ * {@link LateRequests}.
  */
 final class CoordinatorForwarder {
 
@@ -35,19 +38,24 @@ final class CoordinatorForwarder {
   private record Target(int node, long coordinator) {}
 
   private static final class PendingRequest {
+    final Envelope.Encoded encoded;
     final ByteBuffer message;
+    final Requester requester;
     final long takenAtNanos;
     final long deadlineNanos;
     final Function<ByteBuffer, Answer> decoder;
     final Consumer<Answer> done;
 
     PendingRequest(
-        ByteBuffer message,
+        Envelope.Encoded encoded,
+        Requester requester,
         long takenAtNanos,
         long timeoutNanos,
         Function<ByteBuffer, Answer> decoder,
         Consumer<Answer> done) {
-      this.message = message;
+      this.encoded = encoded;
+      this.message = encoded.message();
+      this.requester = requester;
       this.takenAtNanos = takenAtNanos;
       this.deadlineNanos = takenAtNanos + timeoutNanos;
       this.decoder = decoder;
@@ -59,9 +67,14 @@ final class CoordinatorForwarder {
   private final Peers peers;
   private final Cluster cluster;
   private final long partitionId;
-  private final Set<PendingRequest> pending = new LinkedHashSet<>();
+  private final SequencedSet<PendingRequest> pending = new LinkedHashSet<>();
   private final GroupRequestBudget budget;
   private @Nullable Target target;
+
+  /** The latest count that the target's {@link LateRequests} have told this node, and when. */
+  private long seen;
+
+  private long seenAtNanos;
   private boolean searching;
 
   /**
@@ -81,10 +94,12 @@ final class CoordinatorForwarder {
 
   /** Calls back once, with the coordinator's answer to an {@link Envelope} or with a refusal. */
   void send(
-      ByteBuffer message,
+      Envelope.Encoded encoded,
+      Requester requester,
       long timeoutNanos,
       Function<ByteBuffer, Answer> decoder,
       Consumer<Answer> done) {
+    ByteBuffer message = encoded.message();
     if (!budget.hasRoomFor(weightBytes(message))) {
       Errors error =
           budget.couldEverHold(weightBytes(message))
@@ -93,7 +108,7 @@ final class CoordinatorForwarder {
       done.accept(Answer.refusal(error));
       return;
     }
-    var request = new PendingRequest(message, loop.nanos(), timeoutNanos, decoder, done);
+    var request = new PendingRequest(encoded, requester, loop.nanos(), timeoutNanos, decoder, done);
     pending.add(request);
     budget.charge(weightBytes(message));
     if (target != null) {
@@ -104,6 +119,15 @@ final class CoordinatorForwarder {
   }
 
   private void dispatch(PendingRequest request, Target to) {
+    Requester requester = request.requester;
+    if (!requester.isWaiting().getAsBoolean() || !requester.isAllowed().getAsBoolean()) {
+      // A client that is still there asks again, and is then told what it may not do.
+      finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
+      return;
+    }
+    boolean mayUseSeen =
+        seenAtNanos <= requester.arrivedNanos() || requester.isRecent(loop.nanos());
+    request.encoded.setSeen(mayUseSeen ? seen : 0);
     long sentIn = search;
     peers
         .rpc()
@@ -117,7 +141,9 @@ final class CoordinatorForwarder {
               if (sentIn != search) {
                 return;
               }
-              if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
+              if (answer != null && answer.overtakenAt() > 0) {
+                overtaken(request, to, answer);
+              } else if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
                 finish(request, answer);
               } else if (loop.nanos() >= request.deadlineNanos) {
                 finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
@@ -125,6 +151,23 @@ final class CoordinatorForwarder {
                 beginSearch();
               }
             });
+  }
+
+  /** The request is sent again only if that cannot put it behind a later one of its connection. */
+  private void overtaken(PendingRequest request, Target to, Answer refusal) {
+    if (refusal.overtakenAt() > seen) {
+      seen = refusal.overtakenAt();
+      seenAtNanos = loop.nanos();
+    }
+    boolean isLast =
+        pending.reversed().stream()
+            .takeWhile(other -> !other.equals(request))
+            .noneMatch(other -> other.requester.id() == request.requester.id());
+    if (isLast && request.requester.isRecent(loop.nanos())) {
+      dispatch(request, to);
+    } else {
+      finish(request, refusal);
+    }
   }
 
   private void beginSearch() {
@@ -170,7 +213,8 @@ final class CoordinatorForwarder {
   private void found(Target coordinator) {
     target = coordinator;
     searching = false;
-    for (PendingRequest request : pending) {
+    seen = 0;
+    for (PendingRequest request : List.copyOf(pending)) {
       // A request counts as held only if it waited beyond the cycle in which it arrived. A
       // coordinator that is already on this node is found within that cycle.
       if (loop.nanos() > request.takenAtNanos) {

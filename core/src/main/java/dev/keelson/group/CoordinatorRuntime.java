@@ -40,6 +40,7 @@ final class CoordinatorRuntime {
   private final Set<OpenRequest> open = new LinkedHashSet<>();
   private final Deque<OpenRequest> unstarted = new ArrayDeque<>();
   private final GroupRequestBudget budget;
+  private final LateRequests lateRequests = new LateRequests();
   private boolean loaded;
 
   CoordinatorRuntime(
@@ -85,11 +86,15 @@ final class CoordinatorRuntime {
     coordinator.close();
   }
 
-  void take(Envelope envelope, int sizeBytes, Consumer<ByteBuffer> reply) {
+  void take(int from, Envelope envelope, int sizeBytes, Consumer<ByteBuffer> reply) {
     var request = new OpenRequest(REQUEST_OVERHEAD_BYTES + sizeBytes, envelope, reply);
     boolean busy = !budget.hasRoomFor(0) || state.isBacklogged();
     if (busy && !(loaded && unstarted.isEmpty() && envelope.isPlainHeartbeat())) {
       reply.accept(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+      return;
+    }
+    if (!lateRequests.admit(envelope, from)) {
+      reply.accept(Envelope.overtaken(lateRequests.count()));
       return;
     }
     open.add(request);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param held whether it has waited on that node for a coordinator to be found
  * @param nonce random, and the same each time this request is sent
  * @param metadataVersion the coordinator waits until it knows at least as much of the topics
+ * @param seen see {@link LateRequests}. Null from an earlier release.
  */
 record Envelope(
     Caller caller,
@@ -31,6 +32,7 @@ record Envelope(
     boolean held,
     long nonce,
     long metadataVersion,
+    @Nullable Long seen,
     short version,
     ApiMessage request) {
 
@@ -39,6 +41,9 @@ record Envelope(
 
   /** Marks an operator's reset of offsets, whichever node took it. */
   static final int VIA_OPERATOR = -1;
+
+  /** No coordinator gives this error to a client. Here it begins an {@link #overtaken} answer. */
+  private static final Errors OVERTAKEN = Errors.STALE_CONTROLLER_EPOCH;
 
   private static final int ADDRESS_BYTES = 2 * Long.BYTES;
 
@@ -63,20 +68,25 @@ record Envelope(
    * What comes back.
    *
    * @param response null if the request was refused, with {@code error}
+   * @param overtakenAt the count of the coordinator's {@link LateRequests} if those refused it, or
+   *     0
    */
-  record Answer(Errors error, @Nullable ApiMessage response) {
+  record Answer(Errors error, @Nullable ApiMessage response, long overtakenAt) {
     static Answer refusal(Errors error) {
-      return new Answer(error, null);
+      return new Answer(error, null, 0);
     }
 
     static Answer decode(ByteBuffer in, short apiKey, short version) {
       Errors error = Errors.forCode(in.getShort());
-      if (error != Errors.NONE) {
+      if (error == OVERTAKEN) {
+        // A client that is still waiting looks up the coordinator, and asks again.
+        return new Answer(Errors.COORDINATOR_NOT_AVAILABLE, null, in.getLong());
+      } else if (error != Errors.NONE) {
         return refusal(error);
       }
       ApiMessage response = ApiMessageType.fromApiKey(apiKey).newResponse();
       response.read(new ByteBufferAccessor(in), version);
-      return new Answer(error, response);
+      return new Answer(error, response, 0);
     }
   }
 
@@ -94,17 +104,27 @@ record Envelope(
     message.put(ADDRESS_BYTES, (byte) 1);
   }
 
-  ByteBuffer encode() {
+  /** An envelope in which each attempt fills in what it has {@link #seen}. */
+  record Encoded(ByteBuffer message, int seenAt) {
+    void setSeen(long seen) {
+      message.putLong(seenAt, seen);
+    }
+  }
+
+  /** {@link #seen} must not be null. */
+  Encoded encode() {
     var fields = new Encoder().number(via).bits(nonce).number(metadataVersion);
     fields.text(caller.clientId()).text(caller.host()).text(caller.user());
     fields.number(request.apiKey()).number(version);
+    fields.ignorable(1, seen, null, fields::bits);
+    int seenAt = ADDRESS_BYTES + 1 + fields.written().remaining() - Long.BYTES;
     ByteBuffer header = fields.end().written();
     var sizes = new ObjectSerializationCache();
     var out =
         ByteBuffer.allocate(ADDRESS_BYTES + 1 + header.remaining() + request.size(sizes, version));
     out.position(ADDRESS_BYTES).put((byte) (held ? 1 : 0)).put(header);
     request.write(new ByteBufferAccessor(out), sizes, version);
-    return out.flip();
+    return new Encoded(out.flip(), seenAt);
   }
 
   /** Reads what follows the address. The result shares no bytes with {@code message}. */
@@ -117,6 +137,7 @@ record Envelope(
     var caller = new Caller(in.text(), in.text(), in.text());
     ApiMessage request = ApiMessageType.fromApiKey((short) in.integer()).newRequest();
     short version = (short) in.integer();
+    Long seen = in.tagged(1, in::bits);
     in.end();
     if (version < request.lowestSupportedVersion() || version > request.highestSupportedVersion()) {
       throw new IllegalArgumentException("a request has the unknown version " + version);
@@ -127,7 +148,7 @@ record Envelope(
         || (request instanceof DeleteGroupsRequestData delete && delete.groupsNames().isEmpty())) {
       throw new IllegalArgumentException("a request names no group");
     }
-    return new Envelope(caller, via, held, nonce, metadataVersion, version, request);
+    return new Envelope(caller, via, held, nonce, metadataVersion, seen, version, request);
   }
 
   /** Whether this is a heartbeat that asks the coordinator to remember nothing. */
@@ -151,5 +172,13 @@ record Envelope(
 
   static ByteBuffer refusal(Errors error) {
     return ByteBuffer.allocate(Short.BYTES).putShort(0, error.code());
+  }
+
+  /** The answer to a request that {@link LateRequests} did not admit. */
+  static ByteBuffer overtaken(long count) {
+    return ByteBuffer.allocate(Short.BYTES + Long.BYTES)
+        .putShort(OVERTAKEN.code())
+        .putLong(count)
+        .flip();
   }
 }

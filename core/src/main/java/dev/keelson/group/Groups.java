@@ -4,6 +4,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.CreateTopics;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Topic;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Groups {
   /** Created on first use. It has the name that Kafka's tools know, but a format of its own. */
-  public static final String TOPIC = "__consumer_offsets";
+  public static final String TOPIC = Topic.GROUPS;
 
   /** Fixed, because a group's partition follows from its name. */
   private static final int PARTITIONS = 8;
@@ -99,7 +100,7 @@ public final class Groups {
             Service.GROUPS,
             Envelope.Addressed::decode,
             (from, message, reply) ->
-                onRequest(message, answer -> reply.accept(unlessBacklogged(from, answer))));
+                onRequest(from, message, answer -> reply.accept(unlessBacklogged(from, answer))));
     partitions.onLeadership(this::coordinate);
     cluster.onChange(
         () -> List.copyOf(runtimes.values()).forEach(CoordinatorRuntime::startRequests));
@@ -164,12 +165,23 @@ public final class Groups {
    * @param <R> the class of the request's response
    */
   public <R extends ApiMessage> void call(
-      String group, Caller caller, ApiMessage request, short version, GroupReply<R> reply) {
+      String group,
+      Caller caller,
+      Requester requester,
+      ApiMessage request,
+      short version,
+      GroupReply<R> reply) {
     if (group.isEmpty() || group.length() > GroupLimits.NAME_CHARS) {
       reply.refuse(Errors.INVALID_GROUP_ID);
     } else {
-      send(partitionOf(group), cluster.self(), caller, request, version, reply);
+      send(partitionOf(group), cluster.self(), caller, requester, request, version, reply);
     }
+  }
+
+  /** For a request that changes nothing, or whose client cannot give it up. */
+  public <R extends ApiMessage> void call(
+      String group, Caller caller, ApiMessage request, short version, GroupReply<R> reply) {
+    call(group, caller, Requester.NONE, request, version, reply);
   }
 
   /**
@@ -177,9 +189,11 @@ public final class Groups {
    * may move an offset back from any node.
    */
   public void resetOffsets(
-      OffsetCommitRequestData request, GroupReply<OffsetCommitResponseData> reply) {
+      Requester requester,
+      OffsetCommitRequestData request,
+      GroupReply<OffsetCommitResponseData> reply) {
     long partitionId = partitionOf(request.groupId());
-    send(partitionId, Envelope.VIA_OPERATOR, NO_CALLER, request, RESET_VERSION, reply);
+    send(partitionId, Envelope.VIA_OPERATOR, NO_CALLER, requester, request, RESET_VERSION, reply);
   }
 
   /** Copies the sizes and offsets of the groups that are coordinated here, for the metrics. */
@@ -191,13 +205,14 @@ public final class Groups {
   /** Lists the groups in one partition. */
   public void list(long partitionId, short version, GroupReply<ListGroupsResponseData> reply) {
     var request = new ListGroupsRequestData();
-    send(partitionId, cluster.self(), NO_CALLER, request, version, reply);
+    send(partitionId, cluster.self(), NO_CALLER, Requester.NONE, request, version, reply);
   }
 
   private <R extends ApiMessage> void send(
       long partitionId,
       int via,
       Caller caller,
+      Requester requester,
       ApiMessage request,
       short version,
       GroupReply<R> reply) {
@@ -215,7 +230,7 @@ public final class Groups {
     long metadataVersion = namesTopics ? cluster.metadata().version() : 0;
     var envelope =
         new Envelope(
-            caller, via, false, loop.random().nextLong(), metadataVersion, version, request);
+            caller, via, false, loop.random().nextLong(), metadataVersion, 0L, version, request);
     short apiKey = request.apiKey();
     CoordinatorForwarder forwarder =
         forwarders.computeIfAbsent(
@@ -224,11 +239,12 @@ public final class Groups {
                 new CoordinatorForwarder(
                     loop, peers, cluster, partitionId, new GroupRequestBudget(forwarded)));
     // A client's request may not encode. That fails only the request, since nothing has changed.
-    ByteBuffer message = envelope.encode();
+    Envelope.Encoded message = envelope.encode();
     loop.runOrFail(
         () ->
             forwarder.send(
                 message,
+                requester,
                 awaitsMembers ? REBALANCE_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
                 bytes -> Envelope.Answer.decode(bytes, apiKey, version),
                 answer -> {
@@ -253,7 +269,7 @@ public final class Groups {
         : answer;
   }
 
-  private void onRequest(Envelope.Addressed message, Consumer<ByteBuffer> reply) {
+  private void onRequest(int from, Envelope.Addressed message, Consumer<ByteBuffer> reply) {
     long partitionId = message.partitionId();
     Envelope envelope = message.envelope();
     coordinate(partitions.leadership(partitionId));
@@ -264,7 +280,7 @@ public final class Groups {
               ? ByteBuffer.allocate(0)
               : ByteBuffer.allocate(Long.BYTES).putLong(0, runtime.id));
     } else if (runtime != null && runtime.id == message.coordinator()) {
-      runtime.take(envelope, message.sizeBytes(), reply);
+      runtime.take(from, envelope, message.sizeBytes(), reply);
     } else {
       reply.accept(Envelope.refusal(Errors.NOT_COORDINATOR));
     }

@@ -17,9 +17,12 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A name is not given to a new stream while the old one could still take a message for it. */
@@ -71,11 +74,136 @@ class DeletionTest {
   }
 
   @Test
-  void oneDeadReplicaDoesNotHoldTheName() {
-    holders.getFirst().cutPower();
+  void oneReplicaThatIsAwayHoldsTheNameUntilItIsSaidToBeDead() {
+    SimNode away = holders.getFirst();
+    assertThat(submit(new Command.DeclareDead(away.id())))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.NODE_IS_UP)));
+    away.cutPower();
+
+    delete();
+    assertThat(createAgain()).isEqualTo(REFUSED);
+    assertThat(awaited()).containsExactly(away.id());
+
+    assertThat(submit(new Command.DeclareDead(away.id()))).isEqualTo(DONE);
+    assertThat(createAgain()).isEqualTo(DONE);
+  }
+
+  @Test
+  void wordThatANodeIsDeadHoldsUntilItReturns() {
+    SimNode node = cluster.node(9);
+    node.cutPower();
+    cluster.runFor(seconds(5));
+    submit(new Command.DeclareDead(9));
+    revoke();
+    assertThat(awaitedForAccounts()).isEmpty();
+
+    node.start();
+    cluster.awaitReady();
+    node.cutPower();
+    cluster.runFor(seconds(5));
+    revoke();
+    assertThat(awaitedForAccounts()).containsExactly(9);
+  }
+
+  @Test
+  void nodeThatHoldsOnlyGroupsHoldsTheName() {
+    int coordinator =
+        cluster.nodes().stream()
+            .skip(3)
+            .filter(node -> !holders.contains(node))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    var settings = new TopicSettings(-1, -1, 1 << 20, true);
+    var groups = new Command.NewTopic(Topic.GROUPS, 1, 1, settings, List.of(List.of(coordinator)));
+    assertThat(submit(new Command.CreateTopics(List.of(groups)))).isEqualTo(DONE);
+    cutOff(List.of(cluster.node(coordinator)));
+
     delete();
 
+    assertThat(createAgain()).isEqualTo(REFUSED);
+    assertThat(awaited()).containsExactly(coordinator);
+  }
+
+  @Test
+  void leaderThatWasPausedWhileItsReplicaMovedHoldsTheName() {
+    SimNode paused = cluster.leaderOf(topic.name());
+    paused.pause();
+    cluster.runFor(seconds(5));
+    var nodes = holders.stream().map(node -> node.equals(paused) ? 1 : node.id()).toList();
+    submit(new Command.Reassign(List.of(new Command.Reassignment(topic.partitionId(0), nodes))));
+    cluster.await(
+        "the move",
+        () ->
+            !requireNonNull(cluster.node(1).metadata().placement(topic.partitionId(0))).isMoving());
+
+    delete();
+    assertThat(createAgain()).isEqualTo(REFUSED);
+
+    paused.resume();
+    cluster.runFor(seconds(5));
     assertThat(createAgain()).isEqualTo(DONE);
+  }
+
+  @Test
+  void replacementDoesNotSpeakForTheProcessThatItReplaced() {
+    SimNode old = holders.getFirst();
+    cutOff(List.of(old));
+    cluster.runFor(seconds(3));
+    delete();
+    cluster.network().host(Setup.peerAddress(20)).cutTo(old.host());
+    old.host().cutTo(cluster.network().host(Setup.peerAddress(20)));
+    SimNode replacement = cluster.replaceOnMachine(old, 20);
+    cluster.await(
+        "the replacement", () -> replacement.isRunning() && replacement.core().cluster().isReady());
+
+    assertThat(createAgain()).isEqualTo(REFUSED);
+    revoke();
+    assertThat(awaited()).containsExactly(PendingDeletions.predecessorOf(old.id()));
+    assertThat(awaitedForAccounts()).isEqualTo(awaited());
+
+    assertThat(submit(new Command.DeclareDead(old.id()))).isEqualTo(DONE);
+    assertThat(createAgain()).isEqualTo(DONE);
+    assertThat(awaitedForAccounts()).isEmpty();
+  }
+
+  @Test
+  void nodeThatHasSavedItsRemovalIsNotWaitedFor() {
+    submit(new Command.DrainNode(9));
+    cluster.await("the drain", () -> cluster.node(1).metadata().partitionsOn(9) == 0);
+    assertThat(submit(new Command.RemoveNode(9))).isEqualTo(DONE);
+    cluster.runFor(seconds(1));
+    cluster.node(9).cutPower();
+
+    revoke();
+
+    assertThat(awaitedForAccounts()).isEmpty();
+  }
+
+  @Test
+  void revocationWaitsForEveryNodesDisk() {
+    cluster.node(9).disk().freeze();
+    revoke();
+    assertThat(cluster.node(9).metadata().value("u/eve/1")).isNull();
+    assertThat(awaitedForAccounts()).containsExactly(9);
+
+    cluster.node(9).disk().thaw();
+    cluster.runFor(seconds(2));
+    assertThat(awaitedForAccounts()).isEmpty();
+  }
+
+  private void revoke() {
+    submit(new Command.PutValue("u/eve/1", ByteBuffer.allocate(1), false));
+    assertThat(submit(new Command.DeleteValue("u/eve/1"))).isEqualTo(DONE);
+    cluster.runFor(seconds(2));
+  }
+
+  private Set<Integer> awaited() {
+    return cluster.node(1).metadata().pendingDeletions().awaitedFor(topic.name(), Long.MAX_VALUE);
+  }
+
+  private Set<Integer> awaitedForAccounts() {
+    return cluster.node(1).metadata().pendingDeletions().awaitedForAccounts(Long.MAX_VALUE);
   }
 
   @Test
@@ -103,7 +231,7 @@ class DeletionTest {
   }
 
   @Test
-  void nameIsHeldAcrossARestartUntilTheDeadAreRemoved() {
+  void nameIsHeldAcrossARestartAndARemovalUntilTheNodesAreSaidToBeDead() {
     holders.forEach(SimNode::cutPower);
     delete();
     cluster.runFor(seconds(1));
@@ -114,9 +242,13 @@ class DeletionTest {
 
     var others = cluster.metadata().topics().stream().map(Topic::id).toList();
     submit(new Command.DeleteTopics(others));
-    for (SimNode dead : holders.subList(0, 2)) {
+    for (SimNode dead : holders) {
       assertThat(submit(new Command.DrainNode(dead.id()))).isEqualTo(DONE);
       assertThat(submit(new Command.RemoveNode(dead.id()))).isEqualTo(DONE);
+    }
+    for (SimNode dead : holders) {
+      assertThat(createAgain()).isEqualTo(REFUSED);
+      assertThat(submit(new Command.DeclareDead(dead.id()))).isEqualTo(DONE);
     }
 
     assertThat(createAgain()).isEqualTo(DONE);
@@ -184,11 +316,11 @@ class DeletionTest {
     rig.cache.replace(
         ((MetadataUpdate.Snapshot) MetadataUpdate.decode(rig.cache.snapshot())).toMetadata());
 
-    rig.decide(new ControllerRequest.Checkpointed(holder, before));
+    rig.decide(new ControllerRequest.Checkpointed(holder, before, null));
     assertThat(rig.decide(rig.firstSending(createTopic("one"))))
         .containsExactly(new ControllerReply.NotNow());
 
-    rig.decide(new ControllerRequest.Checkpointed(holder, rig.cache.version()));
+    rig.decide(new ControllerRequest.Checkpointed(holder, rig.cache.version(), null));
     assertThat(rig.submit(createTopic("one"))).containsExactly(Verdict.DONE);
   }
 }

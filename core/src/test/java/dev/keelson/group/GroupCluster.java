@@ -1,6 +1,7 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.PartitionKey;
@@ -111,11 +112,22 @@ final class GroupCluster {
 
   <R extends ApiMessage> CompletableFuture<R> call(
       SimNode via, String user, ApiMessage request, int version, Function<Errors, R> failure) {
+    return call(via, user, Requester.NONE, request, version, failure);
+  }
+
+  <R extends ApiMessage> CompletableFuture<R> call(
+      SimNode via,
+      String user,
+      Requester requester,
+      ApiMessage request,
+      int version,
+      Function<Errors, R> failure) {
     var answer = new CompletableFuture<R>();
     Groups groups = groupsOn(via);
     var caller = new Caller("reader", "/10.0.0.1", user);
     GroupReply<R> reply = GroupReply.to(answer::complete, failure);
-    via.loop().execute(() -> groups.call(GROUP, caller, request, (short) version, reply));
+    via.loop()
+        .execute(() -> groups.call(GROUP, caller, requester, request, (short) version, reply));
     return answer;
   }
 

@@ -4,6 +4,7 @@ import static dev.keelson.group.GroupCluster.GROUP;
 import static dev.keelson.group.GroupCluster.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.cluster.Requester;
 import dev.keelson.sim.SimNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ final class ScriptedConsumer {
 
   private final GroupCluster rig;
   SimNode via;
+  Requester requester = Requester.NONE;
   @Nullable String instance;
   String protocol = "range";
   int joinVersion = 5;
@@ -58,7 +60,12 @@ final class ScriptedConsumer {
     request.setSessionTimeoutMs(10_000).setRebalanceTimeoutMs(30_000);
     request.protocols().add(new JoinGroupRequestProtocol().setName(protocol));
     return rig.call(
-            via, request, joinVersion, e -> new JoinGroupResponseData().setErrorCode(e.code()))
+            via,
+            "",
+            requester,
+            request,
+            joinVersion,
+            e -> new JoinGroupResponseData().setErrorCode(e.code()))
         .thenCompose(
             response -> {
               Errors error = Errors.forCode(response.errorCode());
@@ -132,7 +139,7 @@ final class ScriptedConsumer {
     request
         .topics()
         .add(new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(position)));
-    return rig.call(via, request, commitVersion, ScriptedConsumer::failedCommit)
+    return rig.call(via, "", requester, request, commitVersion, ScriptedConsumer::failedCommit)
         .thenApply(r -> Errors.forCode(r.topics().getFirst().partitions().getFirst().errorCode()));
   }
 

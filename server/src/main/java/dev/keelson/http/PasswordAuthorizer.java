@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.Permission;
 import dev.keelson.security.Accounts;
+import dev.keelson.security.Identity;
 import dev.keelson.security.Passwords;
 import java.util.Base64;
 import java.util.function.Consumer;
@@ -36,13 +37,30 @@ public record PasswordAuthorizer(Accounts accounts, Passwords passwords) impleme
 
   private Decision decide(Passwords.Finding finding, Permission needed) {
     return switch (finding) {
+      case Passwords.Right(var identity) when !mayDecide(identity.user(), needed) -> new Busy();
       case Passwords.Right(var identity) ->
-          allows(identity.user(), needed)
-              ? new Admitted(identity.user(), more -> allows(identity.user(), more))
+          holds(identity, needed)
+              ? new Admitted(
+                  identity.user(), more -> holds(identity, more), () -> holds(identity, needed))
               : new Forbidden(identity.user());
-      case Passwords.Wrong() -> new Unidentified();
+      case Passwords.Wrong() ->
+          accounts.areKnown() && !accounts.areConfirmed() ? new Busy() : new Unidentified();
       case Passwords.NotNow() -> new Busy();
     };
+  }
+
+  /**
+   * With no controller to confirm the users, the administrator must still be able to recover it.
+   */
+  private boolean mayDecide(String user, Permission needed) {
+    return accounts.areConfirmed()
+        || (accounts.isAdministrator(user) && needed instanceof Permission.OnCluster);
+  }
+
+  private boolean holds(Identity identity, Permission needed) {
+    return mayDecide(identity.user(), needed)
+        && accounts.isCurrent(identity)
+        && allows(identity.user(), needed);
   }
 
   private boolean allows(String user, Permission needed) {

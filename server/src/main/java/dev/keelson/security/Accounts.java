@@ -54,6 +54,14 @@ public final class Accounts {
     return cluster.metadata().node(cluster.self()) != null;
   }
 
+  /**
+   * Whether this node may act for users. What it has from its disk may lack a revocation, until the
+   * controller has answered this process. A node that has been removed hears of none.
+   */
+  public boolean areConfirmed() {
+    return cluster.isSyncedWithController() && areKnown();
+  }
+
   public boolean isAdministrator(String user) {
     return user.equals(administrator.name());
   }

@@ -2,6 +2,7 @@ package dev.keelson.security;
 
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.AccountKeys;
 import dev.keelson.cluster.metadata.Metadata;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,13 +32,13 @@ public final class StoredAccounts {
   public static final String USER_NAME_RULE =
       "A user's name has 1 to 64 letters, digits, dots, dashes, underscores and @.";
 
-  static final String EVERYONE = "*";
+  static final String EVERYONE = AccountKeys.EVERYONE;
 
   private static final Pattern USER_NAME = Pattern.compile("[A-Za-z0-9._@-]{1,64}");
   private static final String PRINCIPAL_PREFIX = "User:";
   private static final String ANY_HOST = "*";
-  private static final String USERS = "u/";
-  private static final String RULES = "a/";
+  private static final String USERS = AccountKeys.USERS;
+  private static final String RULES = AccountKeys.RULES;
   private static final int MAX_RESOURCE_CHARS = 255;
 
   private StoredAccounts() {}

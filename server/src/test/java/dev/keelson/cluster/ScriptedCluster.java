@@ -136,7 +136,8 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
-  public void submit(Actor actor, Command command, Consumer<CommandResult> done) {
+  public void submit(
+      Actor actor, Requester requester, Command command, Consumer<CommandResult> done) {
     commands.add(command);
     if (verdict != null) {
       var result = new CommandResult.Decided(Collections.nCopies(command.items(), verdict));

@@ -96,6 +96,17 @@ final class NodeCommand {
     report(api, node, "removed", "is removed, and can be switched off.");
   }
 
+  @Command(
+      name = "dead",
+      description =
+          "Say that a node which is down, removed or replaced will not run again from its data folder. Deletions and revocations stop waiting for it.")
+  void dead(
+      @Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node)
+      throws IOException {
+    api.client().send("PUT", "/v1/nodes/" + node + "/dead", null);
+    report(api, node, "dead", "is no longer waited for. Never start it from that folder again.");
+  }
+
   /** What is still to happen before the command is done, or null if nothing is. */
   private static @Nullable String leftToMove(ApiOptions api, ApiClient client, int id)
       throws Exception {

@@ -10,6 +10,7 @@ import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.Quantities;
 import dev.keelson.cli.common.TextTable;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.status.StreamList;
 import dev.keelson.status.StreamView;
@@ -228,7 +229,10 @@ final class StreamCommand {
     if (confirmation.isNeeded()) {
       confirmation.require(contentsOf(client, name));
     }
-    client.send("DELETE", ApiClient.streamPath(name), null);
+    JsonNode answer = client.send("DELETE", ApiClient.streamPath(name), null);
+    if (answer.has("pendingOn")) {
+      throw new CommandFailure(answer.path("detail").asText());
+    }
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import dev.keelson.cli.common.Output;
 import dev.keelson.cli.common.ServerOptions;
+import dev.keelson.cluster.Unheard;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.security.client.ClientAccess;
 import java.io.IOException;
@@ -67,6 +68,17 @@ final class UserAdmin extends Output implements AutoCloseable {
     alter(mechanisms.stream().map(m -> new UserScramCredentialDeletion(user, m)).toList());
   }
 
+  /** Runs a step whose failure to hold everywhere is reported by a later one. */
+  static void evenIfPending(Runnable step) {
+    try {
+      step.run();
+    } catch (CommandFailure failure) {
+      if (!isPending(failure)) {
+        throw failure;
+      }
+    }
+  }
+
   /** The access rules of one user, or of all users if the name is null. */
   Collection<AclBinding> rules(@Nullable String user) {
     String principal = user == null ? null : Grants.principal(user);
@@ -83,6 +95,14 @@ final class UserAdmin extends Output implements AutoCloseable {
   /** Returns the rules that were removed. */
   Collection<AclBinding> revoke(Collection<AclBinding> rules) {
     return await(admin().deleteAcls(rules.stream().map(AclBinding::toFilter).toList()).all());
+  }
+
+  /** Fails while an earlier revocation does not hold on every node. No rule has this principal. */
+  void confirmRevocations() {
+    var entry =
+        new AccessControlEntryFilter("None:", null, AclOperation.ANY, AclPermissionType.ANY);
+    await(
+        admin().deleteAcls(List.of(new AclBindingFilter(ResourcePatternFilter.ANY, entry))).all());
   }
 
   @Override
@@ -129,10 +149,16 @@ final class UserAdmin extends Output implements AutoCloseable {
     }
   }
 
+  /** Whether the change was made, but does not yet hold on every node. */
+  static boolean isPending(Throwable failure) {
+    return String.valueOf(failure.getMessage()).startsWith(Unheard.PENDING);
+  }
+
   private CommandFailure explain(Exception failure) {
     Throwable cause = failure.getCause() == null ? failure : failure.getCause();
     String message =
         switch (cause) {
+          case TimeoutException _ when isPending(cause) -> String.valueOf(cause.getMessage());
           case TimeoutException _ ->
               "no answer from the nodes' Kafka ports, "
                   + bootstrapServers

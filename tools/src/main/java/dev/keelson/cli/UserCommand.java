@@ -78,7 +78,14 @@ final class UserCommand {
       @Mixin UserAdmin admin) {
     try (admin) {
       String chosen = password.choose();
-      admin.setPassword(user, existing(admin, user), chosen);
+      try {
+        admin.setPassword(user, existing(admin, user), chosen);
+      } catch (CommandFailure failure) {
+        if (UserAdmin.isPending(failure)) {
+          password.report(admin, user, chosen); // It is set, and nobody else knows it.
+        }
+        throw failure;
+      }
       password.report(admin, user, chosen);
     }
   }
@@ -120,10 +127,17 @@ final class UserCommand {
       @Mixin UserAdmin admin) {
     try (admin) {
       var rules = admin.rules(user);
+      if (admin.mechanismsOf(user).isEmpty()) {
+        admin.confirmRevocations();
+      }
       List<ScramMechanism> mechanisms = existing(admin, user);
       confirmation.require("the user " + user + ", with " + Words.count(rules.size(), "rule"));
-      admin.deletePassword(user, mechanisms);
-      admin.revoke(rules);
+      UserAdmin.evenIfPending(() -> admin.deletePassword(user, mechanisms));
+      if (rules.isEmpty()) {
+        admin.confirmRevocations();
+      } else {
+        admin.revoke(rules);
+      }
       admin.print(about(user), "Deleted " + user + ".");
     }
   }

@@ -61,8 +61,7 @@ final class KafkaWire implements AutoCloseable {
     return call(request, request.lowestSupportedVersion());
   }
 
-  /** Throws if the node closes the connection instead of answering. */
-  ApiMessage call(ApiMessage request, int version) throws IOException {
+  void send(ApiMessage request, int version) throws IOException {
     ApiKeys api = ApiKeys.forId(request.apiKey());
     var header =
         new RequestHeaderData().setRequestApiKey(api.id).setRequestApiVersion((short) version);
@@ -71,13 +70,24 @@ final class KafkaWire implements AutoCloseable {
             header, api.requestHeaderVersion((short) version), request, (short) version);
     var frame = ByteBuffer.allocate(Integer.BYTES + body.remaining());
     socket.getOutputStream().write(frame.putInt(body.remaining()).put(body).array());
+  }
 
+  /** Throws if the node closes the connection instead of answering. */
+  ApiMessage call(ApiMessage request, int version) throws IOException {
+    send(request, version);
+    ApiKeys api = ApiKeys.forId(request.apiKey());
     var in = new DataInputStream(socket.getInputStream());
     var answer = new ByteBufferAccessor(ByteBuffer.wrap(in.readNBytes(in.readInt())));
     new ResponseHeaderData().read(answer, api.responseHeaderVersion((short) version));
     ApiMessage response = api.messageType.newResponse();
     response.read(answer, (short) version);
     return response;
+  }
+
+  /** Closes the connection, and waits for nothing from the node. */
+  void hangUp() throws IOException {
+    socket.setSoTimeout(1);
+    socket.close();
   }
 
   /** Changes the keys in both directions, as TLS 1.3 does after many gigabytes. */

@@ -118,9 +118,15 @@ public final class SecureCluster implements AutoCloseable {
   /** Sends a request such as {@code GET /metrics} to node 1, with headers as names and values. */
   public HttpResponse<String> http(@Nullable ClientAccess access, String line, String... headers)
       throws IOException, InterruptedException {
+    return http(nodes.node(1), access, line, headers);
+  }
+
+  public HttpResponse<String> http(
+      LocalNode node, @Nullable ClientAccess access, String line, String... headers)
+      throws IOException, InterruptedException {
     String[] words = line.split(" ", 2);
     var request =
-        HttpRequest.newBuilder(URI.create("https://" + nodes.node(1).http() + words[1]))
+        HttpRequest.newBuilder(URI.create("https://" + node.http() + words[1]))
             .method(
                 words[0],
                 words[0].equals("POST")

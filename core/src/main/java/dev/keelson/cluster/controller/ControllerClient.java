@@ -4,10 +4,12 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Backoff;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
@@ -15,15 +17,19 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
-/** Finds the controller, and sends a request until it is decided or the time is up. */
+/**
+ * Finds the controller, and sends a request until it is decided, its client has gone, or the time
+ * is up.
+ */
 public final class ControllerClient {
   private static final long GIVE_UP_NANOS = Nanos.seconds(25);
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(5);
@@ -32,7 +38,17 @@ public final class ControllerClient {
   private static final int MAX_UNANSWERED = 10_000;
   private static final int NOBODY = -1;
 
-  private record Awaited(long version, PendingRequest pending, CommandResult result) {}
+  private static final int MAX_REMEMBERED_VERSIONS = 1_024;
+
+  private record Awaited(long version, PendingRequest pending, Runnable then) {}
+
+  /** This node's metadata was at {@code version} until {@code untilNanos}. */
+  private record PastVersion(long version, long untilNanos) {}
+
+  /** Makes one attempt's request. */
+  private interface Attempt {
+    ControllerRequest request(boolean repeated, long basisVersion);
+  }
 
   private final Loop loop;
   private final Peers peers;
@@ -41,6 +57,8 @@ public final class ControllerClient {
   private final PriorityQueue<Awaited> awaited =
       new PriorityQueue<>(Comparator.comparingLong(Awaited::version));
   private final Set<PendingRequest> inProgress = new LinkedHashSet<>();
+  private final ArrayDeque<PastVersion> pastVersions = new ArrayDeque<>();
+  private long notedVersion;
 
   public ControllerClient(Loop loop, Peers peers, MetadataCache cache, LeaderGossip leaders) {
     this.loop = loop;
@@ -49,6 +67,7 @@ public final class ControllerClient {
     this.leaders = leaders;
     var release = new CoalescedTask(loop, 0, this::release);
     cache.onChange(_ -> release.ask());
+    cache.onChange(_ -> noteVersion());
     // Resend as soon as there is a new controller. A call to a dead one would otherwise wait for
     // its timeout.
     var redirect =
@@ -62,23 +81,32 @@ public final class ControllerClient {
         });
   }
 
-  public void submit(Actor actor, Command command, Consumer<CommandResult> done) {
+  public void submit(
+      Actor actor, Requester requester, Command command, Consumer<CommandResult> done) {
     long id = loop.random().nextLong();
     long sinceVersion = cache.version();
-    start(
-        repeated -> new ControllerRequest.Submit(id, sinceVersion, repeated, command, actor), done);
+    Attempt attempt =
+        (repeated, version) -> {
+          var basis =
+              requester.equals(Requester.NONE)
+                  ? null
+                  : new ControllerRequest.Basis(requester.id(), version);
+          return new ControllerRequest.Submit(id, sinceVersion, repeated, command, actor, basis);
+        };
+    start(attempt, requester, command.items(), done);
   }
 
   /** For requests that do no harm if they are carried out twice. */
   public void send(ControllerRequest request, Consumer<CommandResult> done) {
-    start(_ -> request, done);
+    start((_, _) -> request, Requester.NONE, 1, done);
   }
 
-  private void start(Function<Boolean, ControllerRequest> request, Consumer<CommandResult> done) {
+  private void start(
+      Attempt attempt, Requester requester, int items, Consumer<CommandResult> done) {
     if (inProgress.size() >= MAX_UNANSWERED) {
       loop.schedule(0, () -> done.accept(new CommandResult.Unavailable()));
     } else {
-      var pending = new PendingRequest(request, done);
+      var pending = new PendingRequest(attempt, requester, items, done);
       inProgress.add(pending);
       pending.callAfresh();
     }
@@ -86,9 +114,28 @@ public final class ControllerClient {
 
   private void release() {
     while (!awaited.isEmpty() && awaited.element().version() <= cache.version()) {
-      Awaited next = awaited.remove();
-      next.pending().finish(next.result());
+      awaited.remove().then().run();
     }
+  }
+
+  private void noteVersion() {
+    pastVersions.add(new PastVersion(notedVersion, loop.nanos()));
+    notedVersion = cache.version();
+    if (pastVersions.size() > MAX_REMEMBERED_VERSIONS) {
+      pastVersions.remove();
+    }
+  }
+
+  /** A node that wakes from a pause may bring its metadata up to date before it reads a request. */
+  private long versionAtArrival(Requester requester) {
+    long version = requester.version();
+    for (PastVersion past : pastVersions.reversed()) {
+      if (past.untilNanos() <= requester.arrivedNanos() || requester.equals(Requester.NONE)) {
+        break;
+      }
+      version = Math.min(version, past.version());
+    }
+    return version;
   }
 
   /**
@@ -112,10 +159,13 @@ public final class ControllerClient {
 
   /** One request, through all its retries. */
   private final class PendingRequest {
-    private final Function<Boolean, ControllerRequest> request;
+    private final Attempt attempt;
+    private final Requester requester;
+    private final int items;
     private final Consumer<CommandResult> done;
     private final Loop.Timer deadline = loop.schedule(GIVE_UP_NANOS, this::giveUp);
     private final Backoff backoff = new Backoff(loop, FIRST_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    private long basisVersion;
     private boolean mayBeCarriedOut;
     private boolean calling;
     private boolean decided;
@@ -123,8 +173,11 @@ public final class ControllerClient {
     /** A reply or a timer from an earlier round is ignored. */
     private int round;
 
-    PendingRequest(Function<Boolean, ControllerRequest> request, Consumer<CommandResult> done) {
-      this.request = request;
+    PendingRequest(Attempt attempt, Requester requester, int items, Consumer<CommandResult> done) {
+      this.attempt = attempt;
+      this.requester = requester;
+      this.items = items;
+      basisVersion = versionAtArrival(requester);
       this.done = done;
     }
 
@@ -138,13 +191,24 @@ public final class ControllerClient {
     }
 
     private void call(int advised, int justFailed) {
+      if (!requester.isWaiting().getAsBoolean()) {
+        int lastRound = round;
+        loop.schedule(
+            0,
+            () -> {
+              if (round == lastRound) {
+                giveUp();
+              }
+            });
+        return;
+      }
       int node = advised != NOBODY ? advised : whomToAsk(justFailed);
       if (node == NOBODY) {
         callLater(NOBODY, NOBODY);
         return;
       }
       calling = true;
-      ByteBuffer bytes = request.apply(mayBeCarriedOut).encode();
+      ByteBuffer bytes = attempt.request(mayBeCarriedOut, basisVersion).encode();
       int thisRound = round;
       peers
           .rpc()
@@ -165,9 +229,17 @@ public final class ControllerClient {
       calling = false;
       switch (reply) {
         case ControllerReply.Decided(long version, var verdicts) -> {
-          decided = true;
-          awaited.add(new Awaited(version, this, new CommandResult.Decided(verdicts)));
-          release();
+          mayBeCarriedOut = true;
+          awaitVersion(version, () -> finish(new CommandResult.Decided(verdicts)));
+        }
+        case ControllerReply.Stale(long version, boolean overtaken) -> {
+          // No earlier attempt has a newer basis, so none of them can be carried out either.
+          mayBeCarriedOut = false;
+          if (overtaken && !requester.isRecent(loop.nanos())) {
+            refuse(Verdict.OVERTAKEN);
+          } else {
+            awaitVersion(version, () -> renew(version));
+          }
         }
         case ControllerReply.Elsewhere(int node, var address) -> {
           if (cache.metadata().node(node) == null) {
@@ -185,6 +257,27 @@ public final class ControllerClient {
       }
     }
 
+    private void awaitVersion(long version, Runnable then) {
+      decided = true;
+      awaited.add(new Awaited(version, this, then));
+      release();
+    }
+
+    /** Takes the request as if it had just been read, if its client is still there. */
+    private void renew(long version) {
+      if (requester.isWaiting().getAsBoolean() && !requester.isAllowed().getAsBoolean()) {
+        refuse(Verdict.NO_LONGER_ALLOWED);
+      } else {
+        basisVersion = version;
+        decided = false;
+        callAfresh();
+      }
+    }
+
+    private void refuse(Verdict verdict) {
+      finish(new CommandResult.Decided(Collections.nCopies(items, verdict)));
+    }
+
     /** The jitter keeps a thousand nodes that started together from calling together. */
     private void callLater(int advised, int justFailed) {
       long waitNanos = backoff.nextNanos();
@@ -200,7 +293,7 @@ public final class ControllerClient {
 
     private void giveUp() {
       awaited.removeIf(entry -> entry.pending() == this);
-      boolean inDoubt = decided || mayBeCarriedOut || calling;
+      boolean inDoubt = mayBeCarriedOut || calling;
       finish(inDoubt ? new CommandResult.Unknown() : new CommandResult.Unavailable());
     }
 

@@ -8,6 +8,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.audit.AuditRecorder;
+import dev.keelson.cluster.metadata.AccountKeys;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.cluster.metadata.Metadata;
@@ -45,6 +46,7 @@ final class ControllerLogic {
   private final MetadataDelta delta;
   private final Placer placer;
   private final FeatureLevelRules featureLevels;
+  private final DeletionRules deletions;
   private final IntPredicate isUp;
   private final RandomGenerator random;
   private final AuditRecorder audit;
@@ -66,6 +68,7 @@ final class ControllerLogic {
     this.placer = placer;
     this.random = random;
     featureLevels = new FeatureLevelRules(delta, isUp);
+    deletions = new DeletionRules(delta, isUp);
   }
 
   /** Adds what is due without a request. Call this before anything is decided. */
@@ -84,11 +87,7 @@ final class ControllerLogic {
       }
       case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
-      case ControllerRequest.Checkpointed(int node, long version) -> {
-        if (delta.committed().pendingDeletions().awaits(node, version)) {
-          delta.add(new Change.Checkpointed(node, version));
-        }
-      }
+      case ControllerRequest.Checkpointed report -> deletions.checkpointed(report);
     }
     return new ControllerReply.Decided(delta.versionSoFar(), List.of(Verdict.DONE));
   }
@@ -100,6 +99,13 @@ final class ControllerLogic {
     }
     if (submit.repeated() && delta.committed().receiptsForgottenUpTo() > submit.sinceVersion()) {
       return new ControllerReply.Forgotten();
+    }
+    var order = new CommandOrder(delta);
+    List<Integer> targets = order.targetsOf(submit.command());
+    ControllerRequest.Basis basis = submit.basis();
+    ControllerReply stale = basis == null ? null : order.objection(submit.actor(), basis, targets);
+    if (stale != null) {
+      return stale;
     }
     if (submit.command() instanceof Command.CreateTopics create
         && (awaitsFounders()
@@ -114,8 +120,14 @@ final class ControllerLogic {
     }
     // A refusal needs a receipt only if an earlier attempt may still arrive. That attempt could
     // otherwise succeed after the client was told that the command had failed.
-    if (delta.changes().size() > changesBefore || submit.repeated()) {
-      delta.add(new Receipt(submit.id(), delta.version(), verdicts));
+    // A client's command that finds all as it should be, such as the undoing of a drain that has
+    // yet to arrive, must overtake earlier ones too.
+    boolean overtakes =
+        basis != null && !targets.isEmpty() && !(submit.command() instanceof Command.CreateTopics);
+    if (delta.changes().size() > changesBefore || submit.repeated() || overtakes) {
+      delta.add(
+          new Receipt(
+              submit.id(), delta.version(), verdicts, CommandOrder.footprint(basis, targets)));
     }
     return new ControllerReply.Decided(delta.versionSoFar(), verdicts);
   }
@@ -144,7 +156,11 @@ final class ControllerLogic {
     return isReserved(name)
         && pendingDeletionsOf(name).stream()
             .allMatch(
-                r -> r.nodes().stream().filter(node -> !isUp.test(node)).count() < r.quorum());
+                r -> r.nodes().stream().filter(node -> !mayReport(node)).count() < r.quorum());
+  }
+
+  private boolean mayReport(int node) {
+    return delta.committed().node(node) != null && isUp.test(node);
   }
 
   private Set<Change.PendingDeletion> pendingDeletionsOf(String name) {
@@ -164,6 +180,7 @@ final class ControllerLogic {
       case Command.DrainNode(int node) -> List.of(drain(node));
       case Command.ResumeNode(int node) -> List.of(resume(node));
       case Command.RemoveNode(int node) -> List.of(remove(node));
+      case Command.DeclareDead(int node) -> List.of(deletions.declareDead(node));
       case Command.PutValue(var key, var value, boolean onlyIfAbsent) ->
           List.of(putValue(key, value, onlyIfAbsent));
       case Command.Recover(var orders) -> orders.stream().map(this::recover).toList();
@@ -173,7 +190,10 @@ final class ControllerLogic {
       }
       case Command.AlterQuotas alter -> List.of(alterQuotas(alter));
       case Command.DeleteValue(String key) ->
-          List.of(delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.NOT_FOUND);
+          List.of(
+              delta.hasValue(key)
+                  ? changeValue(key, new Change.ValueDeleted(key))
+                  : Verdict.NOT_FOUND);
     };
   }
 
@@ -324,7 +344,12 @@ final class ControllerLogic {
   }
 
   private Verdict delete(UUID id) {
-    return delta.topic(id) == null ? Verdict.NOT_FOUND : done(new Change.TopicDeleted(id));
+    Topic topic = delta.topic(id);
+    if (topic == null) {
+      return Verdict.NOT_FOUND;
+    }
+    deletions.delete(topic);
+    return Verdict.DONE;
   }
 
   private boolean isAtLevelFor(TopicSettings settings) {
@@ -440,7 +465,11 @@ final class ControllerLogic {
         node.state() == State.DRAINING
             && node.equals(delta.committed().node(id))
             && delta.committed().partitionsOn(id) == 0;
-    return drained ? done(new Change.NodePut(node.withState(State.REMOVED))) : Verdict.NOT_DRAINED;
+    if (!drained) {
+      return Verdict.NOT_DRAINED;
+    }
+    deletions.remove(node);
+    return Verdict.DONE;
   }
 
   private Verdict recover(RecoveryOrder order) {
@@ -482,7 +511,14 @@ final class ControllerLogic {
     boolean fits =
         Math.max(key.length(), value.remaining()) <= Command.MAX_VALUE_BYTES
             && fits(Metadata.sizeBytesOfValue(key, value));
-    return fits ? done(new Change.ValuePut(key, value)) : Verdict.TOO_LARGE;
+    return fits ? changeValue(key, new Change.ValuePut(key, value)) : Verdict.TOO_LARGE;
+  }
+
+  private Verdict changeValue(String key, Change change) {
+    if (AccountKeys.userOf(key) != null) {
+      deletions.accountChanged();
+    }
+    return done(change);
   }
 
   private Verdict register(Node node) {
@@ -499,6 +535,9 @@ final class ControllerLogic {
               case REMOVED ->
                   known.incarnation() == node.incarnation() ? State.REMOVED : State.ACTIVE;
             };
+    if (known != null) {
+      deletions.registered(known, node);
+    }
     if (!node.withState(state).equals(known)) {
       delta.add(new Change.NodePut(node.withState(state)));
     }
@@ -508,6 +547,7 @@ final class ControllerLogic {
   private void settle(ControllerRequest.SettledMove move) {
     Placement placement = delta.placement(move.partitionId());
     if (placement != null && placement.isMoving() && placement.version() == move.version()) {
+      deletions.settled(placement);
       delta.add(new Change.Placed(placement.settled()));
     }
   }

@@ -30,6 +30,15 @@ public sealed interface ControllerReply {
    */
   record Forgotten() implements ControllerReply {}
 
+  /**
+   * Not carried out, because the actor's account or the command's target may have changed between
+   * the command's {@link ControllerRequest.Basis} and {@code version}. Only a request that has a
+   * basis gets this reply.
+   *
+   * @param overtaken whether it is the target that may have changed
+   */
+  record Stale(long version, boolean overtaken) implements ControllerReply {}
+
   /** Told to a node that registers: the process at {@code holder} is running under its id. */
   record IdInUse(Address holder) implements ControllerReply {}
 
@@ -44,7 +53,8 @@ public sealed interface ControllerReply {
     INTERRUPTED,
     FORGOTTEN,
     ID_IN_USE,
-    WRONG_LEVEL
+    WRONG_LEVEL,
+    STALE
   }
 
   default ByteBuffer encode() {
@@ -55,6 +65,8 @@ public sealed interface ControllerReply {
       case Elsewhere(int node, Address address) ->
           address.write(out.constant(Kind.ELSEWHERE).number(node));
       case WrongLevel(int featureLevel) -> out.constant(Kind.WRONG_LEVEL).number(featureLevel);
+      case Stale(long version, boolean overtaken) ->
+          out.constant(Kind.STALE).number(version).flag(overtaken);
       case NotNow _ -> out.constant(Kind.NOT_NOW);
       case Interrupted _ -> out.constant(Kind.INTERRUPTED);
       case Forgotten _ -> out.constant(Kind.FORGOTTEN);
@@ -70,6 +82,7 @@ public sealed interface ControllerReply {
           case DECIDED -> new Decided(in.number(), ChangeFormat.readVerdicts(in));
           case ELSEWHERE -> new Elsewhere(in.integer(), Address.read(in));
           case WRONG_LEVEL -> new WrongLevel(in.integer());
+          case STALE -> new Stale(in.number(), in.flag());
           case NOT_NOW -> new NotNow();
           case INTERRUPTED -> new Interrupted();
           case FORGOTTEN -> new Forgotten();

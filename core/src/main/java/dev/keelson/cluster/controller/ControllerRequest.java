@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a node asks of the controller. */
 public sealed interface ControllerRequest {
@@ -25,17 +26,28 @@ public sealed interface ControllerRequest {
    * @param sinceVersion the sender's metadata version before the first attempt. Any receipt is
    *     newer.
    * @param repeated whether an earlier attempt may have been carried out
+   * @param basis null if no client waits for it, or if an earlier release sent it
    */
-  record Submit(long id, long sinceVersion, boolean repeated, Command command, Actor actor)
+  record Submit(
+      long id,
+      long sinceVersion,
+      boolean repeated,
+      Command command,
+      Actor actor,
+      @Nullable Basis basis)
       implements ControllerRequest {}
+
+  /** At this version of the metadata the client was still waiting, and its request was allowed. */
+  record Basis(long requester, long version) {}
 
   /** Answered with a verdict for each node. */
   record Register(List<Node> nodes) implements ControllerRequest {}
 
   record Settled(List<SettledMove> moves) implements ControllerRequest {}
 
-  /** See {@link Change.Checkpointed}. */
-  record Checkpointed(int node, long version) implements ControllerRequest {}
+  /** See {@link Change.Checkpointed}. An earlier release does not give its incarnation. */
+  record Checkpointed(int node, long version, @Nullable Integer incarnation)
+      implements ControllerRequest {}
 
   /** See {@link Change.Prepared}. {@code raiseVersion} says which raise is meant. */
   record Prepared(int node, int incarnation, long raiseVersion) implements ControllerRequest {}
@@ -68,15 +80,23 @@ public sealed interface ControllerRequest {
     REPORT,
     REASSIGN,
     UNPIN,
-    ALTER_QUOTAS
+    ALTER_QUOTAS,
+    DECLARE_DEAD
   }
 
   default ByteBuffer encode() {
     var out = new Encoder();
     switch (this) {
-      case Submit(long id, long sinceVersion, boolean repeated, Command command, Actor actor) -> {
+      case Submit(
+              long id,
+              long sinceVersion,
+              boolean repeated,
+              Command command,
+              Actor actor,
+              var basis) -> {
         write(out.constant(Kind.SUBMIT).bits(id).number(sinceVersion).flag(repeated), command);
         actor.write(out);
+        out.ignorable(1, basis, null, given -> out.bits(given.requester).number(given.version));
       }
       case Register(var nodes) ->
           out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
@@ -85,8 +105,11 @@ public sealed interface ControllerRequest {
               .list(moves, move -> out.number(move.partitionId).number(move.version).end());
       case Prepared(int node, int incarnation, long raiseVersion) ->
           out.constant(Kind.PREPARED).number(node).number(incarnation).number(raiseVersion);
-      case Checkpointed(int node, long version) ->
-          out.constant(Kind.CHECKPOINTED).number(node).number(version);
+      case Checkpointed(int node, long version, var incarnation) ->
+          out.constant(Kind.CHECKPOINTED)
+              .number(node)
+              .number(version)
+              .ignorable(1, incarnation, null, out::number);
     }
     return out.end().written();
   }
@@ -96,12 +119,19 @@ public sealed interface ControllerRequest {
     ControllerRequest request =
         switch (in.constant(Kind.values())) {
           case SUBMIT ->
-              new Submit(in.bits(), in.number(), in.flag(), readCommand(in), Actor.read(in));
+              new Submit(
+                  in.bits(),
+                  in.number(),
+                  in.flag(),
+                  readCommand(in),
+                  Actor.read(in),
+                  in.tagged(1, () -> new Basis(in.bits(), in.number())));
           case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
           case SETTLED ->
               new Settled(in.list(() -> in.end(new SettledMove(in.number(), in.number()))));
           case PREPARED -> new Prepared(in.integer(), in.integer(), in.number());
-          case CHECKPOINTED -> new Checkpointed(in.integer(), in.number());
+          case CHECKPOINTED ->
+              new Checkpointed(in.integer(), in.number(), in.tagged(1, in::integer));
         };
     return in.end(request);
   }
@@ -131,6 +161,7 @@ public sealed interface ControllerRequest {
       case Command.DrainNode(int node) -> out.constant(CommandKind.DRAIN_NODE).number(node);
       case Command.ResumeNode(int node) -> out.constant(CommandKind.RESUME_NODE).number(node);
       case Command.RemoveNode(int node) -> out.constant(CommandKind.REMOVE_NODE).number(node);
+      case Command.DeclareDead(int node) -> out.constant(CommandKind.DECLARE_DEAD).number(node);
       case Command.PutValue(var key, var value, boolean onlyIfAbsent) ->
           out.constant(CommandKind.PUT_VALUE).text(key).bytes(value).flag(onlyIfAbsent);
       case Command.Recover(var orders) ->
@@ -181,6 +212,7 @@ public sealed interface ControllerRequest {
           case DRAIN_NODE -> new Command.DrainNode(in.integer());
           case RESUME_NODE -> new Command.ResumeNode(in.integer());
           case REMOVE_NODE -> new Command.RemoveNode(in.integer());
+          case DECLARE_DEAD -> new Command.DeclareDead(in.integer());
           case PUT_VALUE -> new Command.PutValue(in.text(), in.bytes(), in.flag());
           case RECOVER -> new Command.Recover(in.list(() -> RecoveryOrder.read(in)));
           case SET_FEATURE_LEVEL -> new Command.SetFeatureLevel(in.integer());

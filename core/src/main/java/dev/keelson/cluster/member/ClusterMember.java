@@ -7,6 +7,7 @@ import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.audit.NodeAuditLog;
 import dev.keelson.cluster.balance.LoadSurvey;
 import dev.keelson.cluster.controller.Controller;
@@ -39,6 +40,7 @@ import dev.keelson.peer.Founding;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -117,7 +119,14 @@ public final class ClusterMember implements Cluster {
     new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
     reconciler =
         new ReplicaReconciler(
-            peers.self(), loop, store, replicaManager, cache, client, relink::ask);
+            peers.self(),
+            peers::incarnation,
+            loop,
+            store,
+            replicaManager,
+            cache,
+            client,
+            relink::ask);
     registration = new Registration(loop, peers, settings, cache, gossip.leaders());
     var forwarder = new RegistrationForwarder(loop, cache, client);
     peers
@@ -201,16 +210,21 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
-  public void submit(Actor actor, Command command, Consumer<CommandResult> done) {
-    if (command.items() > Command.MAX_ITEMS) {
-      var refusal =
-          new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.TOO_LARGE));
+  public void submit(
+      Actor actor, Requester requester, Command command, Consumer<CommandResult> done) {
+    boolean isOff = command instanceof Command.DeclareDead && !metadata().isOn(Feature.SAFEGUARDS);
+    if (isOff || command.items() > Command.MAX_ITEMS) {
+      Verdict verdict = isOff ? Verdict.FEATURE_OFF : Verdict.TOO_LARGE;
+      var refusal = new CommandResult.Decided(Collections.nCopies(command.items(), verdict));
       loop.schedule(0, () -> done.accept(refusal));
     } else {
       loop.runOrFail(
           () ->
               CommandSplitter.submit(
-                  actor, command, (part, then) -> client.submit(actor, part, then), done));
+                  actor,
+                  command,
+                  (part, then) -> client.submit(actor, requester, part, then),
+                  done));
     }
   }
 

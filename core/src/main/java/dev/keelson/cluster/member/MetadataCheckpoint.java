@@ -23,6 +23,7 @@ final class MetadataCheckpoint {
   private static final long BYTES_PER_SECOND = 256 << 10;
 
   private final Loop loop;
+  private final int self;
   private final Store store;
   private final MetadataCache cache;
   private final Supplier<Runnable> whenDurable;
@@ -31,9 +32,14 @@ final class MetadataCheckpoint {
   private long savedVersion;
   private boolean saving;
 
+  /** Until then, only a version that a deletion waits for is saved. */
+  private long restUntilNanos = Long.MIN_VALUE;
+
   /** As each version is written, {@code whenDurable} is asked what to do once it is durable. */
-  MetadataCheckpoint(Loop loop, Store store, MetadataCache cache, Supplier<Runnable> whenDurable) {
+  MetadataCheckpoint(
+      Loop loop, int self, Store store, MetadataCache cache, Supplier<Runnable> whenDurable) {
     this.loop = loop;
+    this.self = self;
     this.store = store;
     this.cache = cache;
     this.whenDurable = whenDurable;
@@ -61,7 +67,7 @@ final class MetadataCheckpoint {
    * commit may fill half of it until this very checkpoint lets their partitions be deleted.
    */
   void save() {
-    if (saving || cache.version() == savedVersion) {
+    if (saving || cache.version() == savedVersion || isResting()) {
       return;
     }
     saving = true;
@@ -90,14 +96,21 @@ final class MetadataCheckpoint {
   private void put(String key, List<ByteBuffer> updates, Runnable onDurable) {
     var out = new Encoder();
     byte[] note = out.list(updates, out::bytes).end().toArray();
-    long gapNanos = MIN_GAP_NANOS + Nanos.seconds(note.length) / BYTES_PER_SECOND;
+    long gapNanos = Nanos.seconds(note.length) / BYTES_PER_SECOND;
     store.putNote(
         key,
         note,
         () -> {
           onDurable.run();
+          restUntilNanos = loop.nanos() + gapNanos + MIN_GAP_NANOS;
           loop.schedule(gapNanos, this::saveAgain);
+          loop.schedule(gapNanos + MIN_GAP_NANOS, this::save);
         });
+  }
+
+  private boolean isResting() {
+    return loop.nanos() < restUntilNanos
+        && !cache.metadata().pendingDeletions().awaitsAfter(self, savedVersion);
   }
 
   private void saveAgain() {

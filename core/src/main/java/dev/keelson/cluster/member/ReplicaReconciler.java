@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class ReplicaReconciler {
   private static final long DELETION_GAP_NANOS = Nanos.millis(100);
 
   private final int self;
+  private final IntSupplier incarnation;
   private final MetadataCheckpoint checkpoint;
   private final ReplicaManager replicaManager;
   private final MetadataCache cache;
@@ -59,11 +61,15 @@ final class ReplicaReconciler {
 
   private long savedVersion;
 
+  /** The saved version whose deletions every shard has carried out. */
+  private long appliedVersion;
+
   /** The generation of each slot that this node has at {@link #savedVersion}. */
   private Map<Long, Long> savedGenerations = Map.of();
 
   ReplicaReconciler(
       int self,
+      IntSupplier incarnation,
       Loop loop,
       Store store,
       ReplicaManager replicaManager,
@@ -71,11 +77,12 @@ final class ReplicaReconciler {
       ControllerClient client,
       Runnable coReplicasChanged) {
     this.self = self;
+    this.incarnation = incarnation;
     this.replicaManager = replicaManager;
     this.cache = cache;
     this.coReplicasChanged = coReplicasChanged;
     reporter = new ControllerReporter(loop, client, this::nextDeletionReport);
-    checkpoint = new MetadataCheckpoint(loop, store, cache, this::deletionAsOfNow);
+    checkpoint = new MetadataCheckpoint(loop, self, store, cache, this::deletionAsOfNow);
     var deletion = new CoalescedTask(loop, DELETION_GAP_NANOS, this::deleteUnassigned);
     replicaManager.onSetAside(
         partitionId -> {
@@ -199,7 +206,6 @@ final class ReplicaReconciler {
       if (controller != null && before < controller.assignment().recovery().version()) {
         assign(controller.assignment());
       }
-      reporter.reportSoon();
     };
   }
 
@@ -216,11 +222,16 @@ final class ReplicaReconciler {
   }
 
   private void deleteUnassigned() {
+    long version = savedVersion;
     replicaManager.deleteUnassigned(
-        savedVersion,
+        version,
         savedGenerations,
         this::recoveryOf,
-        deleted -> deleted.forEach(this::takeNewSlot));
+        deleted -> {
+          deleted.forEach(this::takeNewSlot);
+          appliedVersion = Math.max(appliedVersion, version);
+          reporter.reportSoon();
+        });
   }
 
   /** The shards call this too. */
@@ -234,8 +245,9 @@ final class ReplicaReconciler {
    * waiting for it: see {@link PendingDeletions}.
    */
   private Optional<ControllerRequest> nextDeletionReport() {
-    return cache.metadata().pendingDeletions().awaits(self, savedVersion)
-        ? Optional.of(new ControllerRequest.Checkpointed(self, savedVersion))
+    return cache.metadata().pendingDeletions().awaits(self, appliedVersion)
+        ? Optional.of(
+            new ControllerRequest.Checkpointed(self, appliedVersion, incarnation.getAsInt()))
         : Optional.empty();
   }
 

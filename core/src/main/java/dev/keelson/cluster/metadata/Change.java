@@ -3,6 +3,7 @@ package dev.keelson.cluster.metadata;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One change to the metadata. The controller has already validated it, so every node applies it
@@ -31,18 +32,29 @@ public sealed interface Change {
 
   /**
    * The outcome of a request, kept so that a retry gets the same answer and is not applied twice.
+   *
+   * @param footprint null if it is not known, so that the request may have changed anything
    */
-  record Receipt(long request, long version, List<Verdict> verdicts) implements Change {}
+  record Receipt(long request, long version, List<Verdict> verdicts, @Nullable Footprint footprint)
+      implements Change {}
 
   /**
-   * A deleted partition whose replicas may still be running: see {@link PendingDeletions}. It
-   * appears only in snapshots. In a delta, {@link TopicDeleted} implies it.
+   * What a command was aimed at, by which the controller knows the commands that it has overtaken.
+   *
+   * @param requester the id of its client, or 0
+   * @param targets a hash for each stream, account, node or other thing
+   */
+  record Footprint(long requester, List<Integer> targets) {}
+
+  /**
+   * A deletion that some nodes may not have saved: see {@link PendingDeletions}. {@link
+   * TopicDeleted} implies one for each partition.
    *
    * @param nameHash of the topic's name. Storing a long name for each partition would take more
    *     room than the deletion frees.
    * @param version at which the topic was deleted
-   * @param nodes that may still hold a replica
-   * @param quorum how many of those nodes it takes to commit a message
+   * @param nodes that have yet to report it
+   * @param quorum it is pending while at least this many of those nodes are left
    */
   record PendingDeletion(long nameHash, long version, List<Integer> nodes, int quorum)
       implements Change {

@@ -50,8 +50,14 @@ public final class ChangeFormat {
         out.constant(Kind.COPYSETS).number(replicas).bits(fingerprint);
         out.list(sets, set -> out.list(set, node -> out.number(node)));
       }
-      case Change.Receipt(long request, long version, var verdicts) ->
-          out.constant(Kind.RECEIPT).bits(request).number(version).list(verdicts, out::constant);
+      case Change.Receipt(long request, long version, var verdicts, var footprint) -> {
+        out.constant(Kind.RECEIPT).bits(request).number(version).list(verdicts, out::constant);
+        out.ignorable(
+            1,
+            footprint,
+            null,
+            known -> out.bits(known.requester()).list(known.targets(), out::number));
+      }
       case Change.PendingDeletion(long nameHash, long version, var nodes, int quorum) -> {
         out.constant(Kind.PENDING_DELETION).bits(nameHash).number(version);
         out.list(nodes, node -> out.number(node)).number(quorum);
@@ -122,7 +128,12 @@ public final class ChangeFormat {
           case VALUE_DELETED -> new Change.ValueDeleted(in.text());
           case COPYSETS ->
               new Change.Copysets(in.integer(), in.bits(), in.list(() -> in.list(in::integer)));
-          case RECEIPT -> new Change.Receipt(in.bits(), in.number(), readVerdicts(in));
+          case RECEIPT ->
+              new Change.Receipt(
+                  in.bits(),
+                  in.number(),
+                  readVerdicts(in),
+                  in.tagged(1, () -> new Change.Footprint(in.bits(), in.list(in::integer))));
           case PENDING_DELETION ->
               new Change.PendingDeletion(
                   in.bits(), in.number(), in.list(in::integer), in.integer());

@@ -232,6 +232,11 @@ public final class Metadata {
     return receipts.get(request);
   }
 
+  /** The receipts that are kept, the newest first. */
+  Collection<Receipt> newestReceipts() {
+    return receipts.sequencedValues().reversed();
+  }
+
   /** Requests that were decided at this version or before may have no receipt any more. */
   public long receiptsForgottenUpTo() {
     return receiptsForgottenUpTo;
@@ -325,8 +330,8 @@ public final class Metadata {
     (node.state() == Node.State.REMOVED ? removedNodes : nodes).put(node.id(), node);
     if (node.state() == Node.State.REMOVED) {
       nodes.remove(node.id());
-      pendingDeletions.checkpointed(
-          node.id(), version); // The operator says that it is gone for good.
+      // If the node may still be running, the controller adds these again.
+      pendingDeletions.checkpointed(node.id(), version);
     }
     if (removedNodes.size() > MAX_REMOVED_NODES) {
       removedNodes.pollFirstEntry();
@@ -364,7 +369,10 @@ public final class Metadata {
   }
 
   private static int sizeBytesOf(Receipt receipt) {
-    return 16 + receipt.verdicts().size();
+    Change.Footprint footprint = receipt.footprint();
+    return 16
+        + receipt.verdicts().size()
+        + (footprint == null ? 0 : 12 + 5 * footprint.targets().size());
   }
 
   private void delete(UUID id) {

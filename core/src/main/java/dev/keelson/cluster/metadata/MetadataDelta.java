@@ -6,6 +6,7 @@ import dev.keelson.cluster.metadata.Change.Receipt;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,7 +34,7 @@ public final class MetadataDelta {
   private final Map<Integer, Node> nodes = new HashMap<>();
   private final Map<Long, Placement> placements = new HashMap<>();
   private final Map<Integer, Copysets> copysets = new HashMap<>();
-  private final Map<Long, Receipt> receipts = new HashMap<>();
+  private final Map<Long, Receipt> receipts = new LinkedHashMap<>();
   private final Int2IntCounterMap addedPartitionsByNode = new Int2IntCounterMap(0);
   private FeatureLevel featureLevel;
   private long nextPartitionId;
@@ -150,6 +151,18 @@ public final class MetadataDelta {
 
   public @Nullable Receipt receipt(long request) {
     return receipts.getOrDefault(request, committed.receipt(request));
+  }
+
+  /** The receipts that are kept of the commands that were decided after that version. */
+  public List<Receipt> receiptsAfter(long earlier) {
+    var found = new ArrayList<>(receipts.values());
+    for (Receipt receipt : committed.newestReceipts()) {
+      if (receipt.version() <= earlier) {
+        break;
+      }
+      found.add(receipt);
+    }
+    return found;
   }
 
   public long nextPartitionId() {

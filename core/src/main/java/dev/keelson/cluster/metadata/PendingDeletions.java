@@ -8,17 +8,70 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
- * Deleted partitions whose replicas may still be running. A partition needs no controller, so
- * replicas that have not heard of its deletion go on committing messages. The topic's name stays
- * reserved until too few of them are left to form a quorum. Otherwise they could acknowledge
- * messages that were meant for a new topic of the same name.
+ * Deletions that some node has not saved yet. A node needs no controller to serve, so until then it
+ * may act as if nothing had been deleted: acknowledge messages, give out offsets, or let a user in.
+ * A deletion is reported as done, and a stream's name is given out again, only when every node that
+ * could do so has reported a checkpoint with the deletion, or the operator has said that it is
+ * dead.
  */
 public final class PendingDeletions {
+  /** Stands for a name in the records of changes to passwords and rules. */
+  public static final long ACCOUNTS = Hash.of("/accounts");
+
+  /**
+   * Stands for a name in the records of processes that were removed or replaced, and may still run.
+   */
+  public static final long FORMER_PROCESSES = Hash.of("/former processes");
+
   private final Map<Long, Set<PendingDeletion>> byName = new LinkedHashMap<>();
   private final Map<Integer, Set<PendingDeletion>> byNode = new HashMap<>();
   private long sizeBytes;
+
+  /**
+   * What stands in the records for the processes that were replaced under this id. It is negative.
+   */
+  public static int predecessorOf(int node) {
+    return ~node;
+  }
+
+  /** Who has yet to save a deletion of this stream that was made up to that version. */
+  public SortedSet<Integer> awaitedFor(String name, long version) {
+    return awaited(Hash.of(name), version);
+  }
+
+  /** Who has yet to save the passwords and rules as they were at that version. */
+  public SortedSet<Integer> awaitedForAccounts(long version) {
+    return awaited(ACCOUNTS, version);
+  }
+
+  /** Who had been removed or replaced by that version, and is not known to have stopped serving. */
+  public SortedSet<Integer> formerProcesses(long version) {
+    return awaited(FORMER_PROCESSES, version);
+  }
+
+  private SortedSet<Integer> awaited(long nameHash, long version) {
+    var nodes = new TreeSet<Integer>();
+    for (PendingDeletion deletion : byName.getOrDefault(nameHash, Set.of())) {
+      if (deletion.version() <= version) {
+        nodes.addAll(deletion.nodes());
+      }
+    }
+    return nodes;
+  }
+
+  /** Whether any deletion that is newer than this version is waiting for the node. */
+  public boolean awaitsAfter(int node, long version) {
+    return byNode.getOrDefault(node, Set.of()).stream()
+        .anyMatch(deletion -> deletion.version() > version);
+  }
+
+  public List<PendingDeletion> waitingFor(int node) {
+    return droppedBy(node, Long.MAX_VALUE);
+  }
 
   public Set<PendingDeletion> of(String name) {
     return byName.getOrDefault(Hash.of(name), Set.of());
@@ -39,9 +92,10 @@ public final class PendingDeletions {
   }
 
   /**
-   * Records a deleted partition. The exact quorum is unknown, since voters change during a move, so
-   * this takes a lower bound: two if the partition has three slots or more, and otherwise one. A
-   * move by hand may be on its way from any number of voters.
+   * Records a deleted partition, as every release does, until too few of its replicas are left to
+   * commit. The controller adds the stricter records. The exact quorum is unknown, since voters
+   * change during a move, so this takes a lower bound: two if the partition has three slots or
+   * more, and otherwise one. A move by hand may be on its way from any number of voters.
    */
   public void deleted(String name, long version, Placement placement) {
     List<Integer> nodes = placement.allSlots().stream().map(ReplicaSlot::node).sorted().toList();

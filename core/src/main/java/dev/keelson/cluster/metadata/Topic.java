@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     id is never used again.
  */
 public record Topic(String name, UUID id, List<Long> partitionIds, TopicSettings settings) {
+  /** The internal topic that holds the consumer groups. */
+  public static final String GROUPS = "__consumer_offsets";
+
   /** Kafka's rule, so that every topic can be reached through both the Kafka protocol and HTTP. */
   public static boolean isValidName(String name) {
     return org.apache.kafka.common.internals.Topic.isValid(name);

@@ -15,8 +15,8 @@ public enum Verdict {
   TOO_LARGE(
       "The request, or the cluster's metadata, would be too large. Ask for less, or delete streams. The last fifth of the metadata is kept for administrators."),
   BEING_DELETED(
-      "Nodes that held a deleted stream of that name are out of reach, and may still be serving it."
-          + " Bring them back or remove them, or use another name."),
+      "The deletion of a stream of that name is pending: nodes that are out of reach may still be serving it."
+          + " Bring them back, or run `keelson node dead` for those that are gone for good, or use another name."),
   NO_CAPACITY(
       "The nodes cannot run that many partitions. A node runs 80 replicas for each MiB of its"
           + " --memory. Raise --memory, add nodes, or delete streams. The last fifth of each node is kept for administrators."),
@@ -29,7 +29,14 @@ public enum Verdict {
   NODES_DOWN("Every node must be up for that. Start the nodes that are down, or remove them."),
   INVALID_ASSIGNMENT(
       "Give each partition 1 to 7 different nodes that are in service, and enough of them for min.insync.replicas. The new partitions of a topic must have as many replicas as its first."),
-  NOT_MOVING("No move that was asked for by hand is under way.");
+  NOT_MOVING("No move that was asked for by hand is under way."),
+  /** Given by the node that was asked, and never stored or sent. */
+  OVERTAKEN(
+      "Nothing was changed: the request had to wait, and another may have changed the same thing meanwhile. Ask again if it is still wanted."),
+  /** Given by the node that was asked, and never stored or sent. */
+  NO_LONGER_ALLOWED(
+      "Nothing was changed: the user's password or rules changed while the request waited."),
+  NODE_IS_UP("That node is running.");
 
   private final String explanation;
 

@@ -299,6 +299,6 @@ class ControllerLogicTest {
 
   private static ControllerRequest repeat(ControllerRequest.Submit first) {
     return new ControllerRequest.Submit(
-        first.id(), first.sinceVersion(), true, first.command(), first.actor());
+        first.id(), first.sinceVersion(), true, first.command(), first.actor(), null);
   }
 }

@@ -45,7 +45,8 @@ public final class ControllerRig {
   }
 
   private ControllerRequest.Submit firstSending(Actor actor, Command command) {
-    return new ControllerRequest.Submit(random.nextLong(), cache.version(), false, command, actor);
+    return new ControllerRequest.Submit(
+        random.nextLong(), cache.version(), false, command, actor, null);
   }
 
   public List<Verdict> submit(Command command) {

@@ -8,6 +8,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.HeldNames;
+import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -16,6 +17,7 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.schema.Feature;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.RunSettings;
 import dev.keelson.sim.SimNode;
@@ -57,6 +59,10 @@ public final class SimAdmin {
   private final Set<String> neverCreated = new HashSet<>();
   private final Set<String> condemned = new HashSet<>();
   private final Set<Integer> dismissed = new HashSet<>();
+
+  /** The nodes that the controller may take for dead. Below level 3, a removal says so. */
+  private final Set<Integer> declaredDead = new HashSet<>();
+
   private int names;
   private boolean stopped;
 
@@ -78,6 +84,23 @@ public final class SimAdmin {
 
   public void stop() {
     stopped = true;
+    giveUpRemovedNodesLater();
+  }
+
+  /** A node that was removed while it was away never hears of that, and deletions wait for it. */
+  private void giveUpRemovedNodesLater() {
+    simulation.after(
+        millis(2_000),
+        () -> {
+          SimNode via = anyNode();
+          if (via.isRunning()) {
+            for (int id : via.metadata().pendingDeletions().formerProcesses(Long.MAX_VALUE)) {
+              declaredDead.add(Unheard.idOf(id));
+              submit(via, new Command.DeclareDead(Unheard.idOf(id)), _ -> {});
+            }
+          }
+          giveUpRemovedNodesLater();
+        });
   }
 
   /** Whether the topic may have been deleted, or may yet be. */
@@ -219,6 +242,9 @@ public final class SimAdmin {
         submit(via, new Command.ResumeNode(id), _ -> {});
       } else {
         dismissed.add(id);
+        if (!via.metadata().isOn(Feature.SAFEGUARDS)) {
+          declaredDead.add(id);
+        }
         submit(via, new Command.RemoveNode(id), _ -> {});
       }
     } else if (simulation.nodes().size() < MAX_NODES && dice.chance(0.3)) {
@@ -303,12 +329,12 @@ public final class SimAdmin {
         });
   }
 
-  /** The controller takes a removed node to be gone for good, but here it goes on running. */
+  /** The operator has said that the node is gone for good, but here it goes on running. */
   private boolean hasRemovedVoter(PartitionHistory history, Metadata metadata) {
     return history.votersInPlay().stream()
         .flatMap(List::stream)
         .map(ReplicaSlot::nodeOf)
-        .anyMatch(id -> dismissed.contains(id) && metadata.node(id) == null);
+        .anyMatch(id -> declaredDead.contains(id) && metadata.node(id) == null);
   }
 
   private static String describe(Metadata metadata) {

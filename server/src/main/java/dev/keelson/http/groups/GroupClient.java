@@ -80,13 +80,14 @@ record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
     var request = new DeleteGroupsRequestData().setGroupsNames(List.of(group));
     GroupReply<DeleteGroupsResponseData> reply =
         reply(_ -> done.run(), error -> exchange.fail(notChanged(group, error)));
-    groups.call(group, CALLER, request, (short) 2, reply);
+    groups.call(group, CALLER, exchange.requester(), request, (short) 2, reply);
   }
 
   void reset(OffsetCommitRequestData request, Consumer<OffsetCommitResponseData> done) {
     GroupReply<OffsetCommitResponseData> reply =
         reply(done, error -> exchange.fail(notChanged(request.groupId(), error)));
-    groups.prepare(() -> exchange.attempt(() -> groups.resetOffsets(request, reply)));
+    groups.prepare(
+        () -> exchange.attempt(() -> groups.resetOffsets(exchange.requester(), request, reply)));
   }
 
   private <R extends ApiMessage> GroupReply<R> reply(Consumer<R> done, Consumer<Errors> refused) {

@@ -82,7 +82,11 @@ public final class GroupRoutes {
       waiting.add(
           () -> {
             exchange.whenAnswered(() -> loop.schedule(0, this::endTurn));
-            exchange.attempt(() -> handler.accept(new GroupClient(groups, cluster, exchange)));
+            exchange.attempt(
+                () -> {
+                  exchange.requireStillAllowed();
+                  handler.accept(new GroupClient(groups, cluster, exchange));
+                });
           });
       startWaiting();
     };

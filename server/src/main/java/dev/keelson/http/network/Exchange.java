@@ -3,6 +3,8 @@ package dev.keelson.http.network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Requester;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
@@ -34,6 +36,7 @@ public final class Exchange {
   private @Nullable Request request;
   private Runnable onAnswer = () -> {};
   private Runnable onAbandoned = () -> {};
+  private @Nullable Requester requester;
   private boolean streaming;
   private boolean answered;
 
@@ -61,7 +64,39 @@ public final class Exchange {
 
   /** Runs the route. Only for the connection's loop. */
   void start() {
-    onLoop(() -> attempt(() -> route.handler().accept(this)));
+    onLoop(() -> attempt(this::runRoute));
+  }
+
+  private void runRoute() {
+    if (audit != null && connection != null && loop.equals(loop.loops().control())) {
+      requester =
+          new Requester(
+              loop.random().nextLong(1, Long.MAX_VALUE),
+              audit.metadataVersion(),
+              loop.nanos() - connection.tcpState().silentNanos(),
+              () -> connection != null && connection.tcpState().isOpen(),
+              admitted.isStillAllowed());
+    }
+    // The request has waited for its body, and perhaps for its turn. A publish checks for itself.
+    if (!route.carriesMessages()) {
+      requireStillAllowed();
+    }
+    route.handler().accept(this);
+  }
+
+  /** The client of a request for a change. */
+  public Requester requester() {
+    if (requester == null) {
+      throw Problem.clientGone();
+    }
+    return requester;
+  }
+
+  /** Throws the {@link Problem} that refuses the request, if its user has lost the right to it. */
+  public void requireStillAllowed() {
+    if (!admitted.isStillAllowed().getAsBoolean()) {
+      throw new Problem(Problem.Kind.FORBIDDEN, Verdict.NO_LONGER_ALLOWED.explanation());
+    }
   }
 
   private void onLoop(Runnable task) {

@@ -1,13 +1,14 @@
 package dev.keelson.http.network;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Authenticates and authorizes requests. Every request is checked before its body is read, and a
- * read is checked again before each page of messages is sent.
+ * Authenticates and authorizes requests. Every request is checked before its body is read, and
+ * again before it is carried out. A read is checked again before each page of messages is sent.
  */
 public interface HttpAuthorizer {
   /** Lets everyone do everything, under one name. */
@@ -16,8 +17,18 @@ public interface HttpAuthorizer {
   /** The authorizer's answer. */
   sealed interface Decision {}
 
-  /** {@code may} decides on whatever else the request turns out to need. */
-  record Admitted(String user, Predicate<Permission> may) implements Decision {
+  /**
+   * The request may go on.
+   *
+   * @param may decides on whatever else the request turns out to need
+   * @param isStillAllowed whether the same decision would be made now. Any loop may ask.
+   */
+  record Admitted(String user, Predicate<Permission> may, BooleanSupplier isStillAllowed)
+      implements Decision {
+    public Admitted(String user, Predicate<Permission> may) {
+      this(user, may, () -> true);
+    }
+
     public Admitted(String user) {
       this(user, _ -> false);
     }

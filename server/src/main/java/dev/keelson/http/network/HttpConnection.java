@@ -9,6 +9,7 @@ import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.quota.Quotas;
 import dev.keelson.socket.LoopSocket;
 import dev.keelson.socket.Poller;
+import dev.keelson.socket.TcpState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -497,6 +498,11 @@ public final class HttpConnection implements LoopSocket.Handler {
 
   void publishTook(long nanos) {
     pacer.onAnswered(nanos);
+  }
+
+  /** Only for the control loop. */
+  TcpState tcpState() {
+    return TcpState.of(channel);
   }
 
   /** Any loop may ask. */

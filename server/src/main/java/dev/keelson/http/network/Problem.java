@@ -75,7 +75,7 @@ public final class Problem extends RuntimeException {
 
   static Problem cannotSignIn() {
     return unavailable(
-        "This node cannot check a password now: it has yet to join the cluster (see its log), or"
+        "This node cannot check a password now: it has yet to reach the controller (see its log), or"
             + " too many are signing in. Try again, or ask another.");
   }
 

@@ -46,6 +46,10 @@ final class RequestAudit {
     return new Actor(user, address, "http", cluster.self(), ordinary);
   }
 
+  long metadataVersion() {
+    return cluster.metadata().version();
+  }
+
   void denied(String user, Problem problem) {
     answered(user, HttpResponseStatus.FORBIDDEN, problem);
   }

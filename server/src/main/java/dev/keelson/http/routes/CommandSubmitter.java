@@ -3,17 +3,24 @@ package dev.keelson.http.routes;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Unheard;
+import dev.keelson.cluster.metadata.PendingDeletions;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Submits a request's command to the controller, and turns a failure into an HTTP problem. */
 public record CommandSubmitter(Cluster cluster) {
   void submit(Exchange exchange, Command command, Consumer<Verdict> decided) {
     cluster.submit(
         exchange.actor(),
+        exchange.requester(),
         command,
         result -> exchange.attempt(() -> decided.accept(verdictOf(result))));
   }
@@ -27,6 +34,26 @@ public record CommandSubmitter(Cluster cluster) {
           expectDone(verdict, missing);
           exchange.reply(Response.noContent());
         });
+  }
+
+  /** The answer to a deletion that some nodes have not heard of. */
+  record Pending(List<Integer> pendingOn, String detail) {}
+
+  /** Runs {@code done} once no node is {@code awaited}, or else answers 202 and names them. */
+  void onceHeard(
+      Exchange exchange, Function<PendingDeletions, SortedSet<Integer>> awaited, Runnable done) {
+    new Unheard(exchange.loop(), cluster)
+        .await(
+            awaited,
+            nodes ->
+                exchange.attempt(nodes.isEmpty() ? done : () -> replyPending(exchange, nodes)));
+  }
+
+  private static void replyPending(Exchange exchange, SortedSet<Integer> nodes) {
+    var pending =
+        new Pending(
+            nodes.stream().map(Unheard::idOf).distinct().sorted().toList(), Unheard.explain(nodes));
+    exchange.offLoop(() -> Response.json(HttpResponseStatus.ACCEPTED, pending), exchange::reply);
   }
 
   private static Verdict verdictOf(CommandResult result) {
@@ -46,7 +73,10 @@ public record CommandSubmitter(Cluster cluster) {
     switch (verdict) {
       case DONE -> {}
       case NOT_FOUND -> throw missing;
+      case OVERTAKEN -> throw Problem.unavailable(verdict.explanation());
+      case NO_LONGER_ALLOWED -> throw new Problem(Problem.Kind.FORBIDDEN, verdict.explanation());
       case FEATURE_OFF,
+          NODE_IS_UP,
           LEVEL_UNSUPPORTED,
           LEVEL_CANNOT_FALL,
           NODES_DOWN,

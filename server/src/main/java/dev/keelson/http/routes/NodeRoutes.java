@@ -4,6 +4,7 @@ import static org.apache.kafka.common.acl.AclOperation.ALTER;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Unheard;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
@@ -22,7 +23,8 @@ public record NodeRoutes(CommandSubmitter commands, StatusCollector collector) {
         Route.of("GET /v1/nodes", Route.onCluster(DESCRIBE), this::list),
         changing("PUT /v1/nodes/*/drain", Command.DrainNode::new),
         changing("DELETE /v1/nodes/*/drain", Command.ResumeNode::new),
-        changing("DELETE /v1/nodes/*", Command.RemoveNode::new));
+        changing("PUT /v1/nodes/*/dead", Command.DeclareDead::new),
+        Route.of("DELETE /v1/nodes/*", Route.onCluster(ALTER), this::remove));
   }
 
   private void list(Exchange exchange) {
@@ -37,6 +39,28 @@ public record NodeRoutes(CommandSubmitter commands, StatusCollector collector) {
   private void change(Exchange exchange, IntFunction<Command> command) {
     int node = nodeIn(exchange.request());
     commands.carryOut(exchange, command.apply(node), noSuchNode(node));
+  }
+
+  /**
+   * The node is removed in any case. It is given a moment to save that, since later deletions wait
+   * for a node that is switched off before it has.
+   */
+  private void remove(Exchange exchange) {
+    int node = nodeIn(exchange.request());
+    commands.submit(
+        exchange,
+        new Command.RemoveNode(node),
+        verdict -> {
+          CommandSubmitter.expectDone(verdict, noSuchNode(node));
+          new Unheard(exchange.loop(), commands.cluster())
+              .await(
+                  pending -> {
+                    var awaited = pending.formerProcesses(Long.MAX_VALUE);
+                    awaited.retainAll(List.of(node));
+                    return awaited;
+                  },
+                  _ -> exchange.reply(Response.noContent()));
+        });
   }
 
   static int nodeIn(Request request) {

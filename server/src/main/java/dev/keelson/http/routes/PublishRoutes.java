@@ -187,6 +187,7 @@ public final class PublishRoutes {
      * memory.
      */
     private void publish(Packed packed, int saved) {
+      exchange.requireStillAllowed();
       int bytes = packed.batch().remaining();
       if (messages - saved == 1 || producer.isNameless()) {
         // There can be no second round.

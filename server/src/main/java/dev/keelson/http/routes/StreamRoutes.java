@@ -9,6 +9,7 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
@@ -230,8 +231,39 @@ public final class StreamRoutes {
         });
   }
 
+  /** A request that is repeated says whether the deletion is still pending. */
   private void delete(Exchange exchange) {
-    change(exchange, topic -> new Command.DeleteTopics(List.of(topic.id())));
+    String name = exchange.request().name();
+    Metadata metadata = cluster.metadata();
+    if (metadata.topic(name) == null && !metadata.pendingDeletions().of(name).isEmpty()) {
+      exchange.changesNothing();
+      confirmDeletion(exchange, name, Verdict.DONE);
+      return;
+    }
+    topics.find(
+        exchange,
+        topic -> {
+          TopicLookup.refuseInternal(topic);
+          commands.submit(
+              exchange,
+              new Command.DeleteTopics(List.of(topic.id())),
+              verdict -> confirmDeletion(exchange, name, verdict));
+        });
+  }
+
+  private void confirmDeletion(Exchange exchange, String name, Verdict verdict) {
+    Problem missing = TopicLookup.noSuchStream(name);
+    if (verdict != Verdict.NOT_FOUND) {
+      CommandSubmitter.expectDone(verdict, missing);
+    }
+    long version = cluster.metadata().version();
+    commands.onceHeard(
+        exchange,
+        pending -> pending.awaitedFor(name, version),
+        () -> {
+          CommandSubmitter.expectDone(verdict, missing);
+          exchange.reply(Response.noContent());
+        });
   }
 
   private void change(Exchange exchange, Function<Topic, Command> command) {

@@ -16,7 +16,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourceType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +39,11 @@ public final class AutoTopicCreator {
 
   /** Kafka's answer while it is creating a topic. Every client asks again. */
   private static final Errors PENDING = Errors.LEADER_NOT_AVAILABLE;
+
+  /** These say nothing of the next client's request. */
+  private static final Set<Errors> NOT_REPEATED =
+      Set.of(
+          Errors.TOPIC_ALREADY_EXISTS, Errors.NOT_CONTROLLER, Errors.CLUSTER_AUTHORIZATION_FAILED);
 
   private final Loop loop;
   private final Cluster cluster;
@@ -67,8 +76,13 @@ public final class AutoTopicCreator {
       }
     }
     if (!topics.isEmpty()) {
+      boolean onCluster = call.mayOnCluster(AclOperation.CREATE);
       cluster.submit(
           call.actorAt(cluster.self()),
+          call.requester(
+              AclOperation.CREATE,
+              onCluster ? ResourceType.CLUSTER : ResourceType.TOPIC,
+              onCluster ? List.of(Resource.CLUSTER_NAME) : names),
           new Command.CreateTopics(topics),
           result -> conclude(topics, result));
     }
@@ -85,7 +99,7 @@ public final class AutoTopicCreator {
       String name = topics.get(item).name();
       Refusal refusal =
           result instanceof CommandResult.Decided ? TopicRefusals.onItem(result, item) : null;
-      if (refusal == null || refusal.error() == Errors.TOPIC_ALREADY_EXISTS) {
+      if (refusal == null || NOT_REPEATED.contains(refusal.error())) {
         attempts.remove(name);
       } else {
         attempts.put(name, refusal.error());

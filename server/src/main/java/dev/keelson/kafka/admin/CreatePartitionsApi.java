@@ -60,6 +60,7 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
         commands.begin();
         cluster.submit(
             call.actor(),
+            call.requester(),
             new Command.AddPartitions(
                 topic.id(), asked.count(), placedOn(asked), request.validateOnly()),
             result -> {

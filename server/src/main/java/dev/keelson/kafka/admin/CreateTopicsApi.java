@@ -145,6 +145,7 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
     }
     cluster.submit(
         call.actor(),
+        call.requester(),
         new Command.CreateTopics(topics, validateOnly),
         result -> {
           int defaultReplicas = Placer.defaultReplicas(cluster.metadata());

@@ -74,6 +74,7 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
   }
 
   private void trimAll(Call call, DeleteRecordsRequestData request) {
+
     var response = new DeleteRecordsResponseData();
     var parts = new Countdown(() -> call.reply(response));
     for (var topic : request.topics()) {
@@ -89,7 +90,13 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
             call,
             new Routing.Question(AclOperation.DELETE, topic.name(), index, -1),
             leadership ->
-                trim(routing.topic(topic.name()), leadership, partition.offset(), answer, parts),
+                trim(
+                    call,
+                    routing.topic(topic.name()),
+                    leadership,
+                    partition.offset(),
+                    answer,
+                    parts),
             error -> end(answer, error, parts));
       }
     }
@@ -97,13 +104,19 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
   }
 
   private static void trim(
+      Call call,
       @Nullable Topic topic,
       LeaderHandle leadership,
       long asked,
       DeleteRecordsPartitionResult answer,
       Countdown parts) {
     long offset = asked == DeleteRecordsRequest.HIGH_WATERMARK ? leadership.endOffset() : asked;
-    if (topic != null && topic.settings().internal()) {
+    // In this order: what is published after the client has given up lies beyond the offset.
+    if (!call.requester().isWaiting().getAsBoolean()) {
+      end(answer, Errors.REQUEST_TIMED_OUT, parts);
+    } else if (topic != null && !call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name())) {
+      end(answer, Errors.TOPIC_AUTHORIZATION_FAILED, parts);
+    } else if (topic != null && topic.settings().internal()) {
       end(answer, TopicRefusals.INTERNAL_TOPIC.error(), parts);
     } else if (topic != null && topic.settings().compacts() && !topic.settings().deletes()) {
       end(answer, Errors.POLICY_VIOLATION, parts);

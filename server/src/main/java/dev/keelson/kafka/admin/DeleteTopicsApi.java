@@ -2,6 +2,7 @@ package dev.keelson.kafka.admin;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
@@ -12,6 +13,7 @@ import dev.keelson.record.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -21,10 +23,13 @@ import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes topics, by name or by ID. */
 public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
+  private record Deletion(String name, DeletableTopicResult answer) {}
+
   private final Cluster cluster;
   private final Routing routing;
   private final MetadataWaiters metadataWaiters;
@@ -63,6 +68,7 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
     var response = new DeleteTopicsResponseData();
     List<UUID> doomed = new ArrayList<>();
     List<DeletableTopicResult> answers = new ArrayList<>();
+    List<Deletion> deletions = new ArrayList<>();
     for (TopicKey one : asked) {
       var answer = new DeletableTopicResult().setName(one.name()).setTopicId(one.id());
       response.responses().add(answer);
@@ -77,20 +83,50 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
         doomed.add(topic.id());
         answers.add(answer);
       }
+      // A request that is repeated finds no topic, and must not pass for a deletion that is done.
+      if (refusal == null
+          || (topic == null && call.may(AclOperation.DELETE, ResourceType.TOPIC, name))) {
+        deletions.add(new Deletion(name, answer));
+      }
     }
     if (doomed.isEmpty()) {
-      call.reply(response);
+      replyOnceHeard(call, response, deletions);
       return;
     }
     cluster.submit(
         call.actor(),
+        call.requester(),
         new Command.DeleteTopics(doomed),
         result -> {
           for (int item = 0; item < answers.size(); item++) {
             fill(answers.get(item), TopicRefusals.onItem(result, item));
           }
-          call.reply(response);
+          replyOnceHeard(call, response, deletions);
         });
+  }
+
+  private void replyOnceHeard(
+      Call call, DeleteTopicsResponseData response, List<Deletion> deletions) {
+    long version = cluster.metadata().version();
+    List<Deletion> gone =
+        deletions.stream().filter(each -> cluster.metadata().topic(each.name()) == null).toList();
+    new Unheard(call.loop(), cluster)
+        .await(
+            pending -> {
+              var nodes = new TreeSet<Integer>();
+              gone.forEach(each -> nodes.addAll(pending.awaitedFor(each.name(), version)));
+              return nodes;
+            },
+            _ -> {
+              for (Deletion each : gone) {
+                var nodes = cluster.metadata().pendingDeletions().awaitedFor(each.name(), version);
+                if (!nodes.isEmpty()) {
+                  fill(
+                      each.answer(), new Refusal(Errors.REQUEST_TIMED_OUT, Unheard.explain(nodes)));
+                }
+              }
+              call.reply(response);
+            });
   }
 
   private static void fill(DeletableTopicResult answer, @Nullable Refusal refusal) {

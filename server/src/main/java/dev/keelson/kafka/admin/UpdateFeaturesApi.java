@@ -98,6 +98,7 @@ public final class UpdateFeaturesApi implements Api<UpdateFeaturesRequestData> {
     call.holdLaterRequests();
     cluster.submit(
         call.actor(),
+        call.requester(),
         new Command.SetFeatureLevel(wanted),
         result -> {
           Refusal refusal = TopicRefusals.onItem(result, 0);

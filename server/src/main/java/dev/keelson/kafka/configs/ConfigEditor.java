@@ -88,6 +88,7 @@ public final class ConfigEditor {
       commands.begin();
       cluster.submit(
           call.actor(),
+          call.requester(),
           new Command.AlterSettings(topic.id(), changes.edits()),
           result -> {
             refuseIf(TopicRefusals.onItem(result, 0), target);

@@ -4,6 +4,7 @@ import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.kafka.network.Call;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.acl.AclOperation;
@@ -76,7 +77,8 @@ record CoordinatorRelay(Groups groups) {
     GroupReply<R> reply = GroupReply.to(done, failure);
     if (call.may(operation, ResourceType.GROUP, group)) {
       var caller = new Caller(call.clientId(), "/" + call.client().host(), call.client().user());
-      groups.call(group, caller, request, version, reply);
+      var requester = call.requester(operation, ResourceType.GROUP, List.of(group));
+      groups.call(group, caller, requester, request, version, reply);
     } else {
       reply.refuse(Errors.GROUP_AUTHORIZATION_FAILED);
     }

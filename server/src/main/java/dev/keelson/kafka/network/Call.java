@@ -1,10 +1,13 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Requester;
 import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -45,6 +48,10 @@ public final class Call extends Pipeline.Entry {
   private long startWeightBytes;
   private int throttleMillis;
 
+  // When a request on the control loop started, and this node's metadata version just then.
+  private long startedNanos;
+  private long startedAtVersion;
+
   /** Null unless the request changes something. */
   private @Nullable Audit audit;
 
@@ -58,9 +65,12 @@ public final class Call extends Pipeline.Entry {
     void answered(ApiMessage response, boolean isRecorded);
   }
 
+  private record Right(AclOperation operation, ResourceType type, String name) {}
+
   private static final class Audit {
     final Actor actor;
     final Auditor auditor;
+    final List<Right> usedRights = new ArrayList<>();
     boolean isRecorded;
 
     Audit(Actor actor, Auditor auditor) {
@@ -138,6 +148,11 @@ public final class Call extends Pipeline.Entry {
     throttleMillis = millis;
   }
 
+  void startsAt(long metadataVersion) {
+    startedNanos = loop.nanos();
+    startedAtVersion = metadataVersion;
+  }
+
   /** The loop that the call belongs to. */
   public Loop loop() {
     return loop;
@@ -158,7 +173,36 @@ public final class Call extends Pipeline.Entry {
 
   /** The one place where requests are authorized. */
   public boolean may(AclOperation operation, ResourceType type, String name) {
-    return connection.shared.dispatcher.authorizer().allows(client(), operation, type, name);
+    boolean allowed =
+        connection.shared.dispatcher.authorizer().allows(client(), operation, type, name);
+    if (allowed && audit != null) {
+      audit.usedRights.add(new Right(operation, type, name));
+    }
+    return allowed;
+  }
+
+  /** The client of a request for a change. It is allowed while it has each right that was used. */
+  public Requester requester() {
+    return requester(Objects.requireNonNull(audit, "this API is not audited").usedRights);
+  }
+
+  /** The client of a request on the control loop that needs this right on each of the names. */
+  public Requester requester(AclOperation operation, ResourceType type, List<String> names) {
+    return requester(names.stream().map(name -> new Right(operation, type, name)).toList());
+  }
+
+  private Requester requester(List<Right> rights) {
+    KafkaAuthorizer authorizer = connection.shared.dispatcher.authorizer();
+    return client()
+        .requester(
+            loop,
+            startedAtVersion,
+            startedNanos,
+            client ->
+                rights.stream()
+                    .allMatch(
+                        right ->
+                            authorizer.allows(client, right.operation, right.type, right.name)));
   }
 
   /** The client, as the controller and the audit log know it. {@code node} is this node. */

@@ -1,10 +1,15 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Requester;
+import dev.keelson.loop.Loop;
+import dev.keelson.socket.TcpState;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the APIs know of the client at the other end of one connection. Any loop may ask. */
@@ -18,6 +23,12 @@ public final class ClientContext {
   private volatile String user = ANONYMOUS;
   private volatile boolean java;
   private @Nullable Runnable onClose;
+
+  /** A request may be held for minutes, and must not keep a closed connection in memory. */
+  private final AtomicReference<@Nullable ClientContext> whileOpen = new AtomicReference<>(this);
+
+  /** It belongs to the control loop, and is drawn when it is first needed. */
+  private long requesterId;
 
   public ClientContext(Channel channel) {
     this.channel = channel;
@@ -48,6 +59,23 @@ public final class ClientContext {
     return new Actor(user.equals(ANONYMOUS) ? "ANONYMOUS" : user, host(), "kafka", node, ordinary);
   }
 
+  /** See {@link Call#requester}. Only for the control loop. */
+  Requester requester(
+      Loop control, long version, long startedNanos, Predicate<ClientContext> isAllowed) {
+    if (requesterId == 0) {
+      requesterId = control.random().nextLong(1, Long.MAX_VALUE);
+    }
+    long arrivedNanos =
+        Math.min(startedNanos, control.nanos() - TcpState.of(channel).silentNanos());
+    var open = whileOpen;
+    return new Requester(
+        requesterId,
+        version,
+        arrivedNanos,
+        () -> open.get() instanceof ClientContext client && TcpState.of(client.channel).isOpen(),
+        () -> open.get() instanceof ClientContext client && isAllowed.test(client));
+  }
+
   /** What an API remembers of this connection, made on first use. */
   public <T> T state(AttributeKey<T> key, Function<ClientContext, T> initial) {
     T state = channel.attr(key).get();
@@ -64,6 +92,7 @@ public final class ClientContext {
   }
 
   void closed() {
+    whileOpen.set(null);
     Runnable task = onClose;
     onClose = null;
     if (task != null) {

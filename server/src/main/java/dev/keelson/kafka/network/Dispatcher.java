@@ -59,6 +59,7 @@ public final class Dispatcher {
   private final @Nullable ApiKeys[] keysById = new ApiKeys[Byte.MAX_VALUE + 1];
 
   private final FieldLimits fieldLimits;
+  private final Cluster cluster;
 
   /** It belongs to the control loop, where all requests but Produce and Fetch start. */
   private final HeavyRequests heavyRequests;
@@ -67,6 +68,7 @@ public final class Dispatcher {
   private final AtomicLong failures = new AtomicLong();
 
   public Dispatcher(Loop control, Cluster cluster) {
+    this.cluster = cluster;
     fieldLimits = new FieldLimits(cluster, this::authorizer);
     heavyRequests = new HeavyRequests(control);
   }
@@ -138,6 +140,7 @@ public final class Dispatcher {
     } else if (!heavyRequests.mayStart(client.user(), frame.remaining(), call.connection())) {
       return false;
     }
+    call.startsAt(cluster.metadata().version());
     try {
       return served.start(call, in);
     } finally {

@@ -91,6 +91,7 @@ public record AlterReassignmentsApi(Cluster cluster, MetadataWaiters metadataWai
     }
     cluster.submit(
         call.actor(),
+        call.requester(),
         new Command.Reassign(wanted),
         result -> {
           for (int item = 0; item < answers.size(); item++) {

@@ -83,7 +83,9 @@ public final class TopicRefusals {
           case FEATURE_OFF, INVALID_SETTINGS -> Errors.INVALID_CONFIG;
           case INVALID_ASSIGNMENT -> Errors.INVALID_REPLICA_ASSIGNMENT;
           case NOT_MOVING -> Errors.NO_REASSIGNMENT_IN_PROGRESS;
-          case NOT_DRAINED -> Errors.INVALID_REQUEST;
+          case NOT_DRAINED, NODE_IS_UP -> Errors.INVALID_REQUEST;
+          case OVERTAKEN -> Errors.NOT_CONTROLLER;
+          case NO_LONGER_ALLOWED -> Errors.CLUSTER_AUTHORIZATION_FAILED;
           case TOO_LARGE, BEING_DELETED, NO_CAPACITY -> Errors.POLICY_VIOLATION;
         };
     return error == Errors.NONE ? null : new Refusal(error, verdict.explanation());

@@ -4,8 +4,12 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.kafka.network.Call;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
@@ -19,12 +23,15 @@ final class AccountCommands {
   private record Edit(Command command, Consumer<ApiError> onFailure) {}
 
   private final Cluster cluster;
+  private final Call call;
   private final Actor actor;
+  private final List<Consumer<ApiError>> revocations = new ArrayList<>();
   private final ArrayDeque<Edit> unsent = new ArrayDeque<>();
   private int inFlight;
 
-  AccountCommands(Cluster cluster, Actor actor) {
-    this.actor = actor;
+  AccountCommands(Cluster cluster, Call call) {
+    this.call = call;
+    this.actor = call.actor();
     this.cluster = cluster;
   }
 
@@ -32,7 +39,55 @@ final class AccountCommands {
     unsent.add(new Edit(command, onFailure));
   }
 
-  void run(Runnable whenAllDecided) {
+  /**
+   * Marks an answer that says that something is no longer allowed. It becomes an error unless every
+   * node has saved the passwords and rules as they are after the commands.
+   */
+  void confirmRevocation(Consumer<ApiError> onFailure) {
+    revocations.add(onFailure);
+  }
+
+  /**
+   * Waits until this node knows all the users and rules that the controller knew when this was
+   * called. What is to be revoked could otherwise be overlooked.
+   */
+  void catchUp(Runnable then, Consumer<ApiError> onFailure) {
+    cluster.submit(
+        Actor.KEELSON,
+        call.requester(),
+        new Command.DeleteTopics(List.of()),
+        result -> {
+          if (result instanceof CommandResult.Decided) {
+            then.run();
+          } else {
+            onFailure.accept(NO_CONTROLLER);
+          }
+        });
+  }
+
+  void run(Runnable done) {
+    submitRest(() -> confirmRevocations(done));
+  }
+
+  private void confirmRevocations(Runnable done) {
+    if (revocations.isEmpty()) {
+      done.run();
+      return;
+    }
+    long version = cluster.metadata().version();
+    new Unheard(call.loop(), cluster)
+        .await(
+            pending -> pending.awaitedForAccounts(version),
+            nodes -> {
+              if (!nodes.isEmpty()) {
+                var error = new ApiError(Errors.REQUEST_TIMED_OUT, Unheard.explain(nodes));
+                revocations.forEach(revocation -> revocation.accept(error));
+              }
+              done.run();
+            });
+  }
+
+  private void submitRest(Runnable whenAllDecided) {
     if (unsent.isEmpty() && inFlight == 0) {
       whenAllDecided.run();
     }
@@ -41,11 +96,12 @@ final class AccountCommands {
       inFlight++;
       cluster.submit(
           actor,
+          call.requester(),
           edit.command(),
           result -> {
             inFlight--;
             conclude(edit, result);
-            run(whenAllDecided);
+            submitRest(whenAllDecided);
           });
     }
   }
@@ -55,8 +111,13 @@ final class AccountCommands {
       case CommandResult.Decided decided -> {
         // What was to be deleted is gone either way.
         if (decided.verdict() != Verdict.DONE && decided.verdict() != Verdict.NOT_FOUND) {
-          edit.onFailure()
-              .accept(new ApiError(Errors.POLICY_VIOLATION, decided.verdict().explanation()));
+          Errors error =
+              switch (decided.verdict()) {
+                case OVERTAKEN -> Errors.NOT_CONTROLLER;
+                case NO_LONGER_ALLOWED -> Errors.CLUSTER_AUTHORIZATION_FAILED;
+                default -> Errors.POLICY_VIOLATION;
+              };
+          edit.onFailure().accept(new ApiError(error, decided.verdict().explanation()));
         }
       }
       case CommandResult.Unavailable(), CommandResult.Unknown() -> {

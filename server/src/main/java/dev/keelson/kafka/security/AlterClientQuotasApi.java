@@ -35,7 +35,7 @@ public record AlterClientQuotasApi(Cluster cluster) implements Api<AlterClientQu
   @Override
   public void handle(Call call, AlterClientQuotasRequestData request) {
     var response = new AlterClientQuotasResponseData();
-    var commands = new AccountCommands(cluster, call.actor());
+    var commands = new AccountCommands(cluster, call);
     boolean allowed = call.mayOnCluster(AclOperation.ALTER_CONFIGS);
     for (EntryData entry : request.entries()) {
       var result = new AlterClientQuotasResponseData.EntryData().setErrorMessage(null);

@@ -7,6 +7,7 @@ import dev.keelson.security.StoredAccounts;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreateAclsRequestData.AclCreation;
 import org.apache.kafka.common.message.CreateAclsResponseData;
@@ -29,12 +30,16 @@ record CreateAclsApi(Cluster cluster) implements Api<CreateAclsRequestData> {
   public void handle(Call call, CreateAclsRequestData request) {
     boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var response = new CreateAclsResponseData();
-    var commands = new AccountCommands(cluster, call.actor());
+    var commands = new AccountCommands(cluster, call);
     for (AclCreation creation : request.creations()) {
       var result = new AclCreationResult();
       response.results().add(result);
       Consumer<ApiError> refuse =
-          error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+          error -> {
+            if (result.errorCode() == Errors.NONE.code()) {
+              result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+            }
+          };
       if (allowed) {
         plan(creation, commands, refuse);
       } else {
@@ -57,6 +62,9 @@ record CreateAclsApi(Cluster cluster) implements Api<CreateAclsRequestData> {
     String fault = StoredAccounts.fault(rule);
     if (fault == null) {
       commands.add(StoredAccounts.put(rule), refuse);
+      if (rule.entry().permissionType() == AclPermissionType.DENY) {
+        commands.confirmRevocation(refuse);
+      }
     } else {
       refuse.accept(new ApiError(Errors.INVALID_REQUEST, fault));
     }

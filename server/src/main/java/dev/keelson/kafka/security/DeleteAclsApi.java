@@ -5,6 +5,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.StoredAccounts;
+import java.util.List;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -19,7 +20,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DeleteAclsResponse;
 import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
 
@@ -32,26 +32,53 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
 
   @Override
   public void handle(Call call, DeleteAclsRequestData request) {
-    boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
+    call.holdLaterRequests();
+    var commands = new AccountCommands(cluster, call);
+    if (call.mayOnCluster(AclOperation.ALTER)) {
+      // A filter that cannot be parsed throws, which only this method may do.
+      List<AclBindingFilter> filters =
+          request.filters().stream().map(DeleteAclsApi::parse).toList();
+      commands.catchUp(
+          () -> delete(call, filters, commands), error -> refuse(call, request, error));
+    } else {
+      refuse(call, request, new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED));
+    }
+  }
+
+  private void delete(Call call, List<AclBindingFilter> filters, AccountCommands commands) {
     var response = new DeleteAclsResponseData();
-    var commands = new AccountCommands(cluster, call.actor());
-    for (DeleteAclsFilter filter : request.filters()) {
+    for (AclBindingFilter filter : filters) {
       var result = new DeleteAclsFilterResult();
       response.filterResults().add(result);
-      if (!allowed) {
-        result.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
-        continue;
-      }
-      for (AclBinding rule : accounts.rules(parse(filter))) {
+      for (AclBinding rule : accounts.rules(filter)) {
         var match = DeleteAclsResponse.matchingAcl(rule, ApiError.NONE);
         result.matchingAcls().add(match);
         commands.add(
             StoredAccounts.delete(rule),
             error -> match.setErrorCode(error.error().code()).setErrorMessage(error.message()));
       }
+      // Also with no match, which is what a request that is repeated finds.
+      commands.confirmRevocation(
+          error -> {
+            if (result.matchingAcls().stream()
+                .allMatch(match -> match.errorCode() == Errors.NONE.code())) {
+              refuse(result, error);
+            }
+          });
     }
-    call.holdLaterRequests();
     commands.run(() -> call.reply(response));
+  }
+
+  private static void refuse(Call call, DeleteAclsRequestData request, ApiError error) {
+    var response = new DeleteAclsResponseData();
+    request
+        .filters()
+        .forEach(_ -> response.filterResults().add(refuse(new DeleteAclsFilterResult(), error)));
+    call.reply(response);
+  }
+
+  private static DeleteAclsFilterResult refuse(DeleteAclsFilterResult result, ApiError error) {
+    return result.setErrorCode(error.error().code()).setErrorMessage(error.message());
   }
 
   private static AclBindingFilter parse(DeleteAclsFilter filter) {

@@ -43,18 +43,26 @@ public record SaslAuthorizer(Accounts accounts) implements KafkaAuthorizer {
     return switch (session.stage()) {
       case SaslSession.AwaitingHandshake() ->
           isWithinSignInLimits(session, frameBytes)
-              && accounts.areKnown()
+              && accounts.areConfirmed()
               && (api == ApiKeys.API_VERSIONS || api == ApiKeys.SASL_HANDSHAKE);
       case SaslSession.Authenticating _ ->
           isWithinSignInLimits(session, frameBytes) && api == ApiKeys.SASL_AUTHENTICATE;
-      case SaslSession.SignedIn(var identity) -> accounts.isCurrent(identity);
+      case SaslSession.SignedIn _ -> isSignedIn(session);
     };
   }
 
   @Override
   public boolean allows(
       ClientContext client, AclOperation operation, ResourceType type, String name) {
-    return accounts.allows(client.user(), operation, type, name);
+    return isSignedIn(SaslSession.of(client))
+        && accounts.allows(client.user(), operation, type, name);
+  }
+
+  /** A sign-in can lapse while a request waits. */
+  private boolean isSignedIn(SaslSession session) {
+    return session.stage() instanceof SaslSession.SignedIn(var identity)
+        && accounts.isCurrent(identity)
+        && accounts.areConfirmed();
   }
 
   @Override

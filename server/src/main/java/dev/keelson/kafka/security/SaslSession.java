@@ -18,7 +18,7 @@ final class SaslSession {
   static final AttributeKey<SaslSession> KEY = AttributeKey.valueOf(SaslSession.class, "session");
 
   private final Runnable onSignIn;
-  private Stage stage = new AwaitingHandshake();
+  private volatile Stage stage = new AwaitingHandshake();
   private int admissionChecks;
 
   SaslSession(Runnable onSignIn) {

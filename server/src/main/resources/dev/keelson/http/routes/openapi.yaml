@@ -174,8 +174,22 @@ paths:
     delete:
       operationId: deleteStream
       summary: Delete a stream and its messages
+      description: >-
+        It is done, and the name can be used again, once every node that held the stream or holds
+        consumer groups has saved the deletion. Ask again to see whether it is still pending.
       x-needs: DELETE on the stream
-      responses: *done
+      responses:
+        "202":
+          description: The deletion is made but pending. These nodes may still serve the stream.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  pendingOn: {type: array, items: {type: integer}}
+                  detail: {type: string}
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Problem"}
 
   /v1/streams/{name}/partitions:
     parameters:
@@ -526,6 +540,18 @@ paths:
     delete:
       operationId: resumeNode
       summary: Undo a drain
+      x-needs: ALTER on the cluster
+      responses: *done
+
+  /v1/nodes/{id}/dead:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    put:
+      operationId: declareNodeDead
+      summary: Say that a node will not run again from its data folder
+      description: >-
+        Deletions and revocations stop waiting for it. If a process that was replaced under this id
+        is awaited, this is said of that process. It needs feature level 3.
       x-needs: ALTER on the cluster
       responses: *done
 

@@ -123,7 +123,8 @@ export class StreamSettings {
 
   #delete(stream) {
     confirmDeletion(stream.name, `Its ${count(stream.partitions.length, 'partition')} and all messages (${sizeOf(stream)}) are deleted, for good.`, async () => {
-      await call('DELETE', this.#path);
+      const { pendingOn, detail } = await call('DELETE', this.#path);
+      if (pendingOn) throw new Error(detail);
       location.hash = link(['streams']);
     });
   }

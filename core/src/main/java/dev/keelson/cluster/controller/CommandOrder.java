@@ -1,0 +1,113 @@
+package dev.keelson.cluster.controller;
+
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.controller.ControllerRequest.Basis;
+import dev.keelson.cluster.metadata.AccountKeys;
+import dev.keelson.cluster.metadata.Change.Footprint;
+import dev.keelson.cluster.metadata.Change.Receipt;
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Topic;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a command from being carried out over a later one, or for a user whose rights have changed.
+ * Each receipt names its command's targets, so any controller can tell what has been changed since
+ * a version. To compare values would not do, since they can be back as they were.
+ */
+record CommandOrder(MetadataDelta delta) {
+  /** A receipt is small, so that of a command with more targets says that it may have any. */
+  private static final int MAX_RECORDED_TARGETS = 500;
+
+  /** Call this before the command is carried out. */
+  List<Integer> targetsOf(Command command) {
+    return namesIn(command).map(CommandOrder::hash).distinct().toList();
+  }
+
+  static @Nullable Footprint footprint(@Nullable Basis basis, List<Integer> targets) {
+    return targets.size() > MAX_RECORDED_TARGETS
+        ? null
+        : new Footprint(basis == null ? 0 : basis.requester(), targets);
+  }
+
+  /** Null if nothing on which the command rests has changed since its basis. */
+  ControllerReply.@Nullable Stale objection(Actor actor, Basis basis, List<Integer> targets) {
+    Metadata committed = delta.committed();
+    long recoveredAt =
+        Objects.requireNonNull(committed.placement(Cluster.CONTROLLER_PARTITION))
+            .recovery()
+            .version();
+    boolean anyMayHaveChanged = committed.receiptsForgottenUpTo() > basis.version();
+    Set<Integer> changed = new HashSet<>();
+    for (Receipt receipt : delta.receiptsAfter(basis.version())) {
+      Footprint footprint = receipt.footprint();
+      if (footprint == null) {
+        anyMayHaveChanged = true;
+      } else if (footprint.requester() != basis.requester()) {
+        changed.addAll(footprint.targets());
+      }
+    }
+    boolean overtaken =
+        anyMayHaveChanged ? !targets.isEmpty() : targets.stream().anyMatch(changed::contains);
+    boolean rightsMayDiffer =
+        anyMayHaveChanged
+            || recoveredAt > basis.version()
+            || changed.contains(hash(account(actor.user())))
+            || changed.contains(hash(account(AccountKeys.EVERYONE)));
+    return overtaken || rightsMayDiffer
+        ? new ControllerReply.Stale(delta.versionSoFar(), overtaken)
+        : null;
+  }
+
+  /** A stream goes by its name, so that a command for one also conflicts with its namesake's. */
+  private Stream<String> namesIn(Command command) {
+    return switch (command) {
+      case Command.CreateTopics(var topics, boolean validateOnly) ->
+          topics.stream()
+              .map(Command.NewTopic::name)
+              .filter(name -> !validateOnly && delta.topic(name) == null);
+      case Command.DeleteTopics(var ids) -> ids.stream().flatMap(id -> nameOf(delta.topic(id)));
+      case Command.AddPartitions add ->
+          nameOf(add.validateOnly() ? null : delta.topic(add.topic()));
+      case Command.AlterSettings alter -> nameOf(delta.topic(alter.topic()));
+      case Command.Unpin(var id) -> nameOf(delta.topic(id));
+      case Command.Reassign(var moves) ->
+          moves.stream().flatMap(move -> nameOf(delta.committed().topicOf(move.partitionId())));
+      case Command.DrainNode(int node) -> Stream.of("node/" + node);
+      case Command.ResumeNode(int node) -> Stream.of("node/" + node);
+      case Command.RemoveNode(int node) -> Stream.of("node/" + node);
+      case Command.DeclareDead(int node) -> Stream.of("node/" + node);
+      case Command.PutValue put -> Stream.of(valueAt(put.key()));
+      case Command.DeleteValue(String key) -> Stream.of(valueAt(key));
+      case Command.AlterQuotas alter -> Stream.of("quotas/" + alter.user());
+      case Command.SetFeatureLevel _ -> Stream.of("level/");
+      // A recovery's orders name the placements for which they were planned.
+      case Command.Recover _, Command.Report _ -> Stream.empty();
+    };
+  }
+
+  private static Stream<String> nameOf(@Nullable Topic topic) {
+    return Stream.ofNullable(topic).map(Topic::name);
+  }
+
+  private static String valueAt(String key) {
+    String user = AccountKeys.userOf(key);
+    return user == null ? "value/" + key : account(user);
+  }
+
+  private static String account(String user) {
+    return "account/" + user;
+  }
+
+  private static int hash(String name) {
+    return (int) Hash.of(name);
+  }
+}

@@ -1,0 +1,210 @@
+package dev.keelson.cluster.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Change.PendingDeletion;
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.PendingDeletions;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.schema.Feature;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Gatherers;
+
+/** Decides which nodes a deletion waits for: see {@link PendingDeletions}. It serves one delta. */
+final class DeletionRules {
+  /** A report rewrites each record that names its node, so the records are kept short. */
+  private static final int NODES_PER_RECORD = 8;
+
+  /** The prefix of the values that hold the operator's word that a member is dead. */
+  private static final String DEAD = "dead/";
+
+  private final MetadataDelta delta;
+  private final IntPredicate isUp;
+  private final List<PendingDeletion> added = new ArrayList<>();
+  private final List<Integer> retired = new ArrayList<>();
+  private final List<Integer> released = new ArrayList<>();
+  private boolean accountsAreAwaited;
+
+  DeletionRules(MetadataDelta delta, IntPredicate isUp) {
+    this.delta = delta;
+    this.isUp = isUp;
+  }
+
+  /** A stream's replicas serve its messages, and the groups' replicas its offsets. */
+  void delete(Topic topic) {
+    var nodes = formerProcesses();
+    addHolders(topic, nodes);
+    Topic groups = delta.topic(Topic.GROUPS);
+    if (groups != null) {
+      addHolders(groups, nodes);
+    }
+    delta.add(new Change.TopicDeleted(topic.id()));
+    await(Hash.of(topic.name()), nodes);
+  }
+
+  /**
+   * A node that is down when its replica is moved away may still take itself for the leader, so a
+   * later deletion of the stream waits for it too.
+   */
+  void settled(Placement moved) {
+    Topic topic = delta.committed().topicOf(moved.partitionId());
+    if (topic == null || topic.settings().internal()) {
+      return;
+    }
+    var known = pending().awaitedFor(topic.name(), delta.version());
+    var nodes = new TreeSet<Integer>();
+    moved.leaving().stream()
+        .map(ReplicaSlot::node)
+        .filter(node -> !isUp.test(node) && !known.contains(node))
+        .forEach(nodes::add);
+    await(Hash.of(topic.name()), nodes);
+  }
+
+  /** Any node lets users in. */
+  void accountChanged() {
+    if (!accountsAreAwaited) {
+      accountsAreAwaited = true;
+      var nodes = formerProcesses();
+      delta.nodes().forEach(node -> nodes.add(node.id()));
+      await(PendingDeletions.ACCOUNTS, nodes);
+    }
+  }
+
+  /** A removed node that has not heard of its removal goes on as before. */
+  void remove(Node node) {
+    boolean isDead = isDeclaredDead(node.id());
+    forgetDeath(node.id());
+    delta.add(new Change.NodePut(node.withState(Node.State.REMOVED)));
+    if (!isDead) {
+      retire(node.id(), node.id());
+    }
+  }
+
+  /**
+   * A process that is replaced at another address may only be cut off. One whose address has been
+   * taken over has ended.
+   */
+  void registered(Node known, Node node) {
+    boolean mayStillRun =
+        known.incarnation() != node.incarnation()
+            && !known.peer().equals(node.peer())
+            && !delta.hasValue(DEAD + node.id())
+            && (known.state() != Node.State.REMOVED || formerProcesses().contains(node.id()));
+    if (mayStillRun) {
+      retire(node.id(), PendingDeletions.predecessorOf(node.id()));
+    }
+    forgetDeath(node.id());
+  }
+
+  void checkpointed(ControllerRequest.Checkpointed report) {
+    Node node = delta.node(report.node());
+    Integer incarnation = report.incarnation();
+    if ((node != null && incarnation != null && incarnation != node.incarnation())
+        || !pending().awaits(report.node(), report.version())) {
+      return;
+    }
+    // A node that has saved its own removal serves nobody, and will hear of nothing more.
+    boolean hasLeft =
+        node != null
+            && node.state() == Node.State.REMOVED
+            && pending().formerProcesses(report.version()).contains(node.id());
+    release(report.node(), hasLeft ? delta.version() : report.version());
+  }
+
+  /** The word is taken for the processes that were replaced under this id, if any are awaited. */
+  Verdict declareDead(int id) {
+    int predecessor = PendingDeletions.predecessorOf(id);
+    Node node = delta.node(id);
+    if (pending().awaits(predecessor, delta.version())) {
+      release(predecessor, delta.version());
+    } else if (node == null && !pending().awaits(id, delta.version())) {
+      return Verdict.NOT_FOUND;
+    } else if (node == null || node.state() == Node.State.REMOVED) {
+      release(id, delta.version());
+    } else if (isUp.test(id)) {
+      return Verdict.NODE_IS_UP;
+    } else {
+      release(id, delta.version());
+      delta.add(new Change.ValuePut(DEAD + id, ByteBuffer.allocate(0)));
+    }
+    return Verdict.DONE;
+  }
+
+  /**
+   * Has all that waits for a node, and every later deletion, wait for its former process. Only the
+   * operator's word may end that wait, and a lower feature level has no command for it.
+   */
+  private void retire(int node, int formerProcess) {
+    if (delta.committed().isOn(Feature.SAFEGUARDS)) {
+      var waiting = new ArrayList<>(pending().waitingFor(node));
+      added.stream().filter(deletion -> deletion.nodes().contains(node)).forEach(waiting::add);
+      var only = List.of(formerProcess);
+      waiting.stream()
+          .map(deletion -> new PendingDeletion(deletion.nameHash(), deletion.version(), only, 1))
+          .distinct()
+          .forEach(this::add);
+      add(new PendingDeletion(PendingDeletions.FORMER_PROCESSES, delta.version(), only, 1));
+      retired.add(formerProcess);
+    }
+  }
+
+  private void release(int node, long version) {
+    // What is added later in this delta must not wait for a process that will never report again.
+    if (version == delta.version()) {
+      released.add(node);
+    }
+    delta.add(new Change.Checkpointed(node, version));
+  }
+
+  private TreeSet<Integer> formerProcesses() {
+    var found = new TreeSet<>(pending().formerProcesses(delta.version()));
+    found.removeAll(released);
+    found.addAll(retired);
+    return found;
+  }
+
+  private void addHolders(Topic topic, Collection<Integer> nodes) {
+    for (long partitionId : topic.partitionIds()) {
+      requireNonNull(delta.placement(partitionId))
+          .allSlots()
+          .forEach(slot -> nodes.add(slot.node()));
+    }
+  }
+
+  private void await(long nameHash, Collection<Integer> nodes) {
+    nodes.stream()
+        .filter(node -> !isDeclaredDead(node))
+        .gather(Gatherers.windowFixed(NODES_PER_RECORD))
+        .forEach(some -> add(new PendingDeletion(nameHash, delta.version(), some, 1)));
+  }
+
+  private void add(PendingDeletion deletion) {
+    added.add(deletion);
+    delta.add(deletion);
+  }
+
+  private boolean isDeclaredDead(int node) {
+    return delta.hasValue(DEAD + node) && !isUp.test(node);
+  }
+
+  private void forgetDeath(int node) {
+    if (delta.hasValue(DEAD + node)) {
+      delta.add(new Change.ValueDeleted(DEAD + node));
+    }
+  }
+
+  private PendingDeletions pending() {
+    return delta.committed().pendingDeletions();
+  }
+}

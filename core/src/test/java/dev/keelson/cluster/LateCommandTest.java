@@ -1,0 +1,220 @@
+package dev.keelson.cluster;
+
+import static dev.keelson.cluster.Stories.DONE;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.metadata.Quota;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.schema.Release;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command waits on a node that is cut off, while the operator goes on through another. */
+class LateCommandTest {
+  private static final CommandResult OVERTAKEN =
+      new CommandResult.Decided(List.of(Verdict.OVERTAKEN));
+
+  private static final BooleanSupplier YES = () -> true;
+
+  enum Kind {
+    CREATION,
+    DELETION,
+    SETTINGS,
+    PARTITIONS,
+    MOVE,
+    UNPINNING,
+    DRAIN,
+    RULE,
+    PASSWORD,
+    QUOTA,
+    LEVEL
+  }
+
+  /** A command, and one that the operator makes after giving it up. */
+  private record Pair(Command late, Command later) {}
+
+  private Simulation cluster = Simulation.ofNodes(4).withStream("scans");
+  private long clients;
+
+  private Topic scans() {
+    return requireNonNull(cluster.node(1).metadata().topic("scans"));
+  }
+
+  private Command retention(long millis) {
+    return new Command.AlterSettings(scans().id(), millis, null, null);
+  }
+
+  private Command move(Integer... nodes) {
+    return new Command.Reassign(
+        List.of(new Command.Reassignment(scans().partitionId(0), List.of(nodes))));
+  }
+
+  private static Command put(String key) {
+    return new Command.PutValue(key, ByteBuffer.allocate(1), false);
+  }
+
+  private Pair pair(Kind kind) {
+    return switch (kind) {
+      case CREATION ->
+          new Pair(Stories.createTopic("scans"), new Command.DeleteTopics(List.of(scans().id())));
+      case DELETION -> new Pair(new Command.DeleteTopics(List.of(scans().id())), retention(-1));
+      case SETTINGS -> new Pair(retention(1_000), retention(-1));
+      case PARTITIONS ->
+          new Pair(
+              new Command.AddPartitions(scans().id(), 9),
+              new Command.AddPartitions(scans().id(), 2));
+      case MOVE -> new Pair(move(1), move(1, 2, 3));
+      case UNPINNING -> new Pair(new Command.Unpin(scans().id()), move(1, 2, 3));
+      case DRAIN -> new Pair(new Command.DrainNode(2), new Command.ResumeNode(2));
+      case RULE -> new Pair(put("a/eve/2/3/3/3/scans"), new Command.DeleteValue("u/eve/1"));
+      case PASSWORD -> new Pair(put("u/eve/1"), put("u/eve/1"));
+      case QUOTA ->
+          new Pair(
+              new Command.AlterQuotas("eve", Map.of(Quota.values()[0], 5_000d), List.of()),
+              new Command.AlterQuotas("eve", Map.of(), List.of(Quota.values())));
+      case LEVEL -> new Pair(new Command.SetFeatureLevel(3), new Command.SetFeatureLevel(3));
+    };
+  }
+
+  private List<CommandResult> ask(
+      int via, Command command, BooleanSupplier waits, BooleanSupplier isAllowed) {
+    return ask(
+        via,
+        command,
+        node ->
+            new Requester(
+                ++clients, node.metadata().version(), node.loop().nanos(), waits, isAllowed));
+  }
+
+  private List<CommandResult> ask(
+      int via, Command command, Function<SimNode, Requester> requester) {
+    var results = new ArrayList<CommandResult>();
+    SimNode node = cluster.node(via);
+    node.<CommandResult>request(
+        (core, reply) ->
+            core.cluster().submit(Operator.ACTOR, requester.apply(node), command, reply),
+        new CommandResult.Unknown(),
+        results::add);
+    return results;
+  }
+
+  private CommandResult answer(List<CommandResult> results) {
+    cluster.await("an answer", () -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  private List<CommandResult> askWhileCutOff(
+      Command command, BooleanSupplier waits, BooleanSupplier isAllowed) {
+    cluster.cutOff(List.of(cluster.node(4)));
+    cluster.runFor(seconds(1));
+    List<CommandResult> results = ask(4, command, waits, isAllowed);
+    cluster.runFor(seconds(2));
+    return results;
+  }
+
+  /** The end of the connection is lost too, so the node takes the client to be waiting. */
+  @ParameterizedTest
+  @EnumSource
+  void commandIsRefusedIfItsTargetHasChanged(Kind kind) {
+    Pair commands = pair(kind);
+    List<CommandResult> late = askWhileCutOff(commands.late(), YES, YES);
+    answer(ask(1, commands.later(), YES, YES));
+
+    cluster.network().heal();
+
+    assertThat(answer(late)).isEqualTo(OVERTAKEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nextControllerKnowsWhatHasChangedAtAnyLevel(int level) {
+    cluster =
+        Simulation.setup(4)
+            .releases(_ -> Release.ofThisBuild("test").limitedTo(level))
+            .start()
+            .withStream("scans");
+    List<CommandResult> late = askWhileCutOff(retention(1_000), YES, YES);
+    List<CommandResult> unrelated = ask(4, Stories.createTopic("other"), YES, YES);
+    answer(ask(1, retention(-1), YES, YES));
+    Stories.controllerOf(cluster).restart();
+    cluster.runFor(seconds(5));
+
+    cluster.network().heal();
+
+    assertThat(answer(late)).isEqualTo(OVERTAKEN);
+    assertThat(answer(unrelated)).isEqualTo(DONE);
+    assertThat(scans().settings().retentionMillis()).isEqualTo(-1);
+  }
+
+  @Test
+  void retriesEndWhenTheClientGoes() {
+    long leavesAtNanos = cluster.nanos() + seconds(2);
+    List<CommandResult> late =
+        askWhileCutOff(retention(1_000), () -> cluster.nanos() < leavesAtNanos, YES);
+    cluster.runFor(seconds(6));
+
+    cluster.network().heal();
+    cluster.runFor(seconds(5));
+
+    assertThat(late).hasSize(1).doesNotContain(DONE);
+    assertThat(scans().settings().retentionMillis()).isNotEqualTo(1_000);
+  }
+
+  @Test
+  void requestThatLayUnreadIsJudgedByWhenItArrived() {
+    long arrivedNanos = cluster.node(4).loop().nanos();
+    cluster.runFor(seconds(2));
+    answer(ask(1, retention(-1), YES, YES));
+    cluster.runFor(millis(100));
+
+    var late =
+        ask(
+            4,
+            retention(1_000),
+            node -> new Requester(99, node.metadata().version(), arrivedNanos, YES, YES));
+
+    assertThat(answer(late)).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
+  void clientsThatChangeOneThingAtOnceAreAllServed() {
+    var all =
+        Stream.of(1, 2, 3, 4, 1, 2, 3, 4)
+            .map(via -> ask(via, retention(via * 60_000L), YES, YES))
+            .toList();
+
+    assertThat(all.stream().map(this::answer)).containsOnly(DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"u/operator/1", "a/operator/2/3/2/2/scans", "a/*/2/3/2/2/scans"})
+  void commandIsAuthorizedAgainIfItsUsersRightsHaveChanged(String key) {
+    BooleanSupplier isAllowed = () -> cluster.node(4).metadata().value(key) == null;
+    List<CommandResult> revoked =
+        askWhileCutOff(new Command.DeleteTopics(List.of(scans().id())), YES, isAllowed);
+    List<CommandResult> stillAllowed = ask(4, Stories.createTopic("other"), YES, YES);
+    cluster.submit(cluster.node(1), put(key));
+
+    cluster.network().heal();
+
+    assertThat(answer(revoked))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.NO_LONGER_ALLOWED)));
+    assertThat(answer(stillAllowed)).isEqualTo(DONE);
+    assertThat(cluster.node(1).metadata().topic("scans")).isNotNull();
+  }
+}

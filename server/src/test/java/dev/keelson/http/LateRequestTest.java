@@ -1,0 +1,53 @@
+package dev.keelson.http;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LateRequestTest {
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimHttp http = new SimHttp(cluster);
+
+  @Test
+  void changeWhoseClientHasGoneIsNotMadeWhenTheNodeReturns() {
+    cluster.cutOff(List.of(cluster.node(3)));
+    cluster.runFor(seconds(1));
+    SimHttpClient client = http.connect(cluster.node(3));
+    client.send(SimHttpClient.request("PATCH /v1/streams/scans", "{\"retentionMillis\":1000}"));
+    cluster.runFor(seconds(2));
+    client.hangUp();
+
+    cluster.network().heal();
+    cluster.runFor(seconds(10));
+
+    assertThat(requireNonNull(cluster.metadata().topic("scans")).settings().retentionMillis())
+        .isNotEqualTo(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POST /v1/streams/scans/messages", "PATCH /v1/streams/scans"})
+  void requestIsAuthorizedAgainOnceItsBodyHasCome(String line) {
+    var isAllowed = new AtomicBoolean(true);
+    SimHttpClient client =
+        http.connect(
+            cluster.node(1),
+            (_, _, done) ->
+                done.accept(new HttpAuthorizer.Admitted("eve", _ -> true, isAllowed::get)));
+    String request = SimHttpClient.request(line, "{}");
+    client.send(request.substring(0, request.length() - 1));
+    cluster.runFor(seconds(5));
+
+    isAllowed.set(false);
+
+    assertThat(client.send("}").answer().status()).isEqualTo(403);
+    assertThat(cluster.readAll("scans")).isEmpty();
+  }
+}

@@ -1,0 +1,36 @@
+package dev.keelson.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.record.RecordBatches;
+import java.util.List;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.junit.jupiter.api.Test;
+
+class LateDeleteRecordsTest {
+  @Test
+  void requestToDeleteAllSparesWhatCameAfterItWasGivenUp() {
+    var node = new TestKafkaListener();
+    long partitionId = node.cluster.addTopic("scans", 1, TopicSettings.DEFAULT).partitionId(0);
+    var all = List.of(new DeleteRecordsPartition().setOffset(DeleteRecordsRequest.HIGH_WATERMARK));
+    var topic = new DeleteRecordsTopic().setName("scans").setPartitions(all);
+    var client = node.connect();
+    client.send(2, new DeleteRecordsRequestData().setTopics(List.of(topic)));
+    node.runMillis(100);
+    client.hangUp();
+
+    var leadership = node.memoryPartitions.lead(partitionId, 1);
+    leadership.append(RecordBatches.build(new SimpleRecord(0, new byte[1])), _ -> {});
+    node.cluster.announce(partitionId, new LeaderAndEpoch(1, 1));
+    node.runMillis(1_000);
+
+    assertThat(leadership.endOffset()).isOne();
+    assertThat(leadership.startOffset()).isZero();
+  }
+}
