@@ -4,14 +4,15 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.partition.ReplicaManager;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one node sees it. Only {@link #submit} needs the controller. It is for the control
- * loop, but the shards may look up {@link #metadata}, leaders and which nodes are up, and ask
- * {@link #isSyncedWithController}.
+ * loop, but the shards may look up {@link #metadata}, leaders and which nodes are up, and call
+ * {@link #isSyncedWithController} and {@link #confirmMetadata}.
  */
 public interface Cluster {
   /** The controller's own partition, which belongs to no topic. */
@@ -36,15 +37,27 @@ public interface Cluster {
   /**
    * True once the metadata holds everything that the controller had committed when this process
    * started. Until then, a power cut may have taken the newest changes from this node and all its
-   * neighbours, so a client must not be told that a topic does not exist.
+   * neighbours.
    */
   boolean isSyncedWithController();
+
+  /**
+   * Asks the controller how far the metadata has got. The result turns true once {@link #metadata}
+   * holds every change that was committed before this call. Only what is looked up after that shows
+   * that something does not exist, or that a list is whole.
+   */
+  BooleanSupplier confirmMetadata();
 
   /**
    * The partition's newest known leader, which may have died since. If none has been announced, the
    * preferred leader at epoch 0. Null if there is no such partition.
    */
   @Nullable LeaderAndEpoch leaderOf(long partitionId);
+
+  /**
+   * The nodes whose replicas, by that leader's last word, have no vote, are out of touch or lag.
+   */
+  List<Integer> replicasBehind(long partitionId);
 
   /**
    * Whether the node is believed to be running. A death takes a second or two to be believed, and a

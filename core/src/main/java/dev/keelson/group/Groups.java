@@ -54,6 +54,7 @@ public final class Groups {
   private static final short RESET_VERSION = 8;
   private static final int SHORT_ANSWER_BYTES = 8 << 10;
   private static final int MAX_AWAITING_TOPIC = 10_000;
+  private static final long LEADERS_SETTLE_NANOS = Nanos.seconds(1);
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.seconds(10);
 
   /** Longer than clients allow for a rebalance by default. After it, a client joins again. */
@@ -70,6 +71,7 @@ public final class Groups {
   private final Map<Long, CoordinatorRuntime> runtimes = new TreeMap<>();
   private final Map<Long, CoordinatorForwarder> forwarders = new HashMap<>();
   private final List<Runnable> awaitingTopic = new ArrayList<>();
+  private long leadersSettleAtNanos;
 
   /**
    * Starts with no groups.
@@ -93,6 +95,7 @@ public final class Groups {
     this.peers = peers;
     this.partitions = partitions;
     this.cluster = cluster;
+    cluster.onLeaderChange(this::onLeaderChange);
     peers
         .rpc()
         .respond(
@@ -155,6 +158,25 @@ public final class Groups {
   /** The partitions whose groups this node lists. A client asks every node, and joins the lists. */
   public List<Long> listedPartitions() {
     return partitionIds().stream().filter(this::isLedHere).toList();
+  }
+
+  /**
+   * Whether the nodes' lists add up to all groups. They may not while a partition has no leader
+   * that is up, or has just changed leaders, since a client does not ask all nodes in the same
+   * instant.
+   */
+  public boolean isEveryPartitionListed() {
+    return loop.nanos() >= leadersSettleAtNanos
+        && partitionIds().stream()
+            .map(cluster::leaderOf)
+            .allMatch(leader -> leader != null && cluster.isUp(leader.node()));
+  }
+
+  private void onLeaderChange(long partitionId) {
+    LeaderAndEpoch leader = cluster.leaderOf(partitionId);
+    if (leader != null && leader.epoch() > 1 && partitionIds().contains(partitionId)) {
+      leadersSettleAtNanos = loop.nanos() + LEADERS_SETTLE_NANOS;
+    }
   }
 
   /**

@@ -30,7 +30,10 @@ public interface Partitions {
   /** The handle of the partition's leader if this node is serving as that, or else null. */
   @Nullable LeaderHandle leadership(long partitionId);
 
-  /** Reads at the leader, wherever it is. At the partition's end, waits a while for a message. */
+  /**
+   * Reads at the leader, wherever it is. At the partition's end, waits a while for a message. The
+   * end offset in the result is beyond all that was saved before the call.
+   */
   void read(long partitionId, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done);
 
   /**
@@ -58,7 +61,10 @@ public interface Partitions {
     void saved(int bytes, long tookNanos);
   }
 
-  /** True while this node can reach none of its peers, so that clients should go elsewhere. */
+  /**
+   * True while this node can reach none of its peers, or one of its threads is stuck, so that
+   * clients should go elsewhere.
+   */
   boolean isCutOff();
 
   /**

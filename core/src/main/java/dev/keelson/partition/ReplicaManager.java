@@ -51,6 +51,9 @@ public interface ReplicaManager {
      */
     void settled(long partitionId, long version);
 
+    /** Tells all nodes which replicas the leader of this epoch, which is here, cannot count on. */
+    void behind(long partitionId, int epoch, List<Integer> nodes);
+
     /**
      * Calls back, on the caller's loop, once this node's replicas have been assigned every change
      * that the controller had made at the time of the call. That takes an answer from the

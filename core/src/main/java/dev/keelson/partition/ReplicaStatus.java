@@ -22,4 +22,9 @@ public record ReplicaStatus(
 
   /** {@code backlogEntries} counts the committed entries that are not yet durable there. */
   public record Follower(int node, boolean voter, boolean up, long backlogEntries) {}
+
+  public ReplicaStatus withOffsets(long start, long end) {
+    return new ReplicaStatus(
+        partitionId, leader, epoch, voter, start, end, sizeBytes, stuck, followers);
+  }
 }

@@ -40,6 +40,7 @@ final class Leader implements Role {
   private long commitAtTick;
   private boolean stalled;
   private boolean commitRefused;
+  private boolean readIndexRefused;
   private long durableAtLastCheck;
   private long progressAtNanos;
 
@@ -262,9 +263,15 @@ final class Leader implements Role {
     }
   }
 
+  /** A majority that may not commit may have been given up, so its word confirms nothing either. */
   private void countReadIndexResponses() {
-    host.readIndexConfirmed(
-        reachedByMajority(raft.readIndexRound(), follower -> follower.readIndexRound));
+    readIndexRefused = !host.mayCommit();
+    if (readIndexRefused) {
+      host.changed(); // It needs ticks, at which to look again.
+    } else {
+      host.readIndexConfirmed(
+          reachedByMajority(raft.readIndexRound(), follower -> follower.readIndexRound));
+    }
   }
 
   void transferTo(Progress follower) {
@@ -307,6 +314,9 @@ final class Leader implements Role {
       transfer = null;
       host.changed();
     }
+    if (readIndexRefused && host.mayCommit()) {
+      countReadIndexResponses();
+    }
     if (commitRefused && host.mayCommit()) {
       advanceCommit();
     } else if (nowNanos >= reelectAtNanos
@@ -323,6 +333,7 @@ final class Leader implements Role {
   public boolean isQuiet() {
     long last = log.lastIndex();
     return commitAtLastCheck == last
+        && !readIndexRefused
         && transfer == null
         && reelectAtNanos == NEVER
         && followers.stream().allMatch(follower -> needsNothing(follower, last));

@@ -8,6 +8,7 @@ public final class Progress {
   private static final long FIRST_RETRY_NANOS = 50_000_000;
   private static final long LAST_RETRY_NANOS = 400_000_000;
   private static final long OUT_OF_TOUCH_NANOS = 1_500_000_000;
+  private static final int CHECKS_UNTIL_LAGGING = 20;
 
   final long member;
   boolean voter;
@@ -21,6 +22,7 @@ public final class Progress {
   long readIndexRound;
   private boolean streaming;
   private boolean caughtUp;
+  private int checksBehind;
   private long heardAtNanos;
   private long probeAgainAtNanos;
   private long retryNanos = FIRST_RETRY_NANOS;
@@ -61,6 +63,11 @@ public final class Progress {
     return streaming && caughtUp;
   }
 
+  /** Whether it has not been caught up for two seconds, which is more than a burst of load. */
+  public boolean isLagging() {
+    return checksBehind == CHECKS_UNTIL_LAGGING;
+  }
+
   /** Whether it has fsynced the log up to {@code index}, and been told that this is committed. */
   boolean isUpToDateWith(long index) {
     return isCaughtUp() && durable >= index && commitSent >= index;
@@ -68,6 +75,7 @@ public final class Progress {
 
   void measureAgainst(long earlierCommitIndex) {
     caughtUp = durable >= earlierCommitIndex;
+    checksBehind = caughtUp ? 0 : Math.min(checksBehind + 1, CHECKS_UNTIL_LAGGING);
   }
 
   /**

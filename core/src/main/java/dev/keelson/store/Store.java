@@ -75,6 +75,9 @@ public interface Store {
   /** How long the oldest write that is not yet durable has waited; 0 if there is none. */
   long oldestPendingWriteNanos();
 
+  /** For how long one read has held up all others. The control loop must ask at each tick. */
+  long stalledReadNanos();
+
   /** Reports how long each write and fsync of the write-ahead log took, up to a tick afterwards. */
   void onSync(LongConsumer durationNanos);
 

@@ -317,6 +317,7 @@ public final class Simulation {
         new ReadResult.Unavailable(),
         result -> {
           answers.checkRead(offset, endAtCall, result);
+          answers.checkEndIsCurrent(endAtCall, result);
           done.accept(result);
         });
   }

@@ -105,7 +105,9 @@ public final class HttpListener {
     Cluster cluster = node.cluster();
     NodeMonitor monitor = node.monitor();
     Metrics metrics = node.metrics();
-    var collector = new StatusCollector(loop, node.peers(), cluster, monitor, faults != null);
+    var collector =
+        new StatusCollector(
+            loop, node.peers(), node.partitions(), cluster, monitor, faults != null);
     var topics = new TopicLookup(loop, cluster);
     var bodies = new HttpBudget(loop, account, bufferBytes, true);
     var pages = new HttpBudget(loop, account, bufferBytes, true);
@@ -119,7 +121,7 @@ public final class HttpListener {
     routes.addAll(
         new GroupRoutes(loop, cluster, node.partitions(), node.groups(), collector, scanner)
             .routes());
-    routes.addAll(new NodeRoutes(new CommandSubmitter(cluster), collector).routes());
+    routes.addAll(new NodeRoutes(cluster, new CommandSubmitter(cluster), collector).routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
     routes.addAll(new FeatureRoutes(cluster).routes());
     routes.addAll(new QuotaRoutes(cluster).routes());

@@ -36,6 +36,7 @@ import dev.keelson.kafka.replicas.DescribeLogDirsApi;
 import dev.keelson.kafka.replicas.DescribeProducersApi;
 import dev.keelson.kafka.replicas.ElectLeadersApi;
 import dev.keelson.kafka.replicas.ListReassignmentsApi;
+import dev.keelson.kafka.routing.ListingApi;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.security.AlterClientQuotasApi;
@@ -61,6 +62,7 @@ public final class KafkaListener implements ApiRegistry {
 
   private final Partitions partitions;
   private final Cluster cluster;
+  private final MetadataWaiters metadataWaiters;
 
   private final Dispatcher dispatcher;
 
@@ -102,7 +104,7 @@ public final class KafkaListener implements ApiRegistry {
     this.quotas = new Quotas(loop, cluster);
 
     partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
-    var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
+    this.metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
     this.dispatcher = new Dispatcher(loop, cluster);
     var versions = new ApiVersionsApi(dispatcher::signatures, routing::isThisNode);
@@ -124,6 +126,7 @@ public final class KafkaListener implements ApiRegistry {
     register(
         new FetchApi(
             loop,
+            partitions,
             routing,
             metadataWaiters,
             connections.responseBudget(),
@@ -152,7 +155,7 @@ public final class KafkaListener implements ApiRegistry {
     register(new DescribeLogDirsApi(cluster, folder, slowResponses));
     register(new AlterReplicaLogDirsApi(cluster, folder));
     register(new DescribeProducersApi(loop, routing));
-    register(new ElectLeadersApi(loop, cluster, routing));
+    register(new ElectLeadersApi(loop, cluster, routing, metadataWaiters));
     var features = new UpdateFeaturesApi(loop, cluster);
     register(features);
     versions.describeFeaturesWith(features::describe);
@@ -164,7 +167,7 @@ public final class KafkaListener implements ApiRegistry {
 
   @Override
   public void register(Api<?> api) {
-    dispatcher.register(AuditedApi.of(api, cluster));
+    dispatcher.register(AuditedApi.of(ListingApi.of(api, metadataWaiters), cluster));
   }
 
   @Override

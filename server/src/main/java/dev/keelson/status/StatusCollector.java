@@ -9,6 +9,7 @@ import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
@@ -49,6 +50,7 @@ public final class StatusCollector {
 
   private final Cluster cluster;
   private final NodeMonitor monitor;
+  private final ConfirmedEnds confirmedEnds;
   private final ClusterQuery query;
   private final boolean faults;
   private List<Topic> topics = List.of();
@@ -60,13 +62,17 @@ public final class StatusCollector {
    * switched on.
    */
   public StatusCollector(
-      Loop loop, Peers peers, Cluster cluster, NodeMonitor monitor, boolean faults) {
+      Loop loop,
+      Peers peers,
+      Partitions partitions,
+      Cluster cluster,
+      NodeMonitor monitor,
+      boolean faults) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.faults = faults;
-    this.query =
-        new ClusterQuery(
-            loop, peers, Service.STATUS, cluster::neighbours, this::decode, monitor::whenFresh);
+    this.confirmedEnds = new ConfirmedEnds(loop, partitions);
+    this.query = new ClusterQuery(loop, peers, Service.STATUS, cluster::neighbours, this::decode);
   }
 
   public List<Topic> topics() {
@@ -191,26 +197,35 @@ public final class StatusCollector {
                     viewer.view(placed, down, LedPartitions.decode(ClusterQuery.split(answers)))));
   }
 
-  private Supplier<ByteBuffer> decode(ByteBuffer question) {
+  private ClusterQuery.Answer decode(ByteBuffer question) {
     return switch (question.get()) {
-      case STATUS -> () -> monitor.report().encode();
+      case STATUS -> fromMonitor(() -> monitor.report().encode());
       case PARTITIONS -> {
         var wanted = new LongHashSet(question.remaining() / 4);
         while (question.hasRemaining()) {
           wanted.add(question.getLong());
         }
-        yield () -> LedPartitions.encode(ledAmong(wanted));
+        yield reply ->
+            monitor.whenFresh(
+                () ->
+                    confirmedEnds.of(
+                        ledAmong(wanted), led -> reply.accept(LedPartitions.encode(led))));
       }
       case HISTORY -> {
         int seconds = question.getInt();
-        yield () -> monitor.encodeHistory(seconds);
+        yield fromMonitor(() -> monitor.encodeHistory(seconds));
       }
       case SUSPECTS ->
-          () ->
-              TroubledPartitions.encodeSuspects(
-                  cluster.self(), monitor.replicas(), cluster.metadata()::placement);
-      default -> () -> ByteBuffer.allocate(0);
+          fromMonitor(
+              () ->
+                  TroubledPartitions.encodeSuspects(
+                      cluster.self(), monitor.replicas(), cluster.metadata()::placement));
+      default -> reply -> reply.accept(ByteBuffer.allocate(0));
     };
+  }
+
+  private ClusterQuery.Answer fromMonitor(Supplier<ByteBuffer> answer) {
+    return reply -> monitor.whenFresh(() -> reply.accept(answer.get()));
   }
 
   private List<ReplicaStatus> ledAmong(LongHashSet wanted) {

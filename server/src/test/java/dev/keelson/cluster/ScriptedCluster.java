@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +30,14 @@ import org.jspecify.annotations.Nullable;
 public final class ScriptedCluster implements Cluster {
   public final List<Command> commands = new ArrayList<>();
   public final Set<Integer> down = new HashSet<>();
+  public final List<Integer> behind = new ArrayList<>();
   public boolean ready = true;
 
   /** What the controller says of every item, or null if it never answers. */
   public @Nullable Verdict verdict = Verdict.DONE;
 
   public boolean checked = true;
+  public boolean reachesController = true;
 
   private final Loop loop;
   private final Metadata metadata = new Metadata(7, 1, 0);
@@ -111,8 +114,18 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
+  public BooleanSupplier confirmMetadata() {
+    return () -> checked && reachesController;
+  }
+
+  @Override
   public @Nullable LeaderAndEpoch leaderOf(long partitionId) {
     return leaders.get(partitionId);
+  }
+
+  @Override
+  public List<Integer> replicasBehind(long partitionId) {
+    return behind;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static dev.keelson.group.GroupCluster.TOPIC;
 import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
@@ -12,6 +13,7 @@ import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -123,6 +125,25 @@ class GroupApisTest {
     listener.serve(channel);
     ApiVersionsResponseData apis = ask(new ApiVersionsRequestData());
     apis.apiKeys().forEach(api -> advertised.put(ApiKeys.forId(api.apiKey()), api));
+  }
+
+  @Test
+  void listIsRefusedWhileSomeGroupsMayBeLeftOutByEveryNode() {
+    version = 5;
+    SimNode controller = rig.cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    rig.cluster.runFor(Nanos.seconds(2));
+    assertThat(listError()).isEqualTo(Errors.NONE);
+
+    rig.otherNodes().stream()
+        .filter(other -> other != controller)
+        .findFirst()
+        .orElseThrow()
+        .crash();
+    rig.cluster.runFor(Nanos.millis(100));
+    assertThat(listError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    rig.cluster.runFor(Nanos.seconds(2));
+    assertThat(listError()).isEqualTo(Errors.NONE);
   }
 
   /** The other member is static, which old versions have no way to say. */
@@ -355,6 +376,11 @@ class GroupApisTest {
     DeleteGroupsResponseData response =
         ask(new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)));
     return Errors.forCode(response.results().find(GROUP).errorCode());
+  }
+
+  private Errors listError() {
+    ListGroupsResponseData response = ask(new ListGroupsRequestData());
+    return Errors.forCode(response.errorCode());
   }
 
   private List<String> list() {

@@ -96,6 +96,11 @@ final class MemoryPartitions implements Partitions {
     onCutOff = listener;
   }
 
+  /** As when the control loop is stuck, and so cannot tell its listeners. */
+  void cutOffUnannounced() {
+    cutOff = true;
+  }
+
   void cutOff() {
     cutOff = true;
     onCutOff.run();

@@ -63,7 +63,7 @@ public final class LoadSurvey {
     this.self = peers.self();
     this.capacity = capacity;
     reportedAtNanos = loop.nanos();
-    query = new ClusterQuery(loop, peers, Service.LOAD, neighbours, this::decode, this::sample);
+    query = new ClusterQuery(loop, peers, Service.LOAD, neighbours, this::decode);
   }
 
   public void onLeadership(LeaderHandle leadership) {
@@ -93,11 +93,11 @@ public final class LoadSurvey {
     return reports;
   }
 
-  private Supplier<ByteBuffer> decode(ByteBuffer question) {
+  private ClusterQuery.Answer decode(ByteBuffer question) {
     var in = new Decoder(question);
     int maxPartitions = Math.clamp(in.number(), 0, MAX_PARTITIONS);
     in.end();
-    return () -> report(maxPartitions);
+    return reply -> sample(() -> reply.accept(report(maxPartitions)));
   }
 
   /** Reads the counters, and then has the answer built. A second asker meanwhile gets none. */

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,15 +40,17 @@ public final class ClusterQuery {
   private static final int MAX_LOCAL_QUERIES = 32;
   private static final int MAX_SEEN = 4096;
 
-  /**
-   * Decodes a question without changing any state, and returns a supplier of this node's answer.
-   */
+  /** Decodes a question without changing any state. */
   public interface Responder {
-    Supplier<ByteBuffer> decode(ByteBuffer question);
+    Answer decode(ByteBuffer question);
   }
 
-  private record Request(
-      long id, long timeoutNanos, ByteBuffer question, Supplier<ByteBuffer> answer) {}
+  /** Builds this node's answer, at once or in a later cycle. */
+  public interface Answer {
+    void giveTo(Consumer<ByteBuffer> reply);
+  }
+
+  private record Request(long id, long timeoutNanos, ByteBuffer question, Answer answer) {}
 
   /** A query that this node began, and the callers that share its answers. */
   private static final class LocalQuery {
@@ -67,22 +68,15 @@ public final class ClusterQuery {
   private final Service service;
   private final Supplier<List<Integer>> neighbours;
   private final Responder responder;
-  private final Executor whenReady;
   private final Map<ByteBuffer, LocalQuery> localQueries = new HashMap<>();
   private final LinkedHashMap<Long, Long> seenAtNanos = new LinkedHashMap<>();
 
-  /**
-   * {@code whenReady} decides when this node builds each of its own answers: at once, or in a later
-   * cycle.
-   */
   public ClusterQuery(
       Loop loop,
       Peers peers,
       Service service,
       Supplier<List<Integer>> neighbours,
-      Responder responder,
-      Executor whenReady) {
-    this.whenReady = whenReady;
+      Responder responder) {
     this.loop = loop;
     this.peers = peers;
     this.service = service;
@@ -198,7 +192,7 @@ public final class ClusterQuery {
       int asker,
       long timeoutNanos,
       ByteBuffer question,
-      Supplier<ByteBuffer> answer,
+      Answer answer,
       Consumer<ByteBuffer> done) {
     List<Integer> others =
         neighbours.get().stream().filter(node -> node != asker && timeoutNanos > 0).toList();
@@ -215,7 +209,7 @@ public final class ClusterQuery {
               ClusterQuery::checkFraming,
               collector::add);
     }
-    whenReady.execute(() -> collector.add(withLength(answer.get())));
+    answer.giveTo(own -> collector.add(withLength(own)));
   }
 
   private static @Nullable ByteBuffer withLength(ByteBuffer answer) {

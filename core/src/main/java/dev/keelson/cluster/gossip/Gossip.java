@@ -26,7 +26,7 @@ public final class Gossip implements Peers.Listener {
   public Gossip(Loop loop, Peers peers, MetadataCache cache) {
     gossipPeers = new GossipPeers(peers);
     metadata = new MetadataGossip(loop, peers, gossipPeers, cache);
-    leaders = new LeaderGossip(loop, gossipPeers, cache);
+    leaders = new LeaderGossip(loop, peers.self(), gossipPeers, cache);
     health = new NodeHealth(loop, peers, gossipPeers, cache);
     peers.addListener(this);
     peers.rpc().receive(Service.GOSSIP, this::decode, (from, action) -> action.accept(from));

@@ -21,8 +21,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who leads each partition. A leader announces itself, and a node that hears of a higher epoch
- * passes it on. Nothing is stored and the controller has no part in it.
+ * Who leads each partition, and which of its replicas are behind. A leader announces itself, and a
+ * node that hears of a higher epoch or revision passes it on. Nothing is stored and the controller
+ * has no part in it.
  */
 public final class LeaderGossip {
   private static final long FLOOD_GAP_NANOS = Nanos.millis(4);
@@ -35,12 +36,22 @@ public final class LeaderGossip {
 
   private static final int SEVERAL_SOURCES = -1;
 
-  record Announcement(long partitionId, int node, int epoch) {}
+  /**
+   * The nodes whose replicas a leader cannot count on. {@code revision} counts the changes within
+   * an epoch.
+   */
+  public record Behind(int revision, List<Integer> nodes) {
+    static final Behind NONE = new Behind(0, List.of());
+  }
 
+  record Announcement(long partitionId, int node, int epoch, Behind behind) {}
+
+  private final int self;
   private final GossipPeers gossipPeers;
   private final MetadataCache cache;
   private final CoalescedTask flood;
   private final Map<Long, LeaderAndEpoch> leaders = new ConcurrentHashMap<>();
+  private final Map<Long, Behind> behind = new ConcurrentHashMap<>();
   private final List<LongConsumer> listeners = new ArrayList<>();
   private final Set<Long> unsent = new LinkedHashSet<>();
   private int unsentSource;
@@ -53,7 +64,8 @@ public final class LeaderGossip {
 
   private boolean informed;
 
-  LeaderGossip(Loop loop, GossipPeers gossipPeers, MetadataCache cache) {
+  LeaderGossip(Loop loop, int self, GossipPeers gossipPeers, MetadataCache cache) {
+    this.self = self;
     this.gossipPeers = gossipPeers;
     this.cache = cache;
     flood = new CoalescedTask(loop, FLOOD_GAP_NANOS, this::flood);
@@ -78,25 +90,66 @@ public final class LeaderGossip {
     listeners.add(listener);
   }
 
+  /** Any loop may ask. */
+  public Behind behind(long partitionId) {
+    return behind.getOrDefault(partitionId, Behind.NONE);
+  }
+
   public void learn(int source, long partitionId, int node, int epoch) {
-    LeaderAndEpoch known = leaders.get(partitionId);
-    boolean unwanted =
-        known == null
-            ? cache.metadata().isDeleted(partitionId) || leaders.size() >= MAX_PARTITIONS
-            : known.epoch() >= epoch;
-    if (unwanted) {
-      return;
+    learn(source, new Announcement(partitionId, node, epoch, Behind.NONE));
+  }
+
+  /** For a partition that this node leads. */
+  public void announceBehind(long partitionId, int epoch, List<Integer> nodes) {
+    Behind known = behind(partitionId);
+    if (!known.nodes.equals(nodes)) {
+      learn(
+          self, new Announcement(partitionId, self, epoch, new Behind(known.revision + 1, nodes)));
     }
-    var leader = new LeaderAndEpoch(node, epoch);
-    leaders.put(partitionId, leader);
-    digest ^= digestOf(partitionId, known) ^ digestOf(partitionId, leader);
+  }
+
+  private void learn(int source, Announcement heard) {
+    long partitionId = heard.partitionId;
+    LeaderAndEpoch known = leaders.get(partitionId);
+    boolean isNewLeader =
+        known == null
+            ? !cache.metadata().isDeleted(partitionId) && leaders.size() < MAX_PARTITIONS
+            : known.epoch() < heard.epoch;
+    if (isNewLeader) {
+      put(source, heard);
+      // By index, because a listener may add another.
+      for (int i = 0; i < listeners.size(); i++) {
+        listeners.get(i).accept(partitionId);
+      }
+    } else if (known != null && known.epoch() == heard.epoch) {
+      revise(source, heard);
+    }
+  }
+
+  /**
+   * An epoch can outlast a restart, and this process's word overrules that of the one before it.
+   */
+  private void revise(int source, Announcement heard) {
+    Behind known = behind(heard.partitionId);
+    boolean contradictsThisLeader =
+        heard.node == self && source != self && !heard.behind.nodes.equals(known.nodes);
+    if (contradictsThisLeader && heard.behind.revision >= known.revision) {
+      var again = new Behind(heard.behind.revision + 1, known.nodes);
+      put(self, new Announcement(heard.partitionId, self, heard.epoch, again));
+    } else if (heard.behind.revision > known.revision) {
+      put(source, heard);
+    }
+  }
+
+  private void put(int source, Announcement heard) {
+    long partitionId = heard.partitionId;
+    digest ^= digestOf(partitionId);
+    leaders.put(partitionId, new LeaderAndEpoch(heard.node, heard.epoch));
+    behind.compute(partitionId, (_, _) -> heard.behind.equals(Behind.NONE) ? null : heard.behind);
+    digest ^= digestOf(partitionId);
     unsentSource = unsent.isEmpty() || unsentSource == source ? source : SEVERAL_SOURCES;
     unsent.add(partitionId);
     flood.ask();
-    // By index, because a listener may add another.
-    for (int i = 0; i < listeners.size(); i++) {
-      listeners.get(i).accept(partitionId);
-    }
   }
 
   void compare(int from, long theirDigest) {
@@ -119,15 +172,19 @@ public final class LeaderGossip {
   }
 
   void received(int from, List<Announcement> heard) {
-    heard.forEach(each -> learn(from, each.partitionId, each.node, each.epoch));
+    heard.forEach(each -> learn(from, each));
   }
 
   static List<Announcement> decode(Decoder in) {
     var heard = new ArrayList<Announcement>();
     while (in.flag()) {
-      heard.add(in.end(new Announcement(in.number(), in.integer(), in.integer())));
+      heard.add(in.end(new Announcement(in.number(), in.integer(), in.integer(), readBehind(in))));
     }
     return heard;
+  }
+
+  private static Behind readBehind(Decoder in) {
+    return in.tagged(1, () -> new Behind(in.integer(), in.list(in::integer)), Behind.NONE);
   }
 
   private void flood() {
@@ -141,7 +198,13 @@ public final class LeaderGossip {
     for (long partitionId : partitionIds) {
       LeaderAndEpoch leader = leaders.get(partitionId);
       if (leader != null) {
-        out.flag(true).number(partitionId).number(leader.node()).number(leader.epoch()).end();
+        out.flag(true).number(partitionId).number(leader.node()).number(leader.epoch());
+        out.ignorable(
+                1,
+                behind(partitionId),
+                Behind.NONE,
+                some -> out.number(some.revision).list(some.nodes, node -> out.number(node)))
+            .end();
       }
     }
     return out.flag(false).end().written();
@@ -149,11 +212,17 @@ public final class LeaderGossip {
 
   private void forgetIfDeleted(long partitionId) {
     if (cache.metadata().isDeleted(partitionId)) {
-      digest ^= digestOf(partitionId, leaders.remove(partitionId));
+      digest ^= digestOf(partitionId);
+      leaders.remove(partitionId);
+      behind.remove(partitionId);
     }
   }
 
-  private static long digestOf(long partitionId, @Nullable LeaderAndEpoch leader) {
-    return leader == null ? 0 : Hash.of(partitionId, leader.epoch());
+  private long digestOf(long partitionId) {
+    LeaderAndEpoch leader = leaders.get(partitionId);
+    Behind lagging = behind(partitionId);
+    long revised =
+        lagging.equals(Behind.NONE) ? 0 : Hash.of(lagging.revision, lagging.nodes.hashCode());
+    return leader == null ? 0 : Hash.of(partitionId, leader.epoch() + revised);
   }
 }

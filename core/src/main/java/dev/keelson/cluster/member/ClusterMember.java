@@ -45,6 +45,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,7 @@ public final class ClusterMember implements Cluster {
   private final CoalescedTask relink;
   private final ReplicaReconciler reconciler;
   private final ControllerClient client;
+  private final MetadataBarrier barrier;
   private final Registration registration;
   private final Recoveries recoveries;
   private final AuditLog audit;
@@ -114,6 +116,7 @@ public final class ClusterMember implements Cluster {
     gossip = new Gossip(loop, peers, cache);
     survey = new LoadSurvey(loop, peers, this::neighbours, settings.capacity());
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
+    barrier = new MetadataBarrier(loop, client);
     new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
     reconciler =
         new ReplicaReconciler(
@@ -123,7 +126,8 @@ public final class ClusterMember implements Cluster {
     peers
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
-    replicaManager.setDirectory(new PartitionDirectory(loop, this, gossip, client, registration));
+    replicaManager.setDirectory(
+        new PartitionDirectory(loop, this, gossip, client, barrier, registration));
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
@@ -166,6 +170,11 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
+  public BooleanSupplier confirmMetadata() {
+    return barrier.confirm();
+  }
+
+  @Override
   public @Nullable LeaderAndEpoch leaderOf(long partitionId) {
     Placement placement = metadata().placement(partitionId);
     if (placement == null) {
@@ -173,6 +182,11 @@ public final class ClusterMember implements Cluster {
     }
     LeaderAndEpoch leader = gossip.leaders().announced(partitionId);
     return leader != null ? leader : new LeaderAndEpoch(placement.preferredLeader(), 0);
+  }
+
+  @Override
+  public List<Integer> replicasBehind(long partitionId) {
+    return gossip.leaders().behind(partitionId).nodes();
   }
 
   @Override

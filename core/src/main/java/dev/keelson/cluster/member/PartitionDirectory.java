@@ -30,13 +30,14 @@ final class PartitionDirectory implements ReplicaManager.Directory {
       Cluster cluster,
       Gossip gossip,
       ControllerClient client,
+      MetadataBarrier barrier,
       Registration registration) {
     this.registration = registration;
     this.loop = loop;
     this.gossip = gossip;
     this.cluster = cluster;
     reporter = new ControllerReporter(loop, client, this::nextReport);
-    barrier = new MetadataBarrier(loop, client);
+    this.barrier = barrier;
   }
 
   @Override
@@ -86,6 +87,11 @@ final class PartitionDirectory implements ReplicaManager.Directory {
       }
     }
     return placement.preferredLeader();
+  }
+
+  @Override
+  public void behind(long partitionId, int epoch, List<Integer> nodes) {
+    loop.execute(() -> gossip.leaders().announceBehind(partitionId, epoch, nodes));
   }
 
   @Override

@@ -19,14 +19,17 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongToIntFunction;
+import org.agrona.collections.MutableBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves long polls for clients that cannot be redirected to the leader, as HTTP's cannot. If
- * another node leads, the request is forwarded to it. Each loop has one.
+ * another node leads, the request is forwarded to it. Every answer says where the partition ends,
+ * so the leader first confirms that it still leads. Each loop has one.
  */
 public final class FetchRouter {
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
+  private static final long CONFIRM_WITHIN_NANOS = Nanos.seconds(2);
   private static final long LONGEST_WAIT_NANOS = Nanos.seconds(120);
   private static final int MAX_REMOTE_BYTES = 1 << 20;
   private static final long ALLOWANCE_BYTES = 4 << 20;
@@ -101,7 +104,10 @@ public final class FetchRouter {
    */
   public void fetch(Request request, boolean isCutOff, Consumer<ReadResult> done) {
     int leader = nodeToAsk(request.partitionId, isCutOff);
-    if (leader == links.self()) {
+    if (leader == links.self() && isCutOff) {
+      done.accept(new Unavailable());
+      return;
+    } else if (leader == links.self()) {
       fetchLocally(request, done);
       return;
     }
@@ -122,7 +128,10 @@ public final class FetchRouter {
   /** See {@link Partitions#findByTime}. */
   public void findByTime(Search search, boolean isCutOff, Consumer<OptionalLong> done) {
     int leader = nodeToAsk(search.partitionId, isCutOff);
-    if (leader == links.self()) {
+    if (leader == links.self() && isCutOff) {
+      done.accept(OptionalLong.empty());
+      return;
+    } else if (leader == links.self()) {
       findLocally(search, done);
       return;
     }
@@ -150,8 +159,15 @@ public final class FetchRouter {
     LeaderHandle leadership = leaderships.apply(search.partitionId);
     if (leadership == null) {
       done.accept(OptionalLong.empty());
-      return;
+    } else {
+      confirm(
+          leadership,
+          () -> find(leadership, search, done),
+          () -> done.accept(OptionalLong.empty()));
     }
+  }
+
+  private static void find(LeaderHandle leadership, Search search, Consumer<OptionalLong> done) {
     // The search may not see what is saved while it runs, so the end is taken beforehand.
     long endOffset = leadership.endOffset();
     leadership.findByTime(
@@ -176,8 +192,33 @@ public final class FetchRouter {
     } else if (request.offset == leadership.endOffset() && request.waitNanos > 0) {
       new LongPoll(leadership, request, done).start();
     } else {
-      leadership.read(request.offset, request.maxBytes, done);
+      read(leadership, request, done);
     }
+  }
+
+  private void read(LeaderHandle leadership, Request request, Consumer<ReadResult> done) {
+    confirm(
+        leadership,
+        () -> leadership.read(request.offset, request.maxBytes, done),
+        () -> done.accept(new Unavailable()));
+  }
+
+  /** The deadline is on this loop, because the partition's own may be stuck. */
+  private void confirm(LeaderHandle leadership, Runnable leads, Runnable otherwise) {
+    var ended = new MutableBoolean();
+    Consumer<Boolean> end =
+        confirmed -> {
+          if (!ended.get()) {
+            ended.set(true);
+            (confirmed ? leads : otherwise).run();
+          }
+        };
+    Loop.Timer deadline = loop.schedule(CONFIRM_WITHIN_NANOS, () -> end.accept(false));
+    leadership.readIndex(
+        confirmed -> {
+          deadline.cancel();
+          end.accept(confirmed);
+        });
   }
 
   /**
@@ -209,7 +250,7 @@ public final class FetchRouter {
         timer.cancel();
         timer = null;
         leadership.unwatch(this);
-        leadership.read(request.offset, request.maxBytes, done);
+        read(leadership, request, done);
       }
     }
   }

@@ -47,6 +47,13 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public void behind(long partitionId, int epoch, List<Integer> nodes) {
+    if (real != null) {
+      real.behind(partitionId, epoch, nodes);
+    }
+  }
+
+  @Override
   public void settled(long partitionId, long version) {
     if (real != null) {
       real.settled(partitionId, version);

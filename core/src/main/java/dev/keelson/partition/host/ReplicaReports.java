@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Describes replicas for the status, the metrics and a recovery. It changes nothing. */
 final class ReplicaReports {
@@ -61,6 +62,36 @@ final class ReplicaReports {
         follower.isVoter(),
         replica.raft().isInTouch(follower) && !replica.hasLostItsDisk(follower.member()),
         Math.max(0, replica.log().commitIndex() - follower.durableIndex()));
+  }
+
+  /**
+   * The assigned nodes whose replicas a leader cannot count on: they have no vote, are out of
+   * touch, or lag. One that was {@code alreadyBehind} stays so until it has caught up.
+   */
+  static List<Integer> behind(Replica leader, List<Integer> alreadyBehind) {
+    Assignment assignment = leader.assignment();
+    List<Integer> behind = List.of();
+    for (ReplicaSlot slot : assignment == null ? List.<ReplicaSlot>of() : assignment.slots()) {
+      int node = slot.node();
+      if (node != nodeOf(leader.member())
+          && !isInSync(leader, node, alreadyBehind.contains(node))) {
+        behind = Stream.concat(behind.stream(), Stream.of(node)).toList();
+      }
+    }
+    return behind;
+  }
+
+  private static boolean isInSync(Replica leader, int node, boolean wasBehind) {
+    for (Progress follower : leader.raft().followers()) {
+      if (nodeOf(follower.member()) == node
+          && follower.isVoter()
+          && leader.raft().isInTouch(follower)
+          && !leader.hasLostItsDisk(follower.member())
+          && (wasBehind ? follower.isCaughtUp() : !follower.isLagging())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static LogSummary summary(Replica replica) {

@@ -355,6 +355,10 @@ final class Shard {
     private final Runnable notifyWaiters = this::notifyWaiters;
     private final Runnable settle = this::settle;
     private @Nullable LocalLeader leadership;
+
+    /** Null until the present leadership has made its first report. */
+    private @Nullable List<Integer> reportedBehind;
+
     private Membership linkedFor = Membership.NONE;
     private int[] linkedNodes = NO_NODES;
     private long linkChangeSeen = latestLinkChange;
@@ -416,6 +420,7 @@ final class Shard {
       replica.raft().tick();
       appender.tick(leadership);
       if (replica.raft().isLeader()) {
+        reportBehind();
         appender.setOutOfSpace(anyFull && quorum.isOutOfSpace(replica));
         if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
           boolean reportDue = active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT);
@@ -444,6 +449,16 @@ final class Shard {
       linkChangeSeen = latestLinkChange;
       if (seen != linkChangeSeen) {
         replica.onLinksChanged(peer -> linkChangeByNode.get(peer) > seen);
+      }
+    }
+
+    private void reportBehind() {
+      if (leadership != null) {
+        List<Integer> before = reportedBehind;
+        reportedBehind = ReplicaReports.behind(replica, before == null ? List.of() : before);
+        if (!reportedBehind.equals(before)) {
+          node.directory.behind(replica.partitionId(), leadership.epoch(), reportedBehind);
+        }
       }
     }
 
@@ -570,6 +585,7 @@ final class Shard {
     private void endLeadership() {
       LocalLeader ended = leadership;
       leadership = null;
+      reportedBehind = null;
       if (ended != null) {
         node.leaderships.set(known, null);
         ended.end();

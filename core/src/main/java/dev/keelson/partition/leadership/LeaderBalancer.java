@@ -43,7 +43,6 @@ public final class LeaderBalancer {
   private static final long WAIT_FOR_FIRST_LEADER_NANOS = Nanos.seconds(1);
   private static final long RETRY_HAND_OFF_NANOS = Nanos.millis(500);
   private static final long RETRY_HAND_BACK_NANOS = Nanos.seconds(5);
-  private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
 
   private static final long BETWEEN_YIELDS_NANOS = Nanos.seconds(5);
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
@@ -71,7 +70,7 @@ public final class LeaderBalancer {
   private final LoopLinks links;
   private final Directory directory;
   private final Consumer<NodeEvent> events;
-  private final Map<Integer, Long> linkedAtNanos = new HashMap<>();
+  private final Map<Integer, LinkHistory> linkHistories = new HashMap<>();
   private final Map<Integer, Integer> handedTo = new HashMap<>();
   private final Map<Integer, HandBackThrottle> handBacks = new HashMap<>();
   private final Map<Long, Long> yieldAgainAtNanos = new HashMap<>();
@@ -100,8 +99,11 @@ public final class LeaderBalancer {
   }
 
   public void onLinkUp(int peer) {
-    linkedAtNanos.put(peer, loop.nanos());
-    handBacks.remove(peer);
+    historyOf(peer).onLinkUp(loop.nanos(), handBacks.remove(peer) != null);
+  }
+
+  private LinkHistory historyOf(int peer) {
+    return linkHistories.computeIfAbsent(peer, _ -> new LinkHistory());
   }
 
   /**
@@ -341,7 +343,7 @@ public final class LeaderBalancer {
     if (disk == null
         || disk.fitness() != Fitness.FIT
         || links.health().isFarBehindPeers(disk.pendingNanos())
-        || loop.nanos() - linkedAtNanos.getOrDefault(first, 0L) < STEADY_LINK_NANOS) {
+        || !historyOf(first).isSteady(loop.nanos())) {
       return null;
     }
     for (Progress follower : replica.raft().followers()) {

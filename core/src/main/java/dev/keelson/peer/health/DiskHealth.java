@@ -20,6 +20,7 @@ public final class DiskHealth {
   private static final long PROBE_WHEN_IN_DOUBT_NANOS = Nanos.millis(50);
   private static final int SPEED_UP_WHEN_MEMORY_IS_SHORT = 4;
   private static final long LONGEST_BURST_NANOS = Nanos.millis(500);
+  private static final long LONGEST_READ_NANOS = Nanos.seconds(2);
 
   private final Loop loop;
   private final Store store;
@@ -103,7 +104,7 @@ public final class DiskHealth {
     pendingAtTickNanos = pendingNanos;
 
     int speedUp = isMemoryShort() ? SPEED_UP_WHEN_MEMORY_IS_SHORT : 1;
-    long waitNanos = Math.max(latencyNanos, outOfMemoryNanos());
+    long waitNanos = Math.max(latencyNanos, Math.max(outOfMemoryNanos(), hungReadNanos()));
     boolean behind = now().isFarBehindPeers(waitNanos);
     detector.observe(
         tickNanos * (behind ? speedUp : 1),
@@ -133,6 +134,12 @@ public final class DiskHealth {
     return nanos < LONGEST_BURST_NANOS ? 0 : nanos;
   }
 
+  /** A disk can sync quickly while its reads hang. Consumers and followers then get nothing old. */
+  private long hungReadNanos() {
+    long nanos = store.stalledReadNanos();
+    return nanos < LONGEST_READ_NANOS ? 0 : nanos;
+  }
+
   private boolean announce(long latencyNanos) {
     if (fitness() == announced) {
       return false;
@@ -146,7 +153,7 @@ public final class DiskHealth {
       return true;
     }
     LOG.info(
-        "this node is now {}: a write takes {} ms here and {} ms on its peers",
+        "this node is now {}: the disk takes {} ms here and {} ms on its peers",
         announced,
         Nanos.toMillis(latencyNanos),
         Nanos.toMillis(secondQuickestPeerNanos));

@@ -48,6 +48,8 @@ public final class Links implements Peers {
   /** Time for the peers to notice a silence, should they miss the close, and to elect. */
   private static final long WITHDRAW_FOR_NANOS = Nanos.millis(500);
 
+  private static final long STUCK_AFTER_NANOS = Nanos.seconds(1);
+
   private final Loop loop;
   private final PeerTable table;
   private final BootstrapRpc bootstrapRpc;
@@ -57,7 +59,7 @@ public final class Links implements Peers {
   private final LoopWatch loopWatch;
   private final LinkManager manager;
   private final PerLoop<LoopLinks> loopLinks;
-  private long lastTickNanos;
+  private volatile long lastTickNanos;
   private long ticks;
   private long withdrawnUntilNanos;
   private volatile boolean withdrawn;
@@ -170,10 +172,11 @@ public final class Links implements Peers {
 
   /**
    * Whether this node has closed its links, because a shard is stuck or it is too sick to hand off.
-   * Any loop may ask.
+   * A control loop that is stuck cannot close them, but its silence has the same effect. Any loop
+   * may ask.
    */
   public boolean isWithdrawn() {
-    return withdrawn;
+    return withdrawn || loop.nanos() - lastTickNanos > STUCK_AFTER_NANOS;
   }
 
   @Override

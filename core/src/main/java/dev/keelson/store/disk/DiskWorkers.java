@@ -64,7 +64,7 @@ public final class DiskWorkers {
   public final Worker urgentReads;
   public final Worker backgroundReads;
 
-  private final Function<String, DiskQueue> queues;
+  private final Function<String, WatchedQueue> queues;
   private final AtomicBoolean stopped;
   private final Consumer<Throwable> onFatal;
   private final Executor completions;
@@ -72,9 +72,9 @@ public final class DiskWorkers {
   /** {@code onFatal} is told of the first failure, on the control loop. */
   public static DiskWorkers open(
       DiskQueue.Factory factory, Loop control, Consumer<Throwable> onFatal) {
-    var opened = new HashMap<String, DiskQueue>();
+    var opened = new HashMap<String, WatchedQueue>();
     return new DiskWorkers(
-        name -> opened.computeIfAbsent(name, factory::open),
+        name -> opened.computeIfAbsent(name, _ -> new WatchedQueue(factory.open(name))),
         new AtomicBoolean(),
         failure -> control.execute(() -> onFatal.accept(failure)),
         control);
@@ -86,7 +86,7 @@ public final class DiskWorkers {
   }
 
   private DiskWorkers(
-      Function<String, DiskQueue> queues,
+      Function<String, WatchedQueue> queues,
       AtomicBoolean stopped,
       Consumer<Throwable> onFatal,
       Executor completions) {
@@ -103,6 +103,12 @@ public final class DiskWorkers {
     cleaner = new Worker("cleaner");
   }
 
+  /** For how long a thread that reads has been held by one read. Only for the control loop. */
+  public long stalledReadNanos(long nowNanos) {
+    return Math.max(
+        urgentReads.queue.stalledNanos(nowNanos), backgroundReads.queue.stalledNanos(nowNanos));
+  }
+
   /** No further job starts or completes. */
   public void stop() {
     stopped.set(true);
@@ -110,7 +116,7 @@ public final class DiskWorkers {
 
   /** One disk thread. */
   public final class Worker {
-    private final DiskQueue queue;
+    private final WatchedQueue queue;
 
     private Worker(String name) {
       queue = queues.apply(name);

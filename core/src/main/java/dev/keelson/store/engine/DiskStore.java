@@ -289,6 +289,11 @@ public final class DiskStore implements Store {
   }
 
   @Override
+  public long stalledReadNanos() {
+    return workers.stalledReadNanos(loop.nanos());
+  }
+
+  @Override
   public void onSync(LongConsumer durationNanos) {
     wal.onSync(durationNanos);
   }

@@ -242,6 +242,15 @@ public final class ResponseChecker {
     }
   }
 
+  /** For a read whose end offset a client takes for the end of the partition. */
+  public void checkEndIsCurrent(long endAtCall, ReadResult result) {
+    if (result instanceof ReadResult.Batches read && read.endOffset() < endAtCall) {
+      throw Invariant.CONFIRMED_END_IS_CURRENT.broken(
+          "a read says that %s ends at %d, but it had reached %d"
+              .formatted(partition, read.endOffset(), endAtCall));
+    }
+  }
+
   /** A search by time must skip no batch that is late enough and still kept. */
   public void checkSearch(long timeMillis, long endAtCall, ReadResult result) {
     if (result instanceof ReadResult.Batches(var batches, long startOffset, _, _)) {

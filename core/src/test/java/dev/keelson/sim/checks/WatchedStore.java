@@ -186,6 +186,11 @@ public final class WatchedStore implements Store {
   }
 
   @Override
+  public long stalledReadNanos() {
+    return store.stalledReadNanos();
+  }
+
+  @Override
   public void onSync(LongConsumer durationNanos) {
     store.onSync(durationNanos);
   }

@@ -89,7 +89,12 @@ public final class SimDisk implements Disk {
 
   /** Disk queues for one process, whose completions run on {@code node}. */
   public DiskQueue.Factory queues() {
-    return _ -> queues.open();
+    return queues::open;
+  }
+
+  /** No read of a segment that begins from now on ever ends. Writes and syncs go on. */
+  public void hangReads() {
+    queues.hangReads();
   }
 
   /** Sets how long syncs take from now on; at first, 2 ms. */

@@ -20,6 +20,7 @@ final class SimDiskQueues {
   private long jobNanos = -1;
   private long busyUntilNanos;
   private int process;
+  private boolean readsHang;
 
   SimDiskQueues(Loop world) {
     this.world = world;
@@ -74,8 +75,20 @@ final class SimDiskQueues {
     return Math.max(0, busyUntilNanos - nowNanos());
   }
 
-  DiskQueue open() {
-    return new SimDiskQueue();
+  DiskQueue open(String name) {
+    var queue = new SimDiskQueue();
+    if (!name.equals("read") && !name.equals("urgent")) {
+      return queue;
+    }
+    return (job, completions) -> {
+      if (!readsHang) {
+        queue.submit(job, completions);
+      }
+    };
+  }
+
+  void hangReads() {
+    readsHang = true;
   }
 
   private record Submitted(DiskQueue.Job job, Executor completions) {}

@@ -6,6 +6,7 @@ import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.http.groups.GroupReport.Answers;
+import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import java.util.List;
@@ -38,7 +39,15 @@ record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
 
   /** A group that does not exist is answered for too: see {@link Answers#exists}. */
   void read(String group, Consumer<Answers> done, Consumer<Errors> refused) {
-    if (groups.partitionIds().isEmpty() && cluster.isSyncedWithController()) {
+    if (groups.partitionIds().isEmpty()) {
+      ConfirmedMetadata.require(cluster, exchange, () -> readConfirmed(group, done, refused));
+    } else {
+      readConfirmed(group, done, refused);
+    }
+  }
+
+  private void readConfirmed(String group, Consumer<Answers> done, Consumer<Errors> refused) {
+    if (groups.partitionIds().isEmpty()) {
       // No group has ever been used in this cluster.
       var none = new DescribedGroup().setGroupId(group).setGroupState("Dead");
       done.accept(new Answers(GroupView.Type.CLASSIC, none, new OffsetFetchResponseData()));

@@ -1,6 +1,7 @@
 package dev.keelson.http.groups;
 
 import dev.keelson.http.groups.GroupReport.Answers;
+import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Request;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,8 +41,17 @@ final class GroupPager {
   }
 
   void start() {
+    if (client.groups().partitionIds().isEmpty()) {
+      ConfirmedMetadata.await(
+          client.cluster(), client.exchange(), () -> list(true), () -> list(false));
+    } else {
+      list(true);
+    }
+  }
+
+  private void list(boolean knowsPartitions) {
     List<Long> partitionIds = client.groups().partitionIds();
-    complete = !partitionIds.isEmpty() || client.cluster().isSyncedWithController();
+    complete = knowsPartitions;
     Runnable select = () -> client.exchange().offLoop(this::matchingNames, this::readPage);
     awaited = partitionIds.size() + 1;
     for (long partitionId : partitionIds) {

@@ -3,7 +3,9 @@ package dev.keelson.http.routes;
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
@@ -12,11 +14,13 @@ import dev.keelson.http.network.Route;
 import dev.keelson.status.NodeSummary;
 import dev.keelson.status.StatusCollector;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 
 /** The cluster's members: listing, draining and removing them. */
-public record NodeRoutes(CommandSubmitter commands, StatusCollector collector) {
+public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusCollector collector) {
+  /** Unless it is {@code complete}, nodes may have been added or removed since. */
+  record NodeList(List<NodeSummary> nodes, boolean complete) {}
+
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/nodes", Route.onCluster(DESCRIBE), this::list),
@@ -25,9 +29,18 @@ public record NodeRoutes(CommandSubmitter commands, StatusCollector collector) {
         changing("DELETE /v1/nodes/*", Command.RemoveNode::new));
   }
 
+  /** Commands find nodes by this list, so it is also given while the controller is away. */
   private void list(Exchange exchange) {
-    List<NodeSummary> members = collector.members();
-    exchange.replyFromWorker(() -> Response.json(Map.of("nodes", members)));
+    if (!cluster.isReady()) {
+      throw TopicLookup.notCaughtUp();
+    }
+    ConfirmedMetadata.await(
+        cluster, exchange, () -> list(exchange, true), () -> list(exchange, false));
+  }
+
+  private void list(Exchange exchange, boolean isConfirmed) {
+    var answer = new NodeList(collector.members(), isConfirmed);
+    exchange.replyFromWorker(() -> Response.json(answer));
   }
 
   private Route changing(String line, IntFunction<Command> command) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Quota;
+import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
@@ -30,6 +31,10 @@ public record QuotaRoutes(Cluster cluster) {
   }
 
   private void list(Exchange exchange) {
+    ConfirmedMetadata.require(cluster, exchange, () -> listConfirmed(exchange));
+  }
+
+  private void listConfirmed(Exchange exchange) {
     var all = Quota.allLimits(cluster.metadata());
     exchange.replyFromWorker(
         () -> {

@@ -16,6 +16,7 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
+import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
@@ -254,6 +255,10 @@ public final class StreamRoutes {
   }
 
   private void list(Exchange exchange) {
+    ConfirmedMetadata.require(cluster, exchange, () -> listConfirmed(exchange));
+  }
+
+  private void listConfirmed(Exchange exchange) {
     Request request = exchange.request();
     String prefix = Objects.requireNonNullElse(request.parameter("prefix"), "");
     String search = Objects.requireNonNullElse(request.parameter("search"), "");

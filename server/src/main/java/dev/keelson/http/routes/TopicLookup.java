@@ -2,6 +2,7 @@ package dev.keelson.http.routes;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
@@ -14,11 +15,8 @@ import java.util.function.Consumer;
  * loop may call.
  */
 public final class TopicLookup {
-  /**
-   * How long to wait for an unknown name, since a stream just created through another node takes a
-   * moment to reach this node's metadata.
-   */
-  private static final long METADATA_WAIT_NANOS = Nanos.seconds(1);
+  /** How long a request waits for a node that has just started. */
+  private static final long READY_WAIT_NANOS = Nanos.seconds(1);
 
   private static final long RECHECK_NANOS = Nanos.millis(20);
 
@@ -32,38 +30,54 @@ public final class TopicLookup {
 
   /** Passes on the topic that the request names, or answers that there is none. */
   void find(Exchange exchange, Consumer<Topic> found) {
-    find(exchange, found, control.nanos() + METADATA_WAIT_NANOS);
-  }
-
-  private void find(Exchange exchange, Consumer<Topic> found, long deadlineNanos) {
-    String name = exchange.request().name();
-    boolean isSynced = cluster.isSyncedWithController();
-    Topic topic = cluster.metadata().topic(name);
-    boolean mayWait = control.nanos() < deadlineNanos && !exchange.isAbandoned();
-    Consumer<Boolean> decide =
-        isReady -> {
-          if (topic != null && (isSynced || isReady)) {
-            exchange.attempt(() -> found.accept(topic));
-          } else if (mayWait) {
-            exchange
-                .loop()
-                .schedule(
-                    RECHECK_NANOS,
-                    () -> exchange.attempt(() -> find(exchange, found, deadlineNanos)));
-          } else {
-            exchange.fail(isSynced && isReady ? noSuchStream(name) : notCaughtUp());
-          }
-        };
-    // Only the control loop knows whether the node is ready, so it is asked only if that matters.
-    if (topic != null ? isSynced : mayWait) {
-      decide.accept(false);
+    if (cluster.isSyncedWithController()) {
+      lookUp(exchange, found);
     } else {
-      Consumer<Boolean> reply = control.loops().replyHere(decide);
-      control.execute(() -> reply.accept(cluster.isReady()));
+      awaitReady(exchange, found, control.nanos() + READY_WAIT_NANOS);
     }
   }
 
-  private static Problem notCaughtUp() {
+  /** Only the control loop knows whether the node is ready. */
+  private void awaitReady(Exchange exchange, Consumer<Topic> found, long deadlineNanos) {
+    Consumer<Boolean> decide =
+        isReady -> {
+          if (isReady || cluster.isSyncedWithController()) {
+            exchange.attempt(() -> lookUp(exchange, found));
+          } else if (control.nanos() < deadlineNanos && !exchange.isAbandoned()) {
+            exchange
+                .loop()
+                .schedule(RECHECK_NANOS, () -> awaitReady(exchange, found, deadlineNanos));
+          } else {
+            exchange.fail(notCaughtUp());
+          }
+        };
+    Consumer<Boolean> reply = control.loops().replyHere(decide);
+    control.execute(() -> reply.accept(cluster.isReady()));
+  }
+
+  private void lookUp(Exchange exchange, Consumer<Topic> found) {
+    Topic topic = cluster.metadata().topic(exchange.request().name());
+    if (topic != null && !namesLaterPartition(exchange.request(), topic)) {
+      exchange.attempt(() -> found.accept(topic));
+    } else {
+      ConfirmedMetadata.require(
+          cluster, exchange, () -> found.accept(confirmed(exchange.request())));
+    }
+  }
+
+  private static boolean namesLaterPartition(Request request, Topic topic) {
+    return request.parameter("partition", 0, Integer.MAX_VALUE, 0) >= topic.partitions();
+  }
+
+  private Topic confirmed(Request request) {
+    Topic topic = cluster.metadata().topic(request.name());
+    if (topic == null) {
+      throw noSuchStream(request.name());
+    }
+    return topic;
+  }
+
+  static Problem notCaughtUp() {
     return Problem.unavailable("This node has not yet caught up with the cluster.");
   }
 
@@ -82,10 +96,6 @@ public final class TopicLookup {
       throw Problem.badRequest(
           "%s has %d partitions. Say which partition, from 0 to %d."
               .formatted(topic.name(), topic.partitions(), last));
-    }
-    if (!cluster.isSyncedWithController()
-        && request.parameter("partition", 0, Integer.MAX_VALUE, 0) > last) {
-      throw notCaughtUp();
     }
     return topic.partitionId((int) request.parameter("partition", 0, last, 0));
   }

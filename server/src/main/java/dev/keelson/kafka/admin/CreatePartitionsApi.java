@@ -72,8 +72,7 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
   }
 
   private @Nullable Refusal check(Call call, CreatePartitionsTopic asked, @Nullable Topic topic) {
-    Refusal refusal =
-        TopicRefusals.onChanging(cluster, call, AclOperation.ALTER, asked.name(), topic);
+    Refusal refusal = TopicRefusals.onChanging(call, AclOperation.ALTER, asked.name(), topic);
     if (refusal != null || topic == null) {
       return refusal;
     }

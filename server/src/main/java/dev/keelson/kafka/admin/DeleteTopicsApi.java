@@ -70,8 +70,8 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
       String name = topic == null ? Objects.requireNonNullElse(one.name(), "") : topic.name();
       Refusal refusal =
           topic == null && !one.id().equals(Uuid.ZERO_UUID)
-              ? TopicRefusals.onMissing(cluster, Errors.UNKNOWN_TOPIC_ID)
-              : TopicRefusals.onChanging(cluster, call, AclOperation.DELETE, name, topic);
+              ? TopicRefusals.onMissing(call, Errors.UNKNOWN_TOPIC_ID)
+              : TopicRefusals.onChanging(call, AclOperation.DELETE, name, topic);
       fill(answer, refusal);
       if (refusal == null && topic != null) {
         doomed.add(topic.id());

@@ -63,15 +63,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   @Override
   public void handle(Call call, MetadataRequestData request) {
     if (request.topics() == null || (call.version() == 0 && request.topics().isEmpty())) {
-      answers.answer(
-          call,
-          cluster.metadata().partitionCount(),
-          () ->
-              plan(
-                  call,
-                  request,
-                  List.copyOf(cluster.metadata().topics()),
-                  topic -> listed(call, topic)));
+      metadataWaiters.requireConfirmation(call, () -> listAll(call, request));
       return;
     }
     Set<TopicKey> wanted = new LinkedHashSet<>();
@@ -106,6 +98,18 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                                 request,
                                 wanted,
                                 topic -> describe(call, topic, creatable)))));
+  }
+
+  private void listAll(Call call, MetadataRequestData request) {
+    answers.answer(
+        call,
+        cluster.metadata().partitionCount(),
+        () ->
+            plan(
+                call,
+                request,
+                List.copyOf(cluster.metadata().topics()),
+                topic -> listed(call, topic)));
   }
 
   /** A long list is not looked through, since that is done again at each change of a leader. */
@@ -205,12 +209,12 @@ public final class MetadataApi implements Api<MetadataRequestData> {
       error = Errors.INVALID_TOPIC_EXCEPTION;
     } else if (name != null && creatable.contains(name) && TopicRefusals.mayCreate(call, name)) {
       error = creator.errorFor(name);
-    } else if (name != null && creatable.contains(name) && cluster.isSyncedWithController()) {
+    } else if (name != null && creatable.contains(name) && call.isMetadataConfirmed()) {
       error = Errors.TOPIC_AUTHORIZATION_FAILED;
     } else {
       error =
-          cluster.isSyncedWithController()
-              ? routing.unknownTopic(wanted.id())
+          call.isMetadataConfirmed()
+              ? Routing.unknownTopic(true, wanted.id())
               : Errors.LEADER_NOT_AVAILABLE;
     }
     boolean needsName = wanted.name() == null && call.version() < FIRST_VERSION_WITH_NULL_NAMES;
@@ -239,22 +243,40 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     LeaderAndEpoch leader = Objects.requireNonNull(routing.leaderOf(partitionId));
     List<Integer> replicas = placement.allSlots().stream().map(ReplicaSlot::node).toList();
     List<Integer> joining = placement.joining();
+    List<Integer> behind = cluster.replicasBehind(partitionId);
     var described =
         new MetadataResponsePartition().setReplicaNodes(replicas).setLeaderEpoch(leader.epoch());
     for (Integer node : replicas) {
       if (!routing.isUp(node)) {
         described.offlineReplicas().add(node);
-      } else if (node == leader.node() || !joining.contains(node)) {
+      } else if (node == leader.node() || !(joining.contains(node) || behind.contains(node))) {
         described.isrNodes().add(node);
       }
     }
-    if (routing.isUp(leader.node())) {
-      return described.setLeaderId(leader.node());
+    if (!mayHaveLeader(placement)) {
+      return described.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
     }
     // A live replica is the first to learn of the next leader, and forwards to it.
-    int live = replicas.stream().filter(routing::isUp).findFirst().orElse(-1);
-    return described
-        .setLeaderId(live)
-        .setErrorCode((live < 0 ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code());
+    return described.setLeaderId(
+        routing.isUp(leader.node())
+            ? leader.node()
+            : replicas.stream().filter(routing::isUp).findFirst().orElse(-1));
+  }
+
+  /** During a move, the voters may be those from before it or those from after it. */
+  private boolean mayHaveLeader(Placement placement) {
+    List<Integer> joining = placement.joining();
+    List<Integer> before =
+        placement.allSlots().stream()
+            .map(ReplicaSlot::node)
+            .filter(node -> !joining.contains(node))
+            .toList();
+    return isMajorityUp(placement.replicas())
+        || isMajorityUp(before)
+        || routing.leads(placement.partitionId());
+  }
+
+  private boolean isMajorityUp(List<Integer> nodes) {
+    return 2 * nodes.stream().filter(routing::isUp).count() > nodes.size();
   }
 }

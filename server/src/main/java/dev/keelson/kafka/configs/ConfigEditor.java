@@ -71,7 +71,7 @@ public final class ConfigEditor {
   private void alterTopic(Call call, Order order, Target target, Countdown commands) {
     Topic topic = cluster.metadata().topic(target.name());
     Refusal refusal =
-        TopicRefusals.onChanging(cluster, call, AclOperation.ALTER_CONFIGS, target.name(), topic);
+        TopicRefusals.onChanging(call, AclOperation.ALTER_CONFIGS, target.name(), topic);
     if (refusal != null || topic == null) {
       refuseIf(refusal, target);
       return;

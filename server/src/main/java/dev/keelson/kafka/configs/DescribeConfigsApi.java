@@ -111,7 +111,7 @@ public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData>
     if (refusal != null) {
       return refusal;
     } else if (isTopic(asked) && cluster.metadata().topic(name) == null) {
-      return TopicRefusals.onMissing(cluster, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      return TopicRefusals.onMissing(call, Errors.UNKNOWN_TOPIC_OR_PARTITION);
     }
     return isNode(asked) && !name.equals(Integer.toString(cluster.self()))
         ? new Refusal(

@@ -9,6 +9,7 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.PerLoop;
+import dev.keelson.partition.Partitions;
 import io.netty.util.AttributeKey;
 import java.security.Signature;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -20,14 +21,17 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class FetchApi implements Api<FetchRequest> {
   private static final AttributeKey<FetchSession> SESSION = AttributeKey.valueOf("fetchSession");
 
+  private final Partitions partitions;
   private final PerLoop<FetchContext> contexts;
 
   public FetchApi(
       Loop loop,
+      Partitions partitions,
       Routing routing,
       MetadataWaiters metadataWaiters,
       ResponseBudget responseBudget,
       HeapAccount.Share sessions) {
+    this.partitions = partitions;
     var pace = new ResponsePace(loop);
     contexts =
         loop.loops()
@@ -53,6 +57,12 @@ public final class FetchApi implements Api<FetchRequest> {
   public void handle(Call call, FetchRequest request) {
     // The session keeps what it needs of the request, and has a budget of its own.
     call.forgetRequest();
+    if (partitions.isCutOff()) {
+      // This node would not hear of its successors, and would say "nothing new" for ever. The
+      // control loop hangs up on all clients then, unless it is the thread that is stuck.
+      call.disconnect();
+      return;
+    }
     ClientContext client = call.client();
     client.state(SESSION, _ -> FetchSession.open(contexts.get(), client)).fetch(call, request);
   }

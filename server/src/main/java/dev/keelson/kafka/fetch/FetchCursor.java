@@ -10,6 +10,7 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
@@ -59,6 +60,9 @@ final class FetchCursor {
   private String topicName;
   private long unservedSinceNanos = SERVED;
   private boolean closed;
+
+  /** Of the metadata, since the partition was found missing. Each error needs a new one. */
+  private @Nullable BooleanSupplier confirmation;
 
   /** Whether the poll has been told that the partition has changed, and has yet to look. */
   private volatile boolean changed;
@@ -257,15 +261,21 @@ final class FetchCursor {
 
   private Routing.Route reroute() {
     unwatch();
+    boolean isConfirmed = confirmation != null && confirmation.getAsBoolean();
     Topic topic = context.routing().topic(key.topic(), key.topicId());
-    if (topic == null) {
-      return new Routing.Unsettled(context.routing().unknownTopic(key.topicId()));
+    if (topic != null) {
+      topicName = topic.name();
+      long named = topic.partitionId(key.partition());
+      if (named >= 0) {
+        confirmation = null;
+        return context.routing().route(named, clientEpoch);
+      }
     }
-    topicName = topic.name();
-    long named = topic.partitionId(key.partition());
-    return named < 0
-        ? new Routing.Unsettled(context.routing().unknownPartition())
-        : context.routing().route(named, clientEpoch);
+    if (confirmation == null) {
+      confirmation = context.routing().confirmMetadata();
+    }
+    return new Routing.Unsettled(
+        Routing.unknownTopic(isConfirmed, topic == null ? key.topicId() : Uuid.ZERO_UUID));
   }
 
   private void holdOrFail(Errors ifItLasts) {
@@ -286,6 +296,7 @@ final class FetchCursor {
   private void fail(Errors failure) {
     if (stagedBytes == 0) {
       error = failure;
+      confirmation = null;
       unservedSinceNanos = SERVED;
       poll.report(this);
     }

@@ -78,6 +78,9 @@ final class ListGroupsApi implements Api<ListGroupsRequestData> {
                 this::merge, error -> new ListGroupsResponseData().setErrorCode(error.code())));
         return;
       }
+      if (!groups.isEveryPartitionListed()) {
+        response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+      }
       call.reply(response);
       loop.schedule(
           0,

@@ -34,6 +34,7 @@ public final class Call extends Pipeline.Entry {
   private final int correlationId;
   private String clientId = "";
   private boolean answered;
+  private boolean metadataConfirmed;
   private @Nullable Runnable onInterrupt;
   private @Nullable Runnable onRequestBehind;
 
@@ -276,6 +277,18 @@ public final class Call extends Pipeline.Entry {
     return connection.quota().fetched(frameBytes);
   }
 
+  /**
+   * Whether the controller has confirmed this node's metadata since the request was read. Only then
+   * may the answer say that something does not exist.
+   */
+  public boolean isMetadataConfirmed() {
+    return metadataConfirmed;
+  }
+
+  public void markMetadataConfirmed() {
+    metadataConfirmed = true;
+  }
+
   public boolean isAnswered() {
     return answered;
   }
@@ -332,6 +345,15 @@ public final class Call extends Pipeline.Entry {
           connection.finish(this, frame);
           connection.shared.responseBudget.charge(-bytes);
         });
+  }
+
+  /** Runs a later step of the request. As at its start, an exception closes the connection. */
+  public void attempt(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      fail(e);
+    }
   }
 
   /** The request could not be started. */

@@ -374,10 +374,10 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
         }
         if (topic == null) {
-          return Refusal.of(routing.unknownTopic(topicId));
+          return Refusal.of(Routing.unknownTopic(call.isMetadataConfirmed(), topicId));
         }
         if (partitionId < 0) {
-          return Refusal.of(routing.unknownPartition());
+          return Refusal.of(Routing.unknownPartition(call.isMetadataConfirmed()));
         }
         if (topic.settings().internal()) {
           return TopicRefusals.INTERNAL_TOPIC;

@@ -53,8 +53,14 @@ public record AlterReassignmentsApi(Cluster cluster, MetadataWaiters metadataWai
     call.holdLaterRequests();
     metadataWaiters.awaitTopics(
         call,
-        () -> request.topics().stream().allMatch(t -> cluster.metadata().topic(t.name()) != null),
+        () -> request.topics().stream().allMatch(this::isKnown),
         () -> reassign(call, request, response));
+  }
+
+  private boolean isKnown(ReassignableTopic named) {
+    Topic topic = cluster.metadata().topic(named.name());
+    return topic != null
+        && named.partitions().stream().allMatch(p -> p.partitionIndex() < topic.partitions());
   }
 
   private void reassign(
@@ -75,7 +81,7 @@ public record AlterReassignmentsApi(Cluster cluster, MetadataWaiters metadataWai
         topicAnswer.partitions().add(answer);
         long partitionId = topic == null ? -1 : topic.partitionId(asked.partitionIndex());
         Refusal refusal =
-            check(partitionId, asked.replicas(), request.allowReplicationFactorChange());
+            check(call, partitionId, asked.replicas(), request.allowReplicationFactorChange());
         fill(answer, refusal);
         if (refusal == null) {
           wanted.add(
@@ -102,10 +108,10 @@ public record AlterReassignmentsApi(Cluster cluster, MetadataWaiters metadataWai
 
   /** {@code nodes} is null to cancel a move. */
   private @Nullable Refusal check(
-      long partitionId, @Nullable List<Integer> nodes, boolean mayChangeReplication) {
+      Call call, long partitionId, @Nullable List<Integer> nodes, boolean mayChangeReplication) {
     Placement placement = cluster.metadata().placement(partitionId);
     if (placement == null) {
-      return TopicRefusals.onMissing(cluster, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      return TopicRefusals.onMissing(call, Errors.UNKNOWN_TOPIC_OR_PARTITION);
     } else if (nodes == null) {
       return null;
     } else if (nodes.isEmpty()) {

@@ -8,6 +8,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.loop.Loop;
@@ -56,8 +57,11 @@ public final class ElectLeadersApi implements Api<ElectLeadersRequestData> {
   private final Loop loop;
   private final Cluster cluster;
   private final Routing routing;
+  private final MetadataWaiters metadataWaiters;
 
-  public ElectLeadersApi(Loop loop, Cluster cluster, Routing routing) {
+  public ElectLeadersApi(
+      Loop loop, Cluster cluster, Routing routing, MetadataWaiters metadataWaiters) {
+    this.metadataWaiters = metadataWaiters;
     this.loop = loop;
     this.cluster = cluster;
     this.routing = routing;
@@ -79,16 +83,24 @@ public final class ElectLeadersApi implements Api<ElectLeadersRequestData> {
     } else if (request.topicPartitions() == null) {
       Slices.forEach(loop, cluster.metadata().topics(), wait::addThoseInNeed, wait::await);
     } else {
-      Slices.forEach(loop, request.topicPartitions(), wait::add, wait::await);
+      metadataWaiters.awaitTopics(
+          call,
+          () -> request.topicPartitions().stream().allMatch(this::isKnown),
+          () -> Slices.forEach(loop, request.topicPartitions(), wait::add, wait::await));
     }
   }
 
+  private boolean isKnown(ElectLeadersRequestData.TopicPartitions asked) {
+    Topic topic = routing.topic(asked.topic());
+    return topic != null && asked.partitions().stream().allMatch(p -> p < topic.partitions());
+  }
+
   /** Null while the partition may yet get the leader that is wanted. */
-  private @Nullable Refusal judge(long partitionId, boolean unclean) {
+  private @Nullable Refusal judge(Call call, long partitionId, boolean unclean) {
     Placement placement = cluster.metadata().placement(partitionId);
     LeaderAndEpoch leader = routing.leaderOf(partitionId);
     if (placement == null || leader == null) {
-      return TopicRefusals.onMissing(cluster, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      return TopicRefusals.onMissing(call, Errors.UNKNOWN_TOPIC_OR_PARTITION);
     }
     if (routing.isUp(leader.node()) && (unclean || leader.node() == placement.preferredLeader())) {
       return Refusal.of(Errors.ELECTION_NOT_NEEDED);
@@ -141,7 +153,7 @@ public final class ElectLeadersApi implements Api<ElectLeadersRequestData> {
     void addThoseInNeed(Topic topic) {
       List<Integer> indexes =
           IntStream.range(0, topic.partitions())
-              .filter(index -> !isSettled(judge(topic.partitionId(index), isUnclean())))
+              .filter(index -> !isSettled(judge(call, topic.partitionId(index), isUnclean())))
               .boxed()
               .toList();
       if (!indexes.isEmpty()) {
@@ -169,7 +181,7 @@ public final class ElectLeadersApi implements Api<ElectLeadersRequestData> {
     }
 
     private void begin(long partitionId, PartitionResult answer) {
-      Refusal verdict = judge(partitionId, isUnclean());
+      Refusal verdict = judge(call, partitionId, isUnclean());
       if (verdict == null) {
         awaited.add(new Awaited(partitionId, answer));
       } else {
@@ -190,7 +202,7 @@ public final class ElectLeadersApi implements Api<ElectLeadersRequestData> {
     }
 
     private void check(Awaited partition) {
-      Refusal verdict = judge(partition.partitionId(), false);
+      Refusal verdict = judge(call, partition.partitionId(), false);
       if (verdict == null && loop.nanos() < deadlineNanos) {
         awaited.add(partition);
       } else if (!isSettled(verdict)) {

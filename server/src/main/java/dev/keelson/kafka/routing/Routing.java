@@ -13,6 +13,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
@@ -68,18 +69,23 @@ public final class Routing {
   }
 
   /**
-   * The error for a topic that this node's metadata lacks. Until the node has checked its metadata
-   * with the controller the topic may well exist, so the client is told to retry.
+   * The error for a topic that this node's metadata lacks. Unless the controller had confirmed the
+   * metadata before the topic was looked up, it may well exist, so the client is told to retry.
    */
-  public Errors unknownTopic(Uuid id) {
-    if (!cluster.isSyncedWithController()) {
+  public static Errors unknownTopic(boolean isConfirmed, Uuid id) {
+    if (!isConfirmed) {
       return Errors.NOT_LEADER_OR_FOLLOWER;
     }
     return id.equals(Uuid.ZERO_UUID) ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID;
   }
 
-  public Errors unknownPartition() {
-    return unknownTopic(Uuid.ZERO_UUID);
+  public static Errors unknownPartition(boolean isConfirmed) {
+    return unknownTopic(isConfirmed, Uuid.ZERO_UUID);
+  }
+
+  /** See {@link Cluster#confirmMetadata}. */
+  public BooleanSupplier confirmMetadata() {
+    return cluster.confirmMetadata();
   }
 
   public @Nullable Topic topic(String name) {
@@ -108,6 +114,10 @@ public final class Routing {
 
   public boolean isUp(int node) {
     return node == cluster.self() || (cluster.isUp(node) && node(node) != null);
+  }
+
+  public boolean leads(long partitionId) {
+    return partitions.leadership(partitionId) != null;
   }
 
   /** The newest leader known here, which may be down. */
@@ -177,30 +187,37 @@ public final class Routing {
   public void confirmLeader(
       Call call, Question question, Consumer<LeaderHandle> answer, Consumer<Errors> refuse) {
     if (call.may(question.operation(), ResourceType.TOPIC, question.topic())) {
-      confirmBy(loop.nanos() + MAX_LEADER_WAIT_NANOS, question, answer, refuse);
+      BooleanSupplier confirmation = partitionOf(question) < 0 ? confirmMetadata() : () -> false;
+      confirmBy(loop.nanos() + MAX_LEADER_WAIT_NANOS, confirmation, question, answer, refuse);
     } else {
       refuse.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
   }
 
+  private long partitionOf(Question question) {
+    Topic topic = topic(question.topic());
+    return topic == null ? -1 : topic.partitionId(question.partition());
+  }
+
   private void confirmBy(
       long deadlineNanos,
+      BooleanSupplier confirmation,
       Question question,
       Consumer<LeaderHandle> answer,
       Consumer<Errors> refuse) {
     Consumer<Errors> retry =
         error -> {
           if (loop.nanos() < deadlineNanos) {
-            metadataWaiters.next(() -> confirmBy(deadlineNanos, question, answer, refuse));
+            metadataWaiters.next(
+                () -> confirmBy(deadlineNanos, confirmation, question, answer, refuse));
           } else {
             refuse.accept(error);
           }
         };
-    Topic topic = topic(question.topic());
-    long partitionId = topic == null ? -1 : topic.partitionId(question.partition());
+    long partitionId = partitionOf(question);
     Route route =
         partitionId < 0
-            ? new Unsettled(unknownPartition())
+            ? new Unsettled(unknownPartition(confirmation.getAsBoolean()))
             : route(partitionId, question.clientEpoch());
     switch (route) {
       case Elsewhere _ -> refuse.accept(Errors.NOT_LEADER_OR_FOLLOWER);

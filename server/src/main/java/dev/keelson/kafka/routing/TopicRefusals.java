@@ -1,6 +1,5 @@
 package dev.keelson.kafka.routing;
 
-import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
@@ -39,23 +38,23 @@ public final class TopicRefusals {
 
   /** Why the client may not change this topic. {@code topic} is null if none has that name. */
   public static @Nullable Refusal onChanging(
-      Cluster cluster, Call call, AclOperation operation, String name, @Nullable Topic topic) {
+      Call call, AclOperation operation, String name, @Nullable Topic topic) {
     if (!call.may(operation, ResourceType.TOPIC, name)) {
       return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
     if (topic == null) {
-      return onMissing(cluster, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      return onMissing(call, Errors.UNKNOWN_TOPIC_OR_PARTITION);
     }
     return topic.settings().internal() ? INTERNAL_TOPIC : null;
   }
 
   /** {@code error}, unless the topic may be missing only from this node's metadata. */
-  public static Refusal onMissing(Cluster cluster, Errors error) {
-    return cluster.isSyncedWithController()
+  public static Refusal onMissing(Call call, Errors error) {
+    return call.isMetadataConfirmed()
         ? Refusal.of(error)
         : new Refusal(
             Errors.REQUEST_TIMED_OUT,
-            "This node has not reached the controller since it started. Try again.");
+            "This node cannot reach the controller, and may have missed a change. Try again.");
   }
 
   /** What the controller said of one item of a command. */

@@ -504,6 +504,7 @@ paths:
                 type: object
                 properties:
                   nodes: {type: array, items: {$ref: "#/components/schemas/Member"}}
+                  complete: {type: boolean, description: False if the controller has not confirmed the list.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/nodes/{id}:

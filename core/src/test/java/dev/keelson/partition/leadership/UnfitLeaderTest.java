@@ -1,0 +1,100 @@
+package dev.keelson.partition.leadership;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Operator;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.OpenLoad;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Leaders whose fsyncs and heartbeats are mostly quick, and that should not lead all the same. */
+class UnfitLeaderTest {
+  @ParameterizedTest
+  @CsvSource({"pause, 1000, 10", "pause, 500, 8", "cut, 1000, 10", "cut, 1000, 30"})
+  void nodeThatKeepsDroppingOutIsSoonLeftWithoutPartitions(
+      String fault, int forMillis, int everySeconds) {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    cluster.runFor(seconds(16));
+    SimNode flapping = cluster.leaderOf("scans");
+
+    int timesLeading = 0;
+    for (int round = 0; round < 20; round++) {
+      timesLeading += cluster.leaderOf("scans") == flapping ? 1 : 0;
+      if (fault.equals("pause")) {
+        flapping.loop().standStill(millis(forMillis));
+      } else {
+        flapping.host().isolate();
+        cluster.after(millis(forMillis), flapping.host()::rejoin);
+      }
+      cluster.runFor(seconds(everySeconds));
+    }
+    assertThat(timesLeading).isLessThanOrEqualTo(everySeconds <= 10 ? 3 : 7);
+
+    cluster.runFor(seconds(60));
+    assertThat(cluster.leaderOf("scans")).isSameAs(flapping);
+  }
+
+  @Test
+  void leaderWhoseDiskHangsOnlyOnReadsHandsOff() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    for (int i = 0; i < 300; i++) {
+      new Operator(cluster).save("scans", "x".repeat(10_000));
+    }
+    cluster.runFor(seconds(16));
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode reader = cluster.followersOf("scans").getFirst();
+    var results = new ArrayList<ReadResult>();
+
+    leader.disk().hangReads();
+    cluster.read(reader, cluster.partitionOf("scans"), 0, 1, 0, _ -> {});
+    cluster.runFor(seconds(6));
+    cluster.read(reader, cluster.partitionOf("scans"), 0, 1, 0, results::add);
+    cluster.runFor(seconds(1));
+
+    assertThat(results).singleElement().isInstanceOf(ReadResult.Batches.class);
+    cluster.runFor(seconds(60));
+    assertThat(cluster.leaderOf("scans")).isNotSameAs(leader);
+  }
+
+  @Test
+  @KnownBug(id = "F13", failsWith = "led by the narrow node")
+  void leaderWhoseConnectionsAreTooNarrowIsReplaced() {
+    OpenLoad load = OpenLoad.on(Simulation.setup(3), 3, 900);
+    load.runFor(seconds(16));
+    SimNode narrow = load.cluster.node(2);
+
+    narrow.host().setBytesPerSecond(30_000);
+    load.runFor(seconds(20));
+
+    assertThat(load.partitionsLedBy(narrow)).as("led by the narrow node").isEmpty();
+  }
+
+  /** {@code SickNodeTest} shows this for one seed. */
+  @Test
+  @KnownBug(id = "F17", failsWith = "still led after 2.5 s")
+  void nodeThatLosesPacketsGivesWayInTimeAtEverySeed() {
+    for (long seed = 1; seed <= 30; seed++) {
+      for (int nodes : List.of(3, 6)) {
+        OpenLoad load =
+            OpenLoad.on(Simulation.setup(nodes).seed(seed).cpuSlowness(1), 10 * nodes, 1_500);
+        load.runFor(seconds(16));
+        SimNode sick = load.cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+
+        sick.host().setLossShare(0.05);
+        load.runFor(millis(2_500));
+
+        assertThat(load.partitionsLedBy(sick)).as("seed %d: still led after 2.5 s", seed).isEmpty();
+      }
+    }
+  }
+}

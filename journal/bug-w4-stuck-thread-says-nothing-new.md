@@ -1,0 +1,12 @@
+# W4: A replaced leader with a stuck thread says "nothing new" for good
+
+**How it showed.** With the control thread stopped, a stock consumer got none of 3,055 new messages in 338 s, and no error. With one shard's thread stopped, HTTP reads of its partitions got 200 and no messages.
+
+**Cause.** A read at the end needed no sign of life from the partition's shard, and only the control loop watched for stuck threads.
+
+**Fix.** A node counts as withdrawn, on every loop, once its control loop has not ticked for a second. A withdrawn node closes a connection that fetches, and refuses HTTP reads.
+HTTP reads are also [confirmed](bug-w3-stale-end-over-http.md), which a stuck shard cannot do.
+
+**Test.** `StaleAnswersTest.replacedLeaderWithAStuckThreadDoesNotSayThatNothingIsNew`, `UnconfirmedAnswersTest.nodeWhoseControlLoopIsStuckDoesNotSayThatNothingIsNew`.
+
+**Cost.** After a pause of the whole process for over a second, a consumer may have to connect again. One that then tries the stuck node waits for its own timeout, as with a silent machine.

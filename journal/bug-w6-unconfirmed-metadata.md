@@ -1,0 +1,14 @@
+# W6: A node answers from metadata that it has not confirmed
+
+**How it showed.** A cut-off node answered 404 for a stream that existed. A node with an empty disk listed no streams. With two nodes of five down, `kafka-consumer-groups --list` gave 20 of 40 groups and no error.
+
+**Cause.** A node trusted its metadata for good once the controller had answered it once, and lists did not even wait for that. ListGroups gave what gossip said was led here.
+
+**Fix.** `Cluster.confirmMetadata` asks the controller for its version, and turns true when this node has it. Requests share a round, and rounds are counted and not timed.
+Every "no such topic or partition" and every list waits for one, for 2 s at most, and otherwise says "try again": see [confirmed answers](confirmed-answers.md).
+ListGroups is refused while a coordinator is down or has just changed.
+
+**Test.** `StaleAnswersTest`, `UnconfirmedAnswersTest`, `GroupApisTest.listIsRefusedWhileSomeGroupsMayBeLeftOutByEveryNode`.
+
+**Cost.** A round trip to the controller for each list, and at most 50 a second from one node. With no controller there is no list and no 404, and a Kafka client that asks for all topics has its connection closed,
+so it cannot follow a change of leader until the controller is back. Kafka's answer has no way to mark a list as partial. `GET /v1/nodes` gained the field `complete`.

@@ -1,0 +1,130 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.KafkaRequests.batch;
+import static dev.keelson.kafka.KafkaRequests.errorOf;
+import static dev.keelson.kafka.KafkaRequests.fetch;
+import static dev.keelson.kafka.KafkaRequests.listOffsets;
+import static dev.keelson.kafka.KafkaRequests.metadata;
+import static dev.keelson.kafka.KafkaRequests.produce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.kafka.TestKafkaListener.Wire;
+import java.util.List;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a node says over Kafka's protocol when it cannot know that it is up to date. */
+class UnconfirmedAnswersTest {
+  private final TestKafkaListener node = new TestKafkaListener();
+  private final Wire client = node.connect();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void topicIsDeniedOnlyWithTheControllersWord(boolean reachesController) {
+    node.cluster.reachesController = reachesController;
+    Errors expected =
+        reachesController ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NOT_LEADER_OR_FOLLOWER;
+
+    var described =
+        ask(12, metadata("new").setAllowAutoTopicCreation(false), MetadataResponseData.class);
+    var produced = ask(12, produce("new", batch("a")), ProduceResponseData.class);
+    var fetched = ask(12, fetch("new", 0).setMaxWaitMs(1_000), FetchResponseData.class);
+    var listed = ask(7, listOffsets("new", -1), ListOffsetsResponseData.class);
+
+    assertThat(Errors.forCode(described.topics().find("new").errorCode()))
+        .isEqualTo(reachesController ? expected : Errors.LEADER_NOT_AVAILABLE);
+    assertThat(errorOf(produced)).isEqualTo(expected);
+    assertThat(fetched.responses().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(expected.code());
+    assertThat(listed.topics().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(expected.code());
+  }
+
+  @Test
+  void noListIsGivenWithoutTheControllersWord() {
+    node.cluster.reachesController = false;
+    for (ApiMessage request :
+        List.of(
+            new MetadataRequestData().setTopics(null),
+            new DescribeClientQuotasRequestData(),
+            new ListPartitionReassignmentsRequestData())) {
+      Wire asker = node.connect();
+      asker.send(request.highestSupportedVersion(), request);
+      node.runMillis(3_000);
+
+      assertThat(asker.hasAnswer()).isFalse();
+      assertThat(asker.isOpen()).isFalse();
+    }
+  }
+
+  @Test
+  void knownTopicsNeedNoControllerAndAnUnknownOneHoldsThemUpOnlyOnce() {
+    node.lead("scans");
+    node.cluster.reachesController = false;
+    var both = metadata("scans", "typo").setAllowAutoTopicCreation(false);
+
+    client.send(12, metadata("scans"));
+    client.answer(MetadataResponseData.class);
+    ask(12, both, MetadataResponseData.class);
+    client.send(12, both);
+
+    assertThat(client.answer(MetadataResponseData.class).topics().find("scans").errorCode())
+        .isZero();
+  }
+
+  @Test
+  void nodeWhoseControlLoopIsStuckDoesNotSayThatNothingIsNew() {
+    node.lead("scans");
+    ask(12, fetch("scans", 0).setMaxWaitMs(100), FetchResponseData.class);
+
+    node.memoryPartitions.cutOffUnannounced();
+    client.send(12, fetch("scans", 0).setMaxWaitMs(100));
+    node.runMillis(3_000);
+
+    assertThat(client.hasAnswer()).isFalse();
+    assertThat(client.isOpen()).isFalse();
+  }
+
+  @Test
+  void partitionWithoutAMajorityHasNoLeader() {
+    node.lead("scans").end();
+    node.cluster.down.addAll(List.of(2, 3));
+
+    MetadataResponsePartition partition =
+        ask(12, metadata("scans"), MetadataResponseData.class)
+            .topics()
+            .find("scans")
+            .partitions()
+            .getFirst();
+
+    assertThat(partition.leaderId()).isEqualTo(-1);
+    assertThat(partition.errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+  }
+
+  @Test
+  void replicaThatIsUpButBehindIsNotInSync() {
+    node.lead("scans");
+    node.cluster.behind.add(3);
+
+    var scans = ask(12, metadata("scans"), MetadataResponseData.class).topics().find("scans");
+
+    assertThat(scans.partitions().getFirst().isrNodes()).containsExactly(1, 2);
+  }
+
+  private <T extends ApiMessage> T ask(int version, ApiMessage request, Class<T> type) {
+    client.send(version, request);
+    node.runMillis(3_000);
+    return client.answer(type);
+  }
+}

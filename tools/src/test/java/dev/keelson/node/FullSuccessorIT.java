@@ -1,0 +1,89 @@
+package dev.keelson.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A leader's disk turns slow while the other nodes have no room for another client. */
+@Timeout(300)
+class FullSuccessorIT {
+  private static final int FEW_FILES = 480;
+
+  private final LocalCluster cluster = LocalCluster.ofNodes(3).flags("--faults").build();
+  private final List<Socket> idleClients = new ArrayList<>();
+
+  @AfterEach
+  void stop() throws IOException {
+    for (Socket socket : idleClients) {
+      socket.close();
+    }
+    cluster.close();
+  }
+
+  @Test
+  @KnownBug(id = "F12", failsWith = "acknowledged while the disk is slow")
+  void slowDiskDoesNotSendAProducerToANodeThatRefusesIt(@TempDir Path folder) throws Exception {
+    Path launcher = folder.resolve("keelson");
+    Files.writeString(
+        launcher,
+        "#!/bin/sh\nulimit -n %d && exec '%s' \"$@\"\n"
+            .formatted(FEW_FILES, LocalCluster.launcher()));
+    Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+    cluster.nodes().forEach(node -> node.install(launcher));
+    cluster.startAll();
+    var first = new ApiClient(cluster.node(1).httpUri("/"));
+    first.send("PUT", ApiClient.streamPath("scans"), Map.of("partitions", 3));
+    int partition = partitionLedByFirst(first);
+    fill(cluster.node(2));
+    fill(cluster.node(3));
+
+    Map<String, Object> settings = Map.of("bootstrap.servers", cluster.node(1).kafka().toString());
+    var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    try {
+      first.slowDisk(1, Duration.ofSeconds(2), 100);
+      for (long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(20); System.nanoTime() < end; ) {
+        assertThat(producer.send(new ProducerRecord<>("scans", partition, null, "scan")))
+            .as("acknowledged while the disk is slow")
+            .succeedsWithin(Duration.ofSeconds(10));
+      }
+    } finally {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  private static int partitionLedByFirst(ApiClient first) throws IOException {
+    while (true) {
+      for (var partition : first.get(ApiClient.streamPath("scans")).path("partitions")) {
+        if (partition.path("log").path("leader").asInt() == 1) {
+          return partition.path("partition").asInt();
+        }
+      }
+    }
+  }
+
+  private void fill(LocalNode node) throws IOException {
+    for (int i = 0; i < FEW_FILES; i++) {
+      idleClients.add(new Socket(node.kafka().host(), node.kafka().port()));
+    }
+  }
+}
