@@ -80,7 +80,7 @@ record Envelope(
       Errors error = Errors.forCode(in.getShort());
       if (error == OVERTAKEN) {
         // A client that is still waiting looks up the coordinator, and asks again.
-        return new Answer(Errors.COORDINATOR_NOT_AVAILABLE, null, in.getLong());
+        return new Answer(Errors.NOT_COORDINATOR, null, in.getLong());
       } else if (error != Errors.NONE) {
         return refusal(error);
       }

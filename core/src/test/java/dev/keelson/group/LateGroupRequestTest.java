@@ -96,7 +96,7 @@ class LateGroupRequestTest {
     wake(forwarder);
 
     assertThat(rig.await(rig.consumer().fetch(0))).isZero();
-    assertThat(rig.await(late)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(rig.await(late)).isEqualTo(Errors.NOT_COORDINATOR);
     assertThat(rig.await(clientOf(forwarder).commit(7))).isEqualTo(Errors.NONE);
   }
 

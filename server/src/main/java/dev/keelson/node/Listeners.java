@@ -111,6 +111,9 @@ final class Listeners {
     }
     monitor =
         new NodeMonitor(loop, store, core.partitions(), core.replicaManager(), core.cluster());
+    if (accounts != null) {
+      monitor.expectUsers();
+    }
     var parts =
         new HttpListener.Parts(
             loop,

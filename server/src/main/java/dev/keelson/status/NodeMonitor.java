@@ -77,6 +77,7 @@ public final class NodeMonitor {
   private long staleAtNanos;
   private Loop.Timer deadline = () -> {};
   private @Nullable CertificateWatcher certificates;
+  private boolean hasUsers;
 
   public NodeMonitor(
       Loop loop,
@@ -107,6 +108,11 @@ public final class NodeMonitor {
     this.certificates = certificates;
   }
 
+  /** Says that clients sign in here, which they can only once the controller has answered. */
+  public void expectUsers() {
+    hasUsers = true;
+  }
+
   public NodeStatus status() {
     return report().status();
   }
@@ -117,6 +123,9 @@ public final class NodeMonitor {
    */
   public @Nullable String whyNotReady() {
     String outOfTouch = whyOutOfTouch();
+    if (outOfTouch == null && hasUsers && !cluster.isSyncedWithController()) {
+      return "This node lets no user in until it has reached the controller.";
+    }
     Sickness sickness = replicaManager.sickness();
     return outOfTouch == null && sickness != null
         ? "This node " + sickness.words() + "."

@@ -70,11 +70,11 @@ class NodeAwayIT {
       cluster.nodes().node(1).kill();
       cluster.nodes().node(2).kill();
       away.start();
-      while (statusAt(cluster, away, cluster.admin(), "GET /v1/nodes") != 200) {
+      while (statusAt(cluster, away, cluster.admin(), "GET /v1/features") != 200) {
         assertThat(away.isRunning()).isTrue();
         Thread.sleep(100);
       }
-      assertThat(statusAt(cluster, away, eve, "GET /v1/nodes")).isEqualTo(503);
+      assertThat(statusAt(cluster, away, eve, "GET /v1/features")).isEqualTo(503);
       assertThat(statusAt(cluster, away, eve, READ)).isEqualTo(503);
     }
   }

@@ -44,11 +44,16 @@ public final class ConfirmedMetadata {
 
   private void check() {
     if (isConfirmed.getAsBoolean()) {
-      exchange.attempt(then);
+      exchange.attempt(() -> runIfAllowed(then));
     } else if (exchange.isAbandoned() || exchange.loop().nanos() >= deadlineNanos) {
-      exchange.attempt(otherwise);
+      exchange.attempt(() -> runIfAllowed(otherwise));
     } else {
       exchange.loop().schedule(RECHECK_NANOS, this::check);
     }
+  }
+
+  private void runIfAllowed(Runnable step) {
+    exchange.requireStillAllowed();
+    step.run();
   }
 }

@@ -65,7 +65,7 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
         new Command.RemoveNode(node),
         verdict -> {
           CommandSubmitter.expectDone(verdict, noSuchNode(node));
-          new Unheard(exchange.loop(), commands.cluster())
+          new Unheard(exchange.loop(), cluster)
               .await(
                   pending -> {
                     var awaited = pending.formerProcesses(Long.MAX_VALUE);

@@ -9,7 +9,6 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
-import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
@@ -235,21 +234,24 @@ public final class StreamRoutes {
   /** A request that is repeated says whether the deletion is still pending. */
   private void delete(Exchange exchange) {
     String name = exchange.request().name();
-    Metadata metadata = cluster.metadata();
-    if (metadata.topic(name) == null && !metadata.pendingDeletions().of(name).isEmpty()) {
-      exchange.changesNothing();
-      confirmDeletion(exchange, name, Verdict.DONE);
-      return;
+    if (cluster.metadata().topic(name) != null) {
+      deleteIfFound(exchange, name);
+    } else {
+      ConfirmedMetadata.require(cluster, exchange, () -> deleteIfFound(exchange, name));
     }
-    topics.find(
-        exchange,
-        topic -> {
-          TopicLookup.refuseInternal(topic);
-          commands.submit(
-              exchange,
-              new Command.DeleteTopics(List.of(topic.id())),
-              verdict -> confirmDeletion(exchange, name, verdict));
-        });
+  }
+
+  private void deleteIfFound(Exchange exchange, String name) {
+    Topic topic = cluster.metadata().topic(name);
+    if (topic == null) {
+      confirmDeletion(exchange, name, Verdict.NOT_FOUND);
+    } else {
+      TopicLookup.refuseInternal(topic);
+      commands.submit(
+          exchange,
+          new Command.DeleteTopics(List.of(topic.id())),
+          verdict -> confirmDeletion(exchange, name, verdict));
+    }
   }
 
   private void confirmDeletion(Exchange exchange, String name, Verdict verdict) {
@@ -257,7 +259,8 @@ public final class StreamRoutes {
     if (verdict != Verdict.NOT_FOUND) {
       CommandSubmitter.expectDone(verdict, missing);
     }
-    long version = cluster.metadata().version();
+    // If the name has been given out again, the deletion is done.
+    long version = cluster.metadata().topic(name) == null ? cluster.metadata().version() : -1;
     commands.onceHeard(
         exchange,
         pending -> pending.awaitedFor(name, version),

@@ -48,7 +48,8 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     call.holdLaterRequests();
     // No command is involved, so the audit record is made first: this node may not outlive the
     // trim.
-    var records = new Countdown(() -> trimAll(call, request));
+    boolean isRecent = call.requester().isRecent(call.loop().nanos());
+    var records = new Countdown(() -> trimAll(call, request, isRecent));
     request.topics().stream()
         .filter(topic -> routing.topic(topic.name()) != null)
         .filter(topic -> call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name()))
@@ -73,7 +74,8 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     return new AuditRecord.Item(topic.name(), offsets, AuditRecord.Result.STARTED);
   }
 
-  private void trimAll(Call call, DeleteRecordsRequestData request) {
+  /** The end has no meaning in a request that lay unread for long. */
+  private void trimAll(Call call, DeleteRecordsRequestData request, boolean isRecent) {
 
     var response = new DeleteRecordsResponseData();
     var parts = new Countdown(() -> call.reply(response));
@@ -85,6 +87,10 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
         var answer =
             new DeleteRecordsPartitionResult().setPartitionIndex(index).setLowWatermark(-1);
         answers.partitions().add(answer);
+        if (!isRecent && partition.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
+          answer.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
+          continue;
+        }
         parts.begin();
         routing.confirmLeader(
             call,

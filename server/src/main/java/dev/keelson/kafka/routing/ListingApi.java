@@ -10,6 +10,9 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public record ListingApi<R>(Api<R> api, MetadataWaiters waiters) implements Api<R> {
   private static final Set<ApiKeys> LISTING =
       EnumSet.of(
+          // These two look up what is to be revoked.
+          ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
+          ApiKeys.DELETE_ACLS,
           ApiKeys.DESCRIBE_ACLS,
           ApiKeys.DESCRIBE_CLIENT_QUOTAS,
           ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,

@@ -47,24 +47,6 @@ final class AccountCommands {
     revocations.add(onFailure);
   }
 
-  /**
-   * Waits until this node knows all the users and rules that the controller knew when this was
-   * called. What is to be revoked could otherwise be overlooked.
-   */
-  void catchUp(Runnable then, Consumer<ApiError> onFailure) {
-    cluster.submit(
-        Actor.KEELSON,
-        call.requester(),
-        new Command.DeleteTopics(List.of()),
-        result -> {
-          if (result instanceof CommandResult.Decided) {
-            then.run();
-          } else {
-            onFailure.accept(NO_CONTROLLER);
-          }
-        });
-  }
-
   void run(Runnable done) {
     submitRest(() -> confirmRevocations(done));
   }

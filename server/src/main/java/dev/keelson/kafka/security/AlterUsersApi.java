@@ -19,6 +19,8 @@ import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData.Alt
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
 
@@ -34,31 +36,15 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
 
   @Override
   public void handle(Call call, AlterUserScramCredentialsRequestData request) {
-    call.holdLaterRequests();
-    var commands = new AccountCommands(cluster, call);
-    if (call.mayOnCluster(AclOperation.ALTER)) {
-      commands.catchUp(
-          () -> alter(call, request, commands, null),
-          error -> alter(call, request, commands, error));
-    } else {
-      alter(call, request, commands, new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED));
-    }
-  }
-
-  /** If {@code refusal} is given, every change gets it. */
-  private void alter(
-      Call call,
-      AlterUserScramCredentialsRequestData request,
-      AccountCommands commands,
-      @Nullable ApiError refusal) {
     var plans = new LinkedHashMap<String, Plan>();
     for (ScramCredentialDeletion deletion : request.deletions()) {
-      plans.computeIfAbsent(deletion.name(), user -> plan(user, refusal)).delete(deletion);
+      plans.computeIfAbsent(deletion.name(), user -> plan(call, user)).delete(deletion);
     }
     for (ScramCredentialUpsertion upsertion : request.upsertions()) {
-      plans.computeIfAbsent(upsertion.name(), user -> plan(user, refusal)).put(upsertion);
+      plans.computeIfAbsent(upsertion.name(), user -> plan(call, user)).put(upsertion);
     }
     var response = new AlterUserScramCredentialsResponseData();
+    var commands = new AccountCommands(cluster, call);
     for (Plan plan : plans.values()) {
       response.results().add(plan.result);
       if (!plan.isRefused()) {
@@ -69,13 +55,14 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
         commands.confirmRevocation(plan::notConfirmed);
       }
     }
+    call.holdLaterRequests();
     commands.run(() -> call.reply(response));
   }
 
-  private Plan plan(String user, @Nullable ApiError refusal) {
+  private Plan plan(Call call, String user) {
     var plan = new Plan(user);
-    if (refusal != null) {
-      plan.refuse(refusal);
+    if (!call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
+      plan.refuse(new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED));
     } else if (!StoredAccounts.isUserName(user)) {
       plan.refuse(new ApiError(Errors.UNACCEPTABLE_CREDENTIAL, StoredAccounts.USER_NAME_RULE));
     }

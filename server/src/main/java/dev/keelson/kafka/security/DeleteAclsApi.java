@@ -5,7 +5,6 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.StoredAccounts;
-import java.util.List;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -20,6 +19,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DeleteAclsResponse;
 import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
 
@@ -32,25 +32,17 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
 
   @Override
   public void handle(Call call, DeleteAclsRequestData request) {
-    call.holdLaterRequests();
-    var commands = new AccountCommands(cluster, call);
-    if (call.mayOnCluster(AclOperation.ALTER)) {
-      // A filter that cannot be parsed throws, which only this method may do.
-      List<AclBindingFilter> filters =
-          request.filters().stream().map(DeleteAclsApi::parse).toList();
-      commands.catchUp(
-          () -> delete(call, filters, commands), error -> refuse(call, request, error));
-    } else {
-      refuse(call, request, new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED));
-    }
-  }
-
-  private void delete(Call call, List<AclBindingFilter> filters, AccountCommands commands) {
+    boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var response = new DeleteAclsResponseData();
-    for (AclBindingFilter filter : filters) {
+    var commands = new AccountCommands(cluster, call);
+    for (DeleteAclsFilter filter : request.filters()) {
       var result = new DeleteAclsFilterResult();
       response.filterResults().add(result);
-      for (AclBinding rule : accounts.rules(filter)) {
+      if (!allowed) {
+        result.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
+        continue;
+      }
+      for (AclBinding rule : accounts.rules(parse(filter))) {
         var match = DeleteAclsResponse.matchingAcl(rule, ApiError.NONE);
         result.matchingAcls().add(match);
         commands.add(
@@ -62,23 +54,12 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
           error -> {
             if (result.matchingAcls().stream()
                 .allMatch(match -> match.errorCode() == Errors.NONE.code())) {
-              refuse(result, error);
+              result.setErrorCode(error.error().code()).setErrorMessage(error.message());
             }
           });
     }
+    call.holdLaterRequests();
     commands.run(() -> call.reply(response));
-  }
-
-  private static void refuse(Call call, DeleteAclsRequestData request, ApiError error) {
-    var response = new DeleteAclsResponseData();
-    request
-        .filters()
-        .forEach(_ -> response.filterResults().add(refuse(new DeleteAclsFilterResult(), error)));
-    call.reply(response);
-  }
-
-  private static DeleteAclsFilterResult refuse(DeleteAclsFilterResult result, ApiError error) {
-    return result.setErrorCode(error.error().code()).setErrorMessage(error.message());
   }
 
   private static AclBindingFilter parse(DeleteAclsFilter filter) {
