@@ -6,6 +6,7 @@ import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalNode;
 import dev.keelson.security.client.ClientAccess;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -26,6 +27,7 @@ class NodeAwayIT {
       LocalNode paused = cluster.nodes().node(3);
       try (var wire = KafkaWire.signedIn(paused.kafka(), cluster.admin())) {
         paused.pause();
+        awaitStandstill(paused);
         wire.send(new DeleteTopicsRequestData().setTopicNames(List.of("scans")), 1);
         wire.hangUp();
       }
@@ -76,6 +78,24 @@ class NodeAwayIT {
       }
       assertThat(statusAt(cluster, away, eve, "GET /v1/features")).isEqualTo(503);
       assertThat(statusAt(cluster, away, eve, READ)).isEqualTo(503);
+    }
+  }
+
+  /** A signal takes a moment to reach every thread. */
+  private static void awaitStandstill(LocalNode node) throws Exception {
+    Path tasks = Path.of("/proc/" + node.pid() + "/task");
+    for (boolean runs = true; runs; Thread.sleep(10)) {
+      try (var threads = Files.list(tasks)) {
+        runs = threads.anyMatch(NodeAwayIT::mayRun);
+      }
+    }
+  }
+
+  private static boolean mayRun(Path thread) {
+    try {
+      return !Files.readString(thread.resolve("stat")).contains(") T ");
+    } catch (IOException _) {
+      return true; // It has just ended, and is not in the next list.
     }
   }
 

@@ -74,6 +74,7 @@ final class ControllerLogic {
   /** Adds what is due without a request. Call this before anything is decided. */
   void begin() {
     featureLevels.finishRaise();
+    deletions.begin();
   }
 
   ControllerReply decide(ControllerRequest request) {

@@ -41,6 +41,16 @@ final class DeletionRules {
     this.isUp = isUp;
   }
 
+  /** The word that a node is dead lapses if the node is seen again. */
+  void begin() {
+    for (String key : delta.committed().values(DEAD).keySet()) {
+      int node = Integer.parseInt(key.substring(DEAD.length()));
+      if (isUp.test(node)) {
+        forgetDeath(node);
+      }
+    }
+  }
+
   /** A stream's replicas serve its messages, and the groups' replicas its offsets. */
   void delete(Topic topic) {
     var nodes = formerProcesses();
@@ -99,7 +109,7 @@ final class DeletionRules {
     boolean mayStillRun =
         known.incarnation() != node.incarnation()
             && !known.peer().equals(node.peer())
-            && !delta.hasValue(DEAD + node.id())
+            && !isDeclaredDead(node.id())
             && (known.state() != Node.State.REMOVED || formerProcesses().contains(node.id()));
     if (mayStillRun) {
       retire(node.id(), PendingDeletions.predecessorOf(node.id()));
@@ -195,7 +205,7 @@ final class DeletionRules {
   }
 
   private boolean isDeclaredDead(int node) {
-    return delta.hasValue(DEAD + node) && !isUp.test(node);
+    return delta.hasValue(DEAD + node);
   }
 
   private void forgetDeath(int node) {

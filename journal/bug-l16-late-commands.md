@@ -1,0 +1,19 @@
+# L16: A command that was given up is carried out after later ones
+
+**How it showed.** An operator's change got no answer from a node that was cut off or paused, was made through another, and was then undone. When the node returned,
+the first attempt won. A short retention came back and deleted 100 of 100 messages, a new stream was deleted for its namesake, and a revoked right returned.
+
+**Cause.** A node retried for 25 s whether or not its client was there, and a woken node read a request before the end of the connection behind it.
+The controller applied whatever came.
+
+**Fix.** A node notes its metadata's version, and then asks the kernel whether the connection is still open (`TcpState`), before every attempt. Whatever the client does after
+giving up therefore has a higher version. Receipts name their commands' targets, so any controller can send back a command whose target has changed since its version.
+The node repeats it only if the client is still there and the request is under a second old. Otherwise the client is told to ask again, which one that has given up never does.
+The version is the one at which the request reached the machine, by the kernel's count. `DeleteRecords` reads the end first, and then looks for its client.
+
+The version alone was not enough, since a woken node may catch up before it reads the request. Neither was the connection alone, since a command can wait between two nodes.
+
+**Test.** `LateCommandTest` (each kind of command, a change of controller, level 1), `LateRequestTest`, `LateDeleteRecordsTest`, `NodeAwayIT`.
+
+**Cost.** One system call for each attempt. Commands for one target take a round each, where they shared one. A command that changes nothing is now written to the controller's log, unless it is a creation.
+A client must stay connected until it is answered. A request that has waited over a second may get 503 or `NOT_CONTROLLER`. The new fields are ignorable, so no feature level is needed.

@@ -1,0 +1,18 @@
+# L7: A deleted stream goes on acknowledging
+
+**How it showed.** Two replicas that were cut off acknowledged 20 of 20 messages after the deletion was answered. With one of them removed or replaced, they did so after the name was used again.
+A coordinator that was cut off gave the new stream the old one's offsets, and its commits were lost.
+
+**Cause.** A deletion was answered when it was committed. The name waited only for a majority of the stream's replicas, took a removal for a report, and took a replacement's report for the old process's.
+
+**Fix.** The controller records who must save the deletion (`DeletionRules`): every node that holds the stream or any groups, any that was down when its replica was moved away, and every removed
+or replaced process that may still run. The answer and the name wait for them all, and otherwise the answer is "pending" with their ids. A report names its incarnation, and is sent only when every shard has dropped its replicas.
+`keelson node dead` ends the wait for a process that is gone.
+
+To wait for a majority only would keep deletions working with a node away. But one paused leader is enough to serve the old stream's messages under the new one's name, and no timer can rule that out.
+
+**Test.** `DeletionTest`, `PendingDeletionTest`, `NodeAwayIT`. The simulator's `FREE_NAME_SAVES_NOTHING` now excuses a removed node only once it has been declared dead.
+
+**Cost.** While one of those nodes is away or its disk is stalled, a deletion is answered with 202 or `REQUEST_TIMED_OUT`, and the name is refused. In a cluster of three that is any node.
+A deletion otherwise takes one more fsync and one more change of the metadata. After a replacement at another address, the operator must declare the old process dead.
+That command needs feature level 3. Below it, a removal or a replacement still counts as that word. Publishes pay nothing.

@@ -1,0 +1,15 @@
+# W5: Group requests that were given up are obeyed later
+
+**How it showed.** A node woke from a pause, and passed on what lay in its sockets. That undid a reset, took an acknowledged offset back, fenced a healthy static consumer,
+and dropped a topic from a subscription.
+
+**Cause.** The forwarder sent every request to each new coordinator, even if its client had closed the connection. The only guard was for forwarded commits that lowered an offset.
+
+**Fix.** As for [commands](bug-l16-late-commands.md). The forwarder asks the kernel whether the client is still connected each time that it sends a request, so a new coordinator gets
+nothing that was given up before its time. Within one coordinator's time, `LateRequests` counts changes, and sends back a request whose member has had a later one through another node.
+The node repeats that only if it is recent, its client is there, and nothing has followed it on its connection.
+
+**Test.** `LateGroupRequestTest`.
+
+**Cost.** Two system calls for each group request, and 20 KB for each coordinator. A member's first request through another node takes a second round trip, and may get `NOT_COORDINATOR`.
+A commit is dropped if its client closes the connection without waiting for the answer. The new field is ignorable.
