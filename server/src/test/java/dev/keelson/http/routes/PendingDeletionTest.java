@@ -42,7 +42,8 @@ class PendingDeletionTest {
 
     cluster.nodes().forEach(SimNode::cutPower);
     cluster.node(3).start();
-    cluster.runFor(seconds(3));
+    cluster.runFor(seconds(10));
+    assertThat(cluster.node(3).metadata().nodes()).hasSize(3);
     assertThat(cluster.node(3).metadata().topic("scans")).isNull();
   }
 }
