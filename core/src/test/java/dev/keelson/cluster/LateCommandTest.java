@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +190,23 @@ class LateCommandTest {
             node -> new Requester(99, node.metadata().version(), arrivedNanos, YES, YES));
 
     assertThat(answer(late)).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
+  void longRequestIsNotOvertakenByItself() {
+    SimNode node = cluster.node(4);
+    var requester = new Requester(99, node.metadata().version(), node.loop().nanos(), YES, YES);
+
+    while (node.metadata().receiptsForgottenUpTo() <= requester.version()) {
+      var some =
+          IntStream.range(0, 100)
+              .mapToObj(user -> ask(4, put("u/user" + user + "/1"), _ -> requester))
+              .toList();
+      assertThat(some.stream().map(this::answer)).containsOnly(DONE);
+    }
+    cluster.runFor(seconds(2));
+
+    assertThat(answer(ask(4, put("u/last/1"), _ -> requester))).isEqualTo(DONE);
   }
 
   @Test

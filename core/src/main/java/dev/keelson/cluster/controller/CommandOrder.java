@@ -45,7 +45,9 @@ record CommandOrder(MetadataDelta delta) {
         Objects.requireNonNull(committed.placement(Cluster.CONTROLLER_PARTITION))
             .recovery()
             .version();
-    boolean anyMayHaveChanged = committed.receiptsForgottenUpTo() > basis.version();
+    boolean isForgotten = committed.receiptsForgottenUpTo() > basis.version();
+    boolean anyMayHaveChanged = false;
+    boolean isUnderWay = false;
     Set<Integer> changed = new HashSet<>();
     for (Receipt receipt : delta.receiptsAfter(basis.version())) {
       Footprint footprint = receipt.footprint();
@@ -53,12 +55,17 @@ record CommandOrder(MetadataDelta delta) {
         anyMayHaveChanged = true;
       } else if (footprint.requester() != basis.requester()) {
         changed.addAll(footprint.targets());
+      } else {
+        isUnderWay = true;
       }
     }
+    // A request of thousands of commands pushes out receipts by itself, and has not been waiting.
+    anyMayHaveChanged |= isForgotten && !isUnderWay;
     boolean overtaken =
         anyMayHaveChanged ? !targets.isEmpty() : targets.stream().anyMatch(changed::contains);
     boolean rightsMayDiffer =
         anyMayHaveChanged
+            || isForgotten
             || recoveredAt > basis.version()
             || changed.contains(hash(account(actor.user())))
             || changed.contains(hash(account(AccountKeys.EVERYONE)));
