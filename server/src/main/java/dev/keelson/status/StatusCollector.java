@@ -11,6 +11,7 @@ import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.partition.fetch.ConfirmedEnds;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.status.TroubledPartitions.Suspects;

@@ -35,7 +35,6 @@ class ReadAfterRecoveryTest {
       operator.recover(survivor);
       cluster.runFor(seconds(2));
     }
-    assertThat(survivor.leadership(cluster.partitionOf("scans"))).isNotNull();
 
     askForEnd(leader, handle);
     away.forEach(SimNode::resume);

@@ -1,4 +1,4 @@
-package dev.keelson.status;
+package dev.keelson.partition.fetch;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -15,11 +15,11 @@ import java.util.function.Consumer;
  * its leader may have been replaced since, so each leader is confirmed by a ReadIndex round. One
  * that is not confirmed in time is left out.
  */
-record ConfirmedEnds(Loop loop, Partitions partitions) {
+public record ConfirmedEnds(Loop loop, Partitions partitions) {
   /** Well within the time for which the node that has asked waits. */
   private static final long CONFIRM_WITHIN_NANOS = Nanos.seconds(2);
 
-  void of(List<ReplicaStatus> reports, Consumer<List<ReplicaStatus>> done) {
+  public void of(List<ReplicaStatus> reports, Consumer<List<ReplicaStatus>> done) {
     var gathering = new Gathering(done);
     Slices.forEach(loop, reports, gathering::confirm, gathering::countDown);
   }
