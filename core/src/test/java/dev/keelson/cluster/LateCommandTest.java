@@ -30,7 +30,7 @@ class LateCommandTest {
   private static final CommandResult OVERTAKEN =
       new CommandResult.Decided(List.of(Verdict.OVERTAKEN));
 
-  private static final BooleanSupplier YES = () -> true;
+  private static final BooleanSupplier YES = Boolean.TRUE::booleanValue;
 
   enum Kind {
     CREATION,

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
@@ -177,7 +178,7 @@ final class DeletionRules {
     delta.add(new Change.Checkpointed(node, version));
   }
 
-  private TreeSet<Integer> formerProcesses() {
+  private Set<Integer> formerProcesses() {
     var found = new TreeSet<>(pending().formerProcesses(delta.version()));
     found.removeAll(released);
     found.addAll(retired);
