@@ -131,7 +131,7 @@ public final class ClusterMember implements Cluster {
             client,
             relink::ask);
     registration = new Registration(loop, peers, settings, cache, gossip.leaders());
-    var forwarder = new RegistrationForwarder(loop, cache, client);
+    var forwarder = new RegistrationForwarder(loop, cache, client, peers::onNewMemberRegistered);
     peers
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
