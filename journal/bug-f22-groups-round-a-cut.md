@@ -4,8 +4,8 @@
 
 **Cause.** `Relays` does not carry the groups' service.
 
-**Fix.** Open. To relay it is one line, but a commit that is late on one path could then be carried out after a later one that took another. The coordinator must first be able to tell the paths apart.
+**Fix.** It does now. A request that is late on one path could be carried out after a later one that took another, so each names the node that sent it off, and `LateRequests` takes each pair of sender and last hop for a node of its own.
 
-**Test.** `CutLinkTest`, which is marked as a known bug.
+**Test.** `CutLinkTest`.
 
-**Cost.** None.
+**Cost.** One ignorable field in a group's request between nodes. Nothing is relayed below feature level 3.

@@ -9,6 +9,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -111,7 +112,7 @@ final class CoordinatorForwarder {
     var request = new PendingRequest(encoded, requester, loop.nanos(), timeoutNanos, decoder, done);
     pending.add(request);
     budget.charge(weightBytes(message));
-    if (target != null) {
+    if (target != null && mayCall(target.node())) {
       dispatch(request, target);
     } else if (!searching) {
       beginSearch();
@@ -170,6 +171,11 @@ final class CoordinatorForwarder {
     }
   }
 
+  /** A coordinator of an earlier release would not notice that a relayed request is late. */
+  private boolean mayCall(int node) {
+    return node == peers.self() || peers.isUp(node) || cluster.metadata().isOn(Feature.SAFEGUARDS);
+  }
+
   private void beginSearch() {
     target = null;
     searching = true;
@@ -201,7 +207,11 @@ final class CoordinatorForwarder {
               PROBE_TIMEOUT_NANOS,
               in -> in.hasRemaining() ? OptionalLong.of(in.getLong()) : OptionalLong.empty(),
               answer -> {
-                if (answer != null && answer.isPresent() && thisSearch == search && searching) {
+                if (answer != null
+                    && answer.isPresent()
+                    && mayCall(slot.node())
+                    && thisSearch == search
+                    && searching) {
                   found(new Target(slot.node(), answer.getAsLong()));
                 }
               });

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param nonce random, and the same each time this request is sent
  * @param metadataVersion the coordinator waits until it knows at least as much of the topics
  * @param seen see {@link LateRequests}. Null from an earlier release.
+ * @param origin the node that sent it off, perhaps through a relay. Null from an earlier release.
  */
 record Envelope(
     Caller caller,
@@ -33,6 +34,7 @@ record Envelope(
     long nonce,
     long metadataVersion,
     @Nullable Long seen,
+    @Nullable Integer origin,
     short version,
     ApiMessage request) {
 
@@ -118,6 +120,7 @@ record Envelope(
     fields.number(request.apiKey()).number(version);
     fields.ignorable(1, seen, null, fields::bits);
     int seenAt = ADDRESS_BYTES + 1 + fields.written().remaining() - Long.BYTES;
+    fields.ignorable(2, origin, null, fields::number);
     ByteBuffer header = fields.end().written();
     var sizes = new ObjectSerializationCache();
     var out =
@@ -138,6 +141,7 @@ record Envelope(
     ApiMessage request = ApiMessageType.fromApiKey((short) in.integer()).newRequest();
     short version = (short) in.integer();
     Long seen = in.tagged(1, in::bits);
+    Integer origin = in.tagged(2, in::integer);
     in.end();
     if (version < request.lowestSupportedVersion() || version > request.highestSupportedVersion()) {
       throw new IllegalArgumentException("a request has the unknown version " + version);
@@ -148,7 +152,7 @@ record Envelope(
         || (request instanceof DeleteGroupsRequestData delete && delete.groupsNames().isEmpty())) {
       throw new IllegalArgumentException("a request names no group");
     }
-    return new Envelope(caller, via, held, nonce, metadataVersion, seen, version, request);
+    return new Envelope(caller, via, held, nonce, metadataVersion, seen, origin, version, request);
   }
 
   /** Whether this is a heartbeat that asks the coordinator to remember nothing. */

@@ -252,7 +252,15 @@ public final class Groups {
     long metadataVersion = namesTopics ? cluster.metadata().version() : 0;
     var envelope =
         new Envelope(
-            caller, via, false, loop.random().nextLong(), metadataVersion, 0L, version, request);
+            caller,
+            via,
+            false,
+            loop.random().nextLong(),
+            metadataVersion,
+            0L,
+            cluster.self(),
+            version,
+            request);
     short apiKey = request.apiKey();
     CoordinatorForwarder forwarder =
         forwarders.computeIfAbsent(

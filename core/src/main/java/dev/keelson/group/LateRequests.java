@@ -3,6 +3,7 @@ package dev.keelson.group;
 import dev.keelson.cluster.metadata.Hash;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * back if its member has had a later one through another node. A request of no member, such as an
  * operator's, conflicts with all of its group's. Requests through one node keep their order anyway.
  *
+ * <p>What a node sends through a relay counts as coming through yet another node.
+ *
  * <p>Members and groups share a fixed number of places. A collision only costs a second attempt.
  */
 final class LateRequests {
@@ -28,7 +31,7 @@ final class LateRequests {
 
   // For each place: the latest request, its node, and the latest from any other node than that.
   private final long[] latest = new long[PLACES];
-  private final int[] latestFrom = new int[PLACES];
+  private final long[] latestFrom = new long[PLACES];
   private final long[] latestFromOther = new long[PLACES];
   private long count;
 
@@ -37,7 +40,8 @@ final class LateRequests {
   }
 
   /** Whether the request may be carried out. If so, it is counted. */
-  boolean admit(Envelope envelope, int from) {
+  boolean admit(Envelope envelope, int lastHop) {
+    long from = (long) Objects.requireNonNullElse(envelope.origin(), lastHop) << 32 | lastHop;
     Subject subject = subjectOf(envelope);
     if (subject == null) {
       return true;
@@ -59,7 +63,7 @@ final class LateRequests {
     return true;
   }
 
-  private void note(int place, int from) {
+  private void note(int place, long from) {
     if (latestFrom[place] != from) {
       latestFromOther[place] = latest[place];
       latestFrom[place] = from;

@@ -1,9 +1,9 @@
 package dev.keelson.group;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.sim.SimNode;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -16,7 +16,6 @@ class CutLinkTest {
   private final ScriptedConsumer consumer = new ScriptedConsumer(rig, entrance);
 
   @Test
-  @KnownBug(id = "F22", failsWith = "but was: NOT_COORDINATOR")
   void requestsGoRoundTheCut() {
     entrance.cutFrom(coordinator);
     rig.cluster.runFor(seconds(2));
@@ -24,5 +23,22 @@ class CutLinkTest {
     assertThat(rig.await(consumer.commit(1))).isEqualTo(Errors.NONE);
     assertThat(rig.await(consumer.fetch(0))).isEqualTo(1);
     assertThat(rig.coordinator()).isEqualTo(coordinator);
+  }
+
+  @Test
+  void commitThatIsSlowOnItsWayToTheRelayDoesNotUndoOneThatTheRelayTook() {
+    entrance.cutFrom(coordinator);
+    rig.cluster.runFor(seconds(2));
+    rig.await(consumer.commit(1));
+    entrance.host().setLagNanos(millis(100));
+    var givenUp = consumer.commit(5);
+    rig.cluster.runFor(millis(1));
+
+    consumer.via = rig.otherNodes().getLast();
+    assertThat(rig.await(consumer.commit(2))).isEqualTo(Errors.NONE);
+    assertThat(givenUp).isNotDone();
+    rig.cluster.runFor(millis(150));
+
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(2);
   }
 }

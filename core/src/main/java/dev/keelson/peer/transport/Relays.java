@@ -53,7 +53,12 @@ final class Relays {
    */
   static final Set<Service> RELAYED =
       EnumSet.of(
-          Service.FORWARD, Service.READ, Service.FIND_BY_TIME, Service.CONTROLLER, Service.PROBE);
+          Service.FORWARD,
+          Service.READ,
+          Service.FIND_BY_TIME,
+          Service.CONTROLLER,
+          Service.GROUPS,
+          Service.PROBE);
 
   private static final List<Service> SERVICES = List.of(Service.values());
 
