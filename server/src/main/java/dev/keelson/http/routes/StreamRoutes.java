@@ -16,6 +16,7 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
+import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
@@ -230,8 +231,43 @@ public final class StreamRoutes {
         });
   }
 
+  /** A request that is repeated says whether the deletion is still pending. */
   private void delete(Exchange exchange) {
-    change(exchange, topic -> new Command.DeleteTopics(List.of(topic.id())));
+    String name = exchange.request().name();
+    if (cluster.metadata().topic(name) != null) {
+      deleteIfFound(exchange, name);
+    } else {
+      ConfirmedMetadata.require(cluster, exchange, () -> deleteIfFound(exchange, name));
+    }
+  }
+
+  private void deleteIfFound(Exchange exchange, String name) {
+    Topic topic = cluster.metadata().topic(name);
+    if (topic == null) {
+      confirmDeletion(exchange, name, Verdict.NOT_FOUND);
+    } else {
+      TopicLookup.refuseInternal(topic);
+      commands.submit(
+          exchange,
+          new Command.DeleteTopics(List.of(topic.id())),
+          verdict -> confirmDeletion(exchange, name, verdict));
+    }
+  }
+
+  private void confirmDeletion(Exchange exchange, String name, Verdict verdict) {
+    Problem missing = TopicLookup.noSuchStream(name);
+    if (verdict != Verdict.NOT_FOUND) {
+      CommandSubmitter.expectDone(verdict, missing);
+    }
+    // If the name has been given out again, the deletion is done.
+    long version = cluster.metadata().topic(name) == null ? cluster.metadata().version() : -1;
+    commands.onceHeard(
+        exchange,
+        pending -> pending.awaitedFor(name, version),
+        () -> {
+          CommandSubmitter.expectDone(verdict, missing);
+          exchange.reply(Response.noContent());
+        });
   }
 
   private void change(Exchange exchange, Function<Topic, Command> command) {
@@ -254,6 +290,10 @@ public final class StreamRoutes {
   }
 
   private void list(Exchange exchange) {
+    ConfirmedMetadata.require(cluster, exchange, () -> listConfirmed(exchange));
+  }
+
+  private void listConfirmed(Exchange exchange) {
     Request request = exchange.request();
     String prefix = Objects.requireNonNullElse(request.parameter("prefix"), "");
     String search = Objects.requireNonNullElse(request.parameter("search"), "");

@@ -48,7 +48,8 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     call.holdLaterRequests();
     // No command is involved, so the audit record is made first: this node may not outlive the
     // trim.
-    var records = new Countdown(() -> trimAll(call, request));
+    boolean isRecent = call.requester().isRecent(call.loop().nanos());
+    var records = new Countdown(() -> trimAll(call, request, isRecent));
     request.topics().stream()
         .filter(topic -> routing.topic(topic.name()) != null)
         .filter(topic -> call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name()))
@@ -73,7 +74,9 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     return new AuditRecord.Item(topic.name(), offsets, AuditRecord.Result.STARTED);
   }
 
-  private void trimAll(Call call, DeleteRecordsRequestData request) {
+  /** The end has no meaning in a request that lay unread for long. */
+  private void trimAll(Call call, DeleteRecordsRequestData request, boolean isRecent) {
+
     var response = new DeleteRecordsResponseData();
     var parts = new Countdown(() -> call.reply(response));
     for (var topic : request.topics()) {
@@ -84,12 +87,22 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
         var answer =
             new DeleteRecordsPartitionResult().setPartitionIndex(index).setLowWatermark(-1);
         answers.partitions().add(answer);
+        if (!isRecent && partition.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
+          answer.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
+          continue;
+        }
         parts.begin();
         routing.confirmLeader(
             call,
             new Routing.Question(AclOperation.DELETE, topic.name(), index, -1),
             leadership ->
-                trim(routing.topic(topic.name()), leadership, partition.offset(), answer, parts),
+                trim(
+                    call,
+                    routing.topic(topic.name()),
+                    leadership,
+                    partition.offset(),
+                    answer,
+                    parts),
             error -> end(answer, error, parts));
       }
     }
@@ -97,13 +110,19 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
   }
 
   private static void trim(
+      Call call,
       @Nullable Topic topic,
       LeaderHandle leadership,
       long asked,
       DeleteRecordsPartitionResult answer,
       Countdown parts) {
     long offset = asked == DeleteRecordsRequest.HIGH_WATERMARK ? leadership.endOffset() : asked;
-    if (topic != null && topic.settings().internal()) {
+    // In this order: what is published after the client has given up lies beyond the offset.
+    if (!call.requester().isWaiting().getAsBoolean()) {
+      end(answer, Errors.REQUEST_TIMED_OUT, parts);
+    } else if (topic != null && !call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name())) {
+      end(answer, Errors.TOPIC_AUTHORIZATION_FAILED, parts);
+    } else if (topic != null && topic.settings().internal()) {
       end(answer, TopicRefusals.INTERNAL_TOPIC.error(), parts);
     } else if (topic != null && topic.settings().compacts() && !topic.settings().deletes()) {
       end(answer, Errors.POLICY_VIOLATION, parts);

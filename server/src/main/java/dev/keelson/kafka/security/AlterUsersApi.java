@@ -44,11 +44,15 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
       plans.computeIfAbsent(upsertion.name(), user -> plan(call, user)).put(upsertion);
     }
     var response = new AlterUserScramCredentialsResponseData();
-    var commands = new AccountCommands(cluster, call.actor());
+    var commands = new AccountCommands(cluster, call);
     for (Plan plan : plans.values()) {
       response.results().add(plan.result);
       if (!plan.isRefused()) {
         plan.commands.values().forEach(command -> commands.add(command, plan::refuse));
+      }
+      // A password that is not found may be one whose deletion is still pending.
+      if (plan.isMissing() || (!plan.isRefused() && !accounts.credentials(plan.user).isEmpty())) {
+        commands.confirmRevocation(plan::notConfirmed);
       }
     }
     call.holdLaterRequests();
@@ -125,6 +129,17 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
       }
       refuse(new ApiError(Errors.UNSUPPORTED_SASL_MECHANISM));
       return null;
+    }
+
+    boolean isMissing() {
+      return result.errorCode() == Errors.RESOURCE_NOT_FOUND.code();
+    }
+
+    void notConfirmed(ApiError pending) {
+      if (isMissing()) {
+        result.setErrorCode(Errors.NONE.code());
+      }
+      refuse(pending);
     }
 
     boolean isRefused() {

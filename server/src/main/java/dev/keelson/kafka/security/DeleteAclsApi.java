@@ -34,7 +34,7 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
   public void handle(Call call, DeleteAclsRequestData request) {
     boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var response = new DeleteAclsResponseData();
-    var commands = new AccountCommands(cluster, call.actor());
+    var commands = new AccountCommands(cluster, call);
     for (DeleteAclsFilter filter : request.filters()) {
       var result = new DeleteAclsFilterResult();
       response.filterResults().add(result);
@@ -49,6 +49,14 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
             StoredAccounts.delete(rule),
             error -> match.setErrorCode(error.error().code()).setErrorMessage(error.message()));
       }
+      // Also with no match, which is what a request that is repeated finds.
+      commands.confirmRevocation(
+          error -> {
+            if (result.matchingAcls().stream()
+                .allMatch(match -> match.errorCode() == Errors.NONE.code())) {
+              result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+            }
+          });
     }
     call.holdLaterRequests();
     commands.run(() -> call.reply(response));
