@@ -40,6 +40,7 @@ final class Leader implements Role {
   private long commitAtTick;
   private boolean stalled;
   private boolean commitRefused;
+  private boolean readIndexRefused;
   private long durableAtLastCheck;
   private long progressAtNanos;
 
@@ -95,24 +96,37 @@ final class Leader implements Role {
     }
   }
 
-  /** Asks whether the follower has the entry before its next index. */
-  void probe(Progress follower) {
+  /**
+   * Asks whether the follower has the entry before its next index. If the log no longer has that
+   * entry, the follower needs a snapshot, which waits for the host as entries do.
+   */
+  private void probe(Progress follower) {
     follower.probed(host.nanos());
     if (follower.next > log.baseIndex()) {
       sendAppend(follower, true, List.of());
     } else {
-      long base = log.baseIndex();
-      follower.next = base + 1;
-      host.send(
-          follower.member,
-          new InstallSnapshot(
-              term,
-              base,
-              log.termAt(base),
-              raft.stateMachine.stateIndex(),
-              raft.committedMembership(),
-              raft.stateMachine.encodeState()));
+      follower.awaitsSnapshot = true;
+      host.replicateTo(follower);
     }
+  }
+
+  int sendSnapshot(Progress follower) {
+    Raft.check(follower.next <= log.baseIndex(), "a snapshot goes only where entries cannot");
+    long base = log.baseIndex();
+    follower.probed(host.nanos());
+    follower.next = base + 1;
+    ByteBuffer state = raft.stateMachine.encodeState();
+    int bytes = state.remaining();
+    host.send(
+        follower.member,
+        new InstallSnapshot(
+            term,
+            base,
+            log.termAt(base),
+            raft.stateMachine.stateIndex(),
+            raft.committedMembership(),
+            state));
+    return bytes;
   }
 
   private void probeFromEnd(Progress follower) {
@@ -262,9 +276,15 @@ final class Leader implements Role {
     }
   }
 
+  /** A majority that may not commit may have been given up, so its word confirms nothing either. */
   private void countReadIndexResponses() {
-    host.readIndexConfirmed(
-        reachedByMajority(raft.readIndexRound(), follower -> follower.readIndexRound));
+    readIndexRefused = !host.mayCommit();
+    if (readIndexRefused) {
+      host.changed(); // It needs ticks, at which to look again.
+    } else {
+      host.readIndexConfirmed(
+          reachedByMajority(raft.readIndexRound(), follower -> follower.readIndexRound));
+    }
   }
 
   void transferTo(Progress follower) {
@@ -307,6 +327,9 @@ final class Leader implements Role {
       transfer = null;
       host.changed();
     }
+    if (readIndexRefused && host.mayCommit()) {
+      countReadIndexResponses();
+    }
     if (commitRefused && host.mayCommit()) {
       advanceCommit();
     } else if (nowNanos >= reelectAtNanos
@@ -323,6 +346,7 @@ final class Leader implements Role {
   public boolean isQuiet() {
     long last = log.lastIndex();
     return commitAtLastCheck == last
+        && !readIndexRefused
         && transfer == null
         && reelectAtNanos == NEVER
         && followers.stream().allMatch(follower -> needsNothing(follower, last));

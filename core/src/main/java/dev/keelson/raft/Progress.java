@@ -8,6 +8,7 @@ public final class Progress {
   private static final long FIRST_RETRY_NANOS = 50_000_000;
   private static final long LAST_RETRY_NANOS = 400_000_000;
   private static final long OUT_OF_TOUCH_NANOS = 1_500_000_000;
+  private static final int CHECKS_UNTIL_LAGGING = 20;
 
   final long member;
   boolean voter;
@@ -19,8 +20,10 @@ public final class Progress {
   long commitSent;
   int failedTransfers;
   long readIndexRound;
+  boolean awaitsSnapshot;
   private boolean streaming;
   private boolean caughtUp;
+  private int checksBehind;
   private long heardAtNanos;
   private long probeAgainAtNanos;
   private long retryNanos = FIRST_RETRY_NANOS;
@@ -56,9 +59,19 @@ public final class Progress {
     return streaming;
   }
 
+  /** Whether the follower has said that its log ends, or differs, before the leader's begins. */
+  public boolean awaitsSnapshot() {
+    return awaitsSnapshot;
+  }
+
   /** Whether the follower has fsynced all that was committed at the leader's previous check. */
   public boolean isCaughtUp() {
     return streaming && caughtUp;
+  }
+
+  /** Whether it has not been caught up for two seconds, which is more than a burst of load. */
+  public boolean isLagging() {
+    return checksBehind == CHECKS_UNTIL_LAGGING;
   }
 
   /** Whether it has fsynced the log up to {@code index}, and been told that this is committed. */
@@ -68,6 +81,7 @@ public final class Progress {
 
   void measureAgainst(long earlierCommitIndex) {
     caughtUp = durable >= earlierCommitIndex;
+    checksBehind = caughtUp ? 0 : Math.min(checksBehind + 1, CHECKS_UNTIL_LAGGING);
   }
 
   /**
@@ -76,6 +90,7 @@ public final class Progress {
    */
   void startStreaming(long verified) {
     streaming = true;
+    awaitsSnapshot = false;
     next = verified + 1;
     commitSent = 0;
     retryNanos = FIRST_RETRY_NANOS;
@@ -86,6 +101,7 @@ public final class Progress {
       heardAtNanos = nowNanos;
     }
     streaming = false;
+    awaitsSnapshot = false;
   }
 
   void probed(long nowNanos) {

@@ -7,6 +7,7 @@ import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.audit.NodeAuditLog;
 import dev.keelson.cluster.balance.LoadSurvey;
 import dev.keelson.cluster.controller.Controller;
@@ -39,12 +40,14 @@ import dev.keelson.peer.Founding;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +81,7 @@ public final class ClusterMember implements Cluster {
   private final CoalescedTask relink;
   private final ReplicaReconciler reconciler;
   private final ControllerClient client;
+  private final MetadataBarrier barrier;
   private final Registration registration;
   private final Recoveries recoveries;
   private final AuditLog audit;
@@ -114,16 +118,25 @@ public final class ClusterMember implements Cluster {
     gossip = new Gossip(loop, peers, cache);
     survey = new LoadSurvey(loop, peers, this::neighbours, settings.capacity());
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
+    barrier = new MetadataBarrier(loop, client);
     new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
     reconciler =
         new ReplicaReconciler(
-            peers.self(), loop, store, replicaManager, cache, client, relink::ask);
+            peers.self(),
+            peers::incarnation,
+            loop,
+            store,
+            replicaManager,
+            cache,
+            client,
+            relink::ask);
     registration = new Registration(loop, peers, settings, cache, gossip.leaders());
-    var forwarder = new RegistrationForwarder(loop, cache, client);
+    var forwarder = new RegistrationForwarder(loop, cache, client, peers::onNewMemberRegistered);
     peers
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
-    replicaManager.setDirectory(new PartitionDirectory(loop, this, gossip, client, registration));
+    replicaManager.setDirectory(
+        new PartitionDirectory(loop, this, gossip, client, barrier, registration));
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
@@ -166,6 +179,11 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
+  public BooleanSupplier confirmMetadata() {
+    return barrier.confirm();
+  }
+
+  @Override
   public @Nullable LeaderAndEpoch leaderOf(long partitionId) {
     Placement placement = metadata().placement(partitionId);
     if (placement == null) {
@@ -173,6 +191,11 @@ public final class ClusterMember implements Cluster {
     }
     LeaderAndEpoch leader = gossip.leaders().announced(partitionId);
     return leader != null ? leader : new LeaderAndEpoch(placement.preferredLeader(), 0);
+  }
+
+  @Override
+  public List<Integer> replicasBehind(long partitionId) {
+    return gossip.leaders().behind(partitionId).nodes();
   }
 
   @Override
@@ -201,16 +224,21 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
-  public void submit(Actor actor, Command command, Consumer<CommandResult> done) {
-    if (command.items() > Command.MAX_ITEMS) {
-      var refusal =
-          new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.TOO_LARGE));
+  public void submit(
+      Actor actor, Requester requester, Command command, Consumer<CommandResult> done) {
+    boolean isOff = command instanceof Command.DeclareDead && !metadata().isOn(Feature.SAFEGUARDS);
+    if (isOff || command.items() > Command.MAX_ITEMS) {
+      Verdict verdict = isOff ? Verdict.FEATURE_OFF : Verdict.TOO_LARGE;
+      var refusal = new CommandResult.Decided(Collections.nCopies(command.items(), verdict));
       loop.schedule(0, () -> done.accept(refusal));
     } else {
       loop.runOrFail(
           () ->
               CommandSplitter.submit(
-                  actor, command, (part, then) -> client.submit(actor, part, then), done));
+                  actor,
+                  command,
+                  (part, then) -> client.submit(actor, requester, part, then),
+                  done));
     }
   }
 

@@ -60,6 +60,7 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
         commands.begin();
         cluster.submit(
             call.actor(),
+            call.requester(),
             new Command.AddPartitions(
                 topic.id(), asked.count(), placedOn(asked), request.validateOnly()),
             result -> {
@@ -72,8 +73,7 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
   }
 
   private @Nullable Refusal check(Call call, CreatePartitionsTopic asked, @Nullable Topic topic) {
-    Refusal refusal =
-        TopicRefusals.onChanging(cluster, call, AclOperation.ALTER, asked.name(), topic);
+    Refusal refusal = TopicRefusals.onChanging(call, AclOperation.ALTER, asked.name(), topic);
     if (refusal != null || topic == null) {
       return refusal;
     }
