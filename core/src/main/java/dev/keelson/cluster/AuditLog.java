@@ -18,8 +18,10 @@ public interface AuditLog {
   /**
    * Records a change that needs no command, and then runs {@code change}. Partitions must work with
    * no controller, so it runs after a few seconds even if the record is still waiting for one.
+   *
+   * @return false if the user has no room for the record. {@code change} is then never run.
    */
-  void reportFirst(Actor actor, String action, List<AuditRecord.Item> items, Runnable change);
+  boolean reportFirst(Actor actor, String action, List<AuditRecord.Item> items, Runnable change);
 
   /** Up to {@code limit} of the newest records, oldest first, from this node's metadata. */
   List<AuditRecord> newest(int limit);

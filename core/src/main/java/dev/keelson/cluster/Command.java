@@ -4,6 +4,7 @@ import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -30,18 +31,43 @@ public sealed interface Command {
    *     {@link #replicasGiven}.
    * @param placedOn the nodes of each partition, its preferred leader first; or empty for the
    *     controller to choose
+   * @param onFirstUse whether it is created only because a client has named it. That is refused,
+   *     with {@link Verdict#INVALID_SETTINGS}, if the last request to create the topic was refused.
    */
   record NewTopic(
       String name,
       int partitions,
       int replicas,
       TopicSettings settings,
-      List<List<Integer>> placedOn) {
+      List<List<Integer>> placedOn,
+      boolean onFirstUse) {
     /** Three, or as many as there are nodes if that is fewer. */
     public static final int DEFAULT_REPLICAS = -1;
 
     public NewTopic(String name, int partitions, int replicas, TopicSettings settings) {
       this(name, partitions, replicas, settings, List.of());
+    }
+
+    public NewTopic(
+        String name,
+        int partitions,
+        int replicas,
+        TopicSettings settings,
+        List<List<Integer>> placedOn) {
+      this(name, partitions, replicas, settings, placedOn, false);
+    }
+
+    public static NewTopic onFirstUse(String name, int partitions) {
+      return new NewTopic(
+          name, partitions, DEFAULT_REPLICAS, TopicSettings.DEFAULT, List.of(), true);
+    }
+
+    /**
+     * Stands for a request that a listener has refused. The controller refuses it too, since it has
+     * no partitions, and so comes to remember the name.
+     */
+    public static NewTopic refused(String name) {
+      return new NewTopic(name, 0, DEFAULT_REPLICAS, TopicSettings.DEFAULT);
     }
 
     /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.group.state.GroupLimits;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.group.state.Subscription;
@@ -30,6 +31,23 @@ public final class ConsumerBytes {
   /** The protocol type of a group whose members are consumers, and not, say, Connect's workers. */
   public static final String PROTOCOL_TYPE = "consumer";
 
+  /** Three bytes can make a name, which takes fifty on the heap. */
+  private static final class BoundedReader extends ByteBufferAccessor {
+    private int names;
+
+    BoundedReader(ByteBuffer bytes) {
+      super(bytes);
+    }
+
+    @Override
+    public String readString(int length) {
+      if (++names > GroupLimits.NAMES_PER_MEMBER) {
+        throw new IllegalArgumentException("too many topics");
+      }
+      return super.readString(length);
+    }
+  }
+
   private ConsumerBytes() {}
 
   /** Empty if the bytes are not an assignment. */
@@ -50,7 +68,7 @@ public final class ConsumerBytes {
 
   private static boolean read(ApiMessage into, ByteBuffer bytes, int maxVersion) {
     try {
-      var in = new ByteBufferAccessor(bytes.duplicate());
+      var in = new BoundedReader(bytes.duplicate());
       into.read(in, (short) Math.clamp(in.readShort(), 0, maxVersion));
       return true;
     } catch (RuntimeException malformed) {
@@ -59,7 +77,8 @@ public final class ConsumerBytes {
   }
 
   static Subscription toSubscription(ConsumerProtocolSubscription classic) {
-    return new Subscription(classic.topics(), "", "", requireNonNullElse(classic.rackId(), ""));
+    return new Subscription(classic.topics(), "", "", requireNonNullElse(classic.rackId(), ""))
+        .withinLimits();
   }
 
   /** The partitions that a member has kept while it joins, as a cooperative one does. */

@@ -5,7 +5,9 @@ import dev.keelson.group.state.Compaction;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +19,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link GroupCoordinator} for as long as this node leads its partition, and decides when
@@ -25,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  * If the leadership ends first, the answer is NOT_COORDINATOR.
  */
 final class CoordinatorRuntime {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorRuntime.class);
 
   private static final int REQUEST_OVERHEAD_BYTES = 256;
+  private static final long WARNING_GAP_NANOS = Nanos.seconds(60);
 
   /** A random number that tells this coordinator from all earlier and later ones, on any node. */
   final long id;
@@ -41,6 +47,7 @@ final class CoordinatorRuntime {
   private final Deque<OpenRequest> unstarted = new ArrayDeque<>();
   private final GroupRequestBudget budget;
   private boolean loaded;
+  private long nextWarningNanos = Long.MIN_VALUE;
 
   CoordinatorRuntime(
       Loop loop,
@@ -54,7 +61,9 @@ final class CoordinatorRuntime {
     this.loop = loop;
     this.cluster = cluster;
     this.leadership = leadership;
-    this.state = new GroupStateLog(loop, leadership, stateBytes);
+    this.state =
+        new GroupStateLog(
+            loop, leadership, stateBytes, () -> cluster.metadata().isOn(Feature.SAFEGUARDS));
     this.coordinator = new GroupCoordinator(loop, cluster, leadership, state, consumers);
     this.compaction = new Compaction(state, leadership);
   }
@@ -70,6 +79,10 @@ final class CoordinatorRuntime {
 
   long stateBytes() {
     return state.table().weightBytes();
+  }
+
+  double fullness() {
+    return state.table().fullness();
   }
 
   /** Null until the partition has been loaded. */
@@ -110,10 +123,25 @@ final class CoordinatorRuntime {
         // admitted while none could start. Their answers must fit the budget too.
         request.send(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
       } else {
-        coordinator.handle(request.envelope, request);
+        handle(request);
       }
     }
     compaction.startIfDue();
+  }
+
+  private void handle(OpenRequest request) {
+    GroupRecordTable table = state.table();
+    String user = request.envelope.caller().user();
+    long refusalsBefore = table.refusals();
+    table.actFor(user, () -> coordinator.handle(request.envelope, request));
+    if (table.refusals() > refusalsBefore && loop.nanos() >= nextWarningNanos) {
+      nextWarningNanos = loop.nanos() + WARNING_GAP_NANOS;
+      LOG.warn(
+          "A consumer group has no room for a {} request from {}. Its partition's room is {}% in use. Delete groups, or raise --memory.",
+          request.api().name,
+          user.isEmpty() ? request.envelope.caller().host() : user,
+          Math.round(100 * table.fullness()));
+    }
   }
 
   private final class OpenRequest implements GroupReply<ApiMessage> {
@@ -143,7 +171,16 @@ final class CoordinatorRuntime {
     public void answer(ApiMessage response) {
       boolean assigns =
           response instanceof ConsumerGroupHeartbeatResponseData beat && beat.assignment() != null;
-      release(envelope.answer(response), envelope.isPlainHeartbeat() && !assigns);
+      ByteBuffer encoded;
+      try {
+        encoded = envelope.answer(response);
+      } catch (RuntimeException e) {
+        // Encoding changes nothing, and would fail in the same way on the next coordinator.
+        LOG.warn("The answer to a {} request cannot be encoded: {}", api().name, e.toString());
+        refuse(Errors.UNKNOWN_SERVER_ERROR);
+        return;
+      }
+      release(encoded, envelope.isPlainHeartbeat() && !assigns);
     }
 
     @Override

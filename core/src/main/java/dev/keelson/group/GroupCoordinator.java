@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -43,6 +44,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out requests on the groups of one partition. It acts and answers as if every change were
@@ -50,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  * Each request names one group.
  */
 final class GroupCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
   private static final long METADATA_CHECK_TIMEOUT_NANOS = Nanos.seconds(2);
 
   private final Loop loop;
@@ -59,6 +63,7 @@ final class GroupCoordinator {
   private final GroupRecordTable table;
   private final OffsetManager offsets;
   private final ConsumerSettings consumers;
+  private final MemberScanPacer pacer;
 
   /**
    * The groups that have members, and that have been used since this node became the leader. Only
@@ -73,6 +78,7 @@ final class GroupCoordinator {
       GroupStateLog state,
       ConsumerSettings consumers) {
     this.consumers = consumers;
+    this.pacer = new MemberScanPacer(loop);
     this.loop = loop;
     this.cluster = cluster;
     this.leadership = leadership;
@@ -95,7 +101,8 @@ final class GroupCoordinator {
     switch (envelope.request()) {
       case ConsumerGroupHeartbeatRequestData beat -> consumerHeartbeat(envelope, beat, reply);
       case ConsumerGroupDescribeRequestData describe ->
-          withGroup(describe.groupIds().getFirst(), group -> describeConsumers(group, reply));
+          withGroup(
+              describe.groupIds().getFirst(), group -> describeConsumers(group, envelope, reply));
       case JoinGroupRequestData join ->
           withGroup(
               join.groupId(),
@@ -111,12 +118,14 @@ final class GroupCoordinator {
       case OffsetFetchRequestData fetch ->
           fetchOffsets(fetch, reply, loop.nanos() + METADATA_CHECK_TIMEOUT_NANOS);
       case OffsetDeleteRequestData delete ->
-          withGroup(delete.groupId(), group -> deleteOffsets(group, delete, reply));
+          withGroup(delete.groupId(), group -> deleteOffsets(group, envelope, delete, reply));
       case DescribeGroupsRequestData describe ->
-          withGroup(describe.groups().getFirst(), group -> reply.answer(describe(group)));
+          withGroup(
+              describe.groups().getFirst(),
+              group -> describeMembers(group, envelope, reply, () -> describe(group)));
       case DeleteGroupsRequestData delete ->
           withGroup(delete.groupsNames().getFirst(), group -> delete(group, reply));
-      case ListGroupsRequestData _ -> reply.answer(list());
+      case ListGroupsRequestData _ -> answerQuery(reply, this::list);
       default -> reply.refuse(Errors.INVALID_REQUEST);
     }
   }
@@ -180,9 +189,7 @@ final class GroupCoordinator {
     withGroup(id, _ -> {});
     if (activeGroups.get(id) instanceof ClassicGroup classic) {
       Errors error =
-          joins
-              ? ProtocolChange.upgrade(classic.members(), state, cluster.metadata())
-              : classic.members().whyNotFound(beat.instanceId());
+          joins ? upgrade(classic, envelope) : classic.members().whyNotFound(beat.instanceId());
       if (error != Errors.NONE) {
         reply.refuse(error);
         return;
@@ -193,10 +200,45 @@ final class GroupCoordinator {
         id, GroupType.CONSUMER, group -> ((ConsumerGroup) group).heartbeat(envelope, beat, reply));
   }
 
-  private static void describeConsumers(Group group, GroupReply<ApiMessage> reply) {
+  private Errors upgrade(ClassicGroup classic, Envelope envelope) {
+    return pacer.tryStart(envelope.caller(), classic.members(), MemberScanPacer.Scan.PARSE)
+        ? ProtocolChange.upgrade(classic.members(), state, cluster.metadata())
+        : Errors.COORDINATOR_LOAD_IN_PROGRESS;
+  }
+
+  /**
+   * Answers a request that changes nothing. A failure here leaves the state sound, and must not
+   * stop the node, since the request would go on to the next coordinator and stop that too.
+   */
+  private static void answerQuery(GroupReply<ApiMessage> reply, Supplier<ApiMessage> query) {
+    ApiMessage response;
+    try {
+      response = query.get();
+    } catch (RuntimeException e) {
+      LOG.warn("A question about a group cannot be answered", e);
+      reply.refuse(Errors.UNKNOWN_SERVER_ERROR);
+      return;
+    }
+    reply.answer(response);
+  }
+
+  private void describeMembers(
+      Group group, Envelope envelope, GroupReply<ApiMessage> reply, Supplier<ApiMessage> query) {
+    if (pacer.tryStart(envelope.caller(), group.members(), MemberScanPacer.Scan.COPY)) {
+      answerQuery(reply, query);
+    } else {
+      reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+  }
+
+  private void describeConsumers(Group group, Envelope envelope, GroupReply<ApiMessage> reply) {
     if (group instanceof ConsumerGroup consumerGroup) {
-      var described = List.of(consumerGroup.describeInFull());
-      reply.answer(new ConsumerGroupDescribeResponseData().setGroups(described));
+      var response = new ConsumerGroupDescribeResponseData();
+      describeMembers(
+          group,
+          envelope,
+          reply,
+          () -> response.setGroups(List.of(consumerGroup.describeInFull())));
     } else {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     }
@@ -269,7 +311,7 @@ final class GroupCoordinator {
   private void fetchOffsets(
       OffsetFetchRequestData request, GroupReply<ApiMessage> reply, long deadlineNanos) {
     if (cluster.isSyncedWithController()) {
-      reply.answer(offsets.fetch(request));
+      answerQuery(reply, () -> offsets.fetch(request));
     } else if (loop.nanos() < deadlineNanos && !leadership.isOver()) {
       loop.schedule(GroupStateLog.RETRY_NANOS, () -> fetchOffsets(request, reply, deadlineNanos));
     } else {
@@ -278,12 +320,17 @@ final class GroupCoordinator {
   }
 
   private void deleteOffsets(
-      Group group, OffsetDeleteRequestData request, GroupReply<ApiMessage> reply) {
+      Group group,
+      Envelope envelope,
+      OffsetDeleteRequestData request,
+      GroupReply<ApiMessage> reply) {
     if (!exists(group)) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     } else if (!group.isEmpty()
         && !group.summary().protocolType().equals(ConsumerBytes.PROTOCOL_TYPE)) {
       reply.refuse(Errors.NON_EMPTY_GROUP);
+    } else if (!pacer.tryStart(envelope.caller(), group.members(), MemberScanPacer.Scan.PARSE)) {
+      reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else {
       reply.answer(offsets.delete(request, group.subscribedTopics()));
     }

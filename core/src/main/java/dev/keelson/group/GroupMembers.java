@@ -171,4 +171,9 @@ final class GroupMembers {
   private static boolean offers(GroupMember member, String protocol) {
     return member.membership().metadataFor(protocol) != null;
   }
+
+  /** The weight of the members' records. */
+  long savedBytes() {
+    return all().stream().mapToLong(member -> member.membership().weightBytes()).sum();
+  }
 }

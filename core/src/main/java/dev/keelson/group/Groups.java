@@ -110,6 +110,11 @@ public final class Groups {
     return runtimes.values().stream().mapToLong(CoordinatorRuntime::stateBytes).sum();
   }
 
+  /** The share of its room that is in use in the fullest partition that is coordinated here. */
+  public double fullness() {
+    return runtimes.values().stream().mapToDouble(CoordinatorRuntime::fullness).max().orElse(0);
+  }
+
   /** Creates the topic if need be, and calls back whether or not that worked. */
   public void prepare(Runnable done) {
     if (topic() != null || awaitingTopic.size() >= MAX_AWAITING_TOPIC) {

@@ -47,6 +47,7 @@ final class ProtocolChange {
       return Errors.COORDINATOR_LOAD_IN_PROGRESS;
     }
     List<Membership> upgraded = new ArrayList<>();
+    long growthBytes = 0;
     for (GroupMember member : members.all()) {
       Membership classic = member.membership();
       ByteBuffer offered = classic.metadataFor(summary.protocol());
@@ -60,10 +61,10 @@ final class ProtocolChange {
         return Errors.COORDINATOR_LOAD_IN_PROGRESS;
       }
       upgraded.add(classic.with(consumer));
-    }
-    long growthBytes = upgraded.stream().mapToLong(members::growthBytes).sum();
-    if (!state.table().hasRoom(members.group(), growthBytes)) {
-      return Errors.GROUP_MAX_SIZE_REACHED;
+      growthBytes += members.growthBytes(upgraded.getLast());
+      if (!state.table().hasRoom(members.group(), growthBytes)) {
+        return Errors.GROUP_MAX_SIZE_REACHED;
+      }
     }
     upgraded.forEach(members::put);
     state.put(

@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.Crc32C;
@@ -45,7 +44,7 @@ public record Recompression(ByteBuffer batch, RecordScan.Result scan) {
     var sink = new ByteBufferOutputStream(batch.remaining());
     sink.write(batch.slice(batch.position(), HEADER_BYTES));
     try (var records = RecordReader.ofStored(batch);
-        OutputStream out = codec.compression().wrapForOutput(sink, RecordBatch.MAGIC_VALUE_V2)) {
+        OutputStream out = codec.compressInto(sink)) {
       RecordReader.Sink whileItFits =
           (bytes, from, length) -> out.write(bytes, from, sink.position() <= maxBytes ? length : 0);
       while (sink.position() <= maxBytes && records.copyNext(whileItFits)) {}

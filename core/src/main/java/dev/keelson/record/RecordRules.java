@@ -1,11 +1,16 @@
 package dev.keelson.record;
 
+import dev.keelson.record.decode.ZstdPacker;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +31,21 @@ public record RecordRules(
     int maxRecordBytes,
     @Nullable Codec codec) {
 
+  /**
+   * The longest batch that can be stored. Compaction writes batches again, and may not compress as
+   * well as their producer did. Within this limit it can always store one uncompressed.
+   */
+  private static final int MAX_COMPACTED_BATCH_BYTES = 8 << 20;
+
   /** {@code level} is ignored by a codec that has no levels. */
   public record Codec(CompressionType type, int level) {
-    Compression compression() {
+    OutputStream compressInto(ByteBufferOutputStream sink) throws IOException {
+      byte magic = RecordBatch.MAGIC_VALUE_V2;
       return switch (type) {
-        case NONE, SNAPPY -> Compression.of(type).build();
-        case GZIP -> Compression.gzip().level(level).build();
-        case LZ4 -> Compression.lz4().level(level).build();
-        case ZSTD -> Compression.zstd().level(level).build();
+        case NONE, SNAPPY -> Compression.of(type).build().wrapForOutput(sink, magic);
+        case GZIP -> Compression.gzip().level(level).build().wrapForOutput(sink, magic);
+        case LZ4 -> Compression.lz4().level(level).build().wrapForOutput(sink, magic);
+        case ZSTD -> ZstdPacker.atLevel(level, sink);
       };
     }
   }
@@ -49,6 +61,10 @@ public record RecordRules(
     if (requiresKeys && !records.allHaveKeys()) {
       return new Refusal(
           Errors.INVALID_RECORD, "A compacted topic cannot accept a message without a key.");
+    }
+    if (requiresKeys && records.unpackedBytes() > MAX_COMPACTED_BATCH_BYTES) {
+      return new Refusal(
+          Errors.MESSAGE_TOO_LARGE, "In a compacted topic, a batch may unpack to 8 MiB at most.");
     }
     if (records.maxRecordBytes() > maxRecordBytes) {
       return new Refusal(

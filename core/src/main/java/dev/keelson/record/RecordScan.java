@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** One pass over a batch's records, which keeps none of them. Any thread may run it. */
 public final class RecordScan {
@@ -24,12 +25,14 @@ public final class RecordScan {
    *
    * @param minTimeMillis leaves out records that have no timestamp
    * @param maxRecordBytes the length of the longest record, unpacked
+   * @param unpackedBytes the length that the batch would have with no compression
    * @param foundIndex the offset delta of the record sought, or -1
    */
   public record Sound(
       long minTimeMillis,
       long maxTimeMillis,
       int maxRecordBytes,
+      int unpackedBytes,
       boolean allHaveKeys,
       int foundIndex,
       long foundTimeMillis)
@@ -63,6 +66,7 @@ public final class RecordScan {
     long minTimeMillis = Long.MAX_VALUE;
     long maxTimeMillis = Long.MIN_VALUE;
     int maxRecordBytes = 0;
+    int unpackedBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     boolean allHaveKeys = true;
     int foundIndex = -1;
     long foundTimeMillis = -1;
@@ -73,6 +77,7 @@ public final class RecordScan {
       }
       maxTimeMillis = Math.max(maxTimeMillis, timeMillis);
       maxRecordBytes = Math.max(maxRecordBytes, records.recordBytes());
+      unpackedBytes += ByteUtils.sizeOfVarint(records.recordBytes()) + records.recordBytes();
       allHaveKeys &= records.hasKey();
       if (foundIndex < 0
           && records.offsetDelta() >= sought.fromIndex()
@@ -82,6 +87,12 @@ public final class RecordScan {
       }
     }
     return new Sound(
-        minTimeMillis, maxTimeMillis, maxRecordBytes, allHaveKeys, foundIndex, foundTimeMillis);
+        minTimeMillis,
+        maxTimeMillis,
+        maxRecordBytes,
+        unpackedBytes,
+        allHaveKeys,
+        foundIndex,
+        foundTimeMillis);
   }
 }

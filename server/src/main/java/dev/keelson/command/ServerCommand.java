@@ -3,6 +3,7 @@ package dev.keelson.command;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.group.ConsumerSettings;
 import dev.keelson.group.state.GroupLimits;
+import dev.keelson.http.network.HostNames;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.NodeSettings;
@@ -226,6 +227,9 @@ public final class ServerCommand implements Callable<Integer> {
         data,
         List.copyOf(seeds),
         listen,
+        security != null || insecure
+            ? HostNames.ANY
+            : new HostNames.Own(List.of(http.host(), advertised(http, advertisedHttp).host())),
         new ClusterSettings(
             rack,
             advertised(kafka, advertisedKafka),

@@ -7,6 +7,7 @@ import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.groups.GroupRoutes;
 import dev.keelson.http.network.AdmissionQueue;
+import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.HttpBudget;
 import dev.keelson.http.network.HttpConnection;
@@ -96,6 +97,7 @@ public final class HttpListener {
    */
   public HttpListener(
       Parts node,
+      HostNames hosts,
       long bufferBytes,
       HeapAccount account,
       @Nullable FaultLayer faults,
@@ -135,7 +137,7 @@ public final class HttpListener {
             () -> shards.get(Math.floorMod(nextShard++, shards.size())),
             cluster,
             node.quotas(),
-            new Router(routes),
+            new Router(routes, hosts),
             new HttpWorkers(background),
             loop.loops().each(each -> new AdmissionQueue(each, node.partitions()::isCongested)),
             loop.loops().each(each -> new AdmissionQueue(each, () -> false)),

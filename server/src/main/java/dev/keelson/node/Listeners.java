@@ -29,6 +29,7 @@ import dev.keelson.security.Accounts;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.security.Passwords;
 import dev.keelson.status.NodeMonitor;
+import dev.keelson.status.Notice;
 import dev.keelson.store.Store;
 import dev.keelson.store.engine.DiskStore;
 import java.util.Map;
@@ -111,6 +112,16 @@ final class Listeners {
     }
     monitor =
         new NodeMonitor(loop, store, core.partitions(), core.replicaManager(), core.cluster());
+    monitor.reportNotices(
+        () -> Notice.of(settings.id(), store.uncompactableLogs(), groups.fullness()));
+    metrics.gauge(
+        "partitions_uncompactable",
+        "Replicas on this node that have a batch which compaction cannot write again.",
+        store::uncompactableLogs);
+    metrics.gauge(
+        "group_room_used_ratio",
+        "How much of its room is in use in the fullest partition of consumer groups that this node coordinates.",
+        groups::fullness);
     var parts =
         new HttpListener.Parts(
             loop,
@@ -124,6 +135,7 @@ final class Listeners {
     http =
         new HttpListener(
             parts,
+            settings.hosts(),
             memory.httpListenerBytes(),
             heap.account(),
             faults,

@@ -1,6 +1,7 @@
 package dev.keelson.node;
 
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.http.network.HostNames;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.node.net.ServerSockets;
@@ -21,6 +22,7 @@ public record NodeSettings(
     Path data,
     List<Address> seeds,
     Listen listen,
+    HostNames hosts,
     ClusterSettings cluster,
     BrokerSettings broker,
     Memory memory,

@@ -174,6 +174,10 @@ public record ClusterStatus(
                 .filter(not(String::isEmpty))
                 .sorted()
                 .toList(),
+            reports.stream()
+                .flatMap(report -> report.notices().stream())
+                .sorted(Comparator.comparing(Notice::text))
+                .toList(),
             sum(heard, status -> status.waiting().needRecovery()) > 0,
             events);
     return new ClusterStatus(

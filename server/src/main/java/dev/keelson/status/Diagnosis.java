@@ -13,6 +13,7 @@ import dev.keelson.status.ClusterStatus.NodeView;
 import dev.keelson.status.ClusterStatus.PartitionCounts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -25,6 +26,7 @@ final class Diagnosis {
   private static final double SLOW_MILLIS = 250;
 
   private static final int MAX_DIVERGENCES = 3;
+  private static final int MAX_NOTICES = 3;
   private static final int ROOM_NOTICE_PERCENT = 60;
   private static final Duration URGENT_EXPIRY = Duration.ofDays(7);
 
@@ -44,6 +46,7 @@ final class Diagnosis {
       Room room,
       boolean hasController,
       List<String> divergences,
+      List<Notice> notices,
       boolean majorityIsLost,
       List<Event> events) {
     this.nodes = nodes;
@@ -90,6 +93,11 @@ final class Diagnosis {
     findSickNodes();
     findCertificates();
     findExposedStreams(exposed);
+    notices.stream()
+        .sorted(Comparator.comparing(notice -> !notice.degrades()))
+        .limit(MAX_NOTICES)
+        .forEach(
+            notice -> find(notice.degrades() ? Health.DEGRADED : Health.HEALTHY, notice.text()));
     findLittleRoom(room.metadataPercent(), "the metadata's room");
     findLittleRoom(room.replicasPercent(), "the nodes' room for replicas");
     findNodes(

@@ -77,6 +77,7 @@ public final class NodeMonitor {
   private long staleAtNanos;
   private Loop.Timer deadline = () -> {};
   private @Nullable CertificateWatcher certificates;
+  private Supplier<List<Notice>> notices = List::of;
 
   public NodeMonitor(
       Loop loop,
@@ -105,6 +106,11 @@ public final class NodeMonitor {
   /** Adds a secured node's certificate to its status. */
   public void reportOn(CertificateWatcher certificates) {
     this.certificates = certificates;
+  }
+
+  /** Adds what the node's other parts have to say to the cluster's status. */
+  public void reportNotices(Supplier<List<Notice>> notices) {
+    this.notices = notices;
   }
 
   public NodeStatus status() {
@@ -171,7 +177,8 @@ public final class NodeMonitor {
   }
 
   private NodeReport refresh() {
-    report = new NodeReport(summarize(), publishes.lastSecond(), describeDivergence());
+    report =
+        new NodeReport(summarize(), publishes.lastSecond(), describeDivergence(), notices.get());
     staleAtNanos =
         loop.nanos() + Math.max(FRESH_NANOS, replicas().size() * FRESH_NANOS_PER_REPLICA);
     return report;

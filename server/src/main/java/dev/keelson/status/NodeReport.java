@@ -17,7 +17,14 @@ import java.util.TreeMap;
  *     be added up, which quantiles cannot.
  * @param divergence says which replicas on the node disagree with their leaders; empty if none do
  */
-record NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
+record NodeReport(
+    NodeStatus status, DurationHistogram latencies, String divergence, List<Notice> notices) {
+  private static final int NOTICES_TAG = 9;
+
+  NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
+    this(status, latencies, divergence, List.of());
+  }
+
   ByteBuffer encode() {
     NodeStatus.Disk disk = status.disk();
     var out = new Encoder().number(status.node()).constant(disk.fitness());
@@ -38,6 +45,8 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     out.list(status.events(), event -> write(out, event)).text(divergence);
     out.ignorable(1, status.certificate(), null, certificate -> write(out, certificate));
     out.ignorable(2, status.sickness(), null, out::constant);
+    out.ignorable(
+        NOTICES_TAG, notices, List.<Notice>of(), all -> out.list(all, notice -> notice.write(out)));
     return out.end().written();
   }
 
@@ -62,6 +71,7 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     String divergence = in.text();
     NodeStatus.Certificate certificate = in.tagged(1, () -> readCertificate(in));
     Sickness sickness = in.tagged(2, () -> in.constant(Sickness.values()));
+    List<Notice> notices = in.tagged(NOTICES_TAG, () -> in.list(() -> Notice.read(in)), List.of());
     in.end();
     return new NodeReport(
         new NodeStatus(
@@ -79,7 +89,8 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
             certificate,
             sickness),
         latencies,
-        divergence);
+        divergence,
+        notices);
   }
 
   private static void write(Encoder out, Event event) {

@@ -151,10 +151,10 @@ public final class ScriptedCluster implements Cluster {
       public void report(Actor actor, String action, List<AuditRecord.Item> items) {}
 
       @Override
-      public void reportFirst(
+      public boolean reportFirst(
           Actor actor, String action, List<AuditRecord.Item> items, Runnable change) {
-
         change.run();
+        return true;
       }
 
       @Override

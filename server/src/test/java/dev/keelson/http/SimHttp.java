@@ -3,6 +3,7 @@ package dev.keelson.http;
 import dev.keelson.core.Core;
 import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
+import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.metrics.GroupMetrics;
@@ -87,6 +88,14 @@ public final class SimHttp {
             monitor,
             metrics);
     listeners.put(
-        node.id(), new HttpListener(parts, BUFFER_BYTES, heap, null, node.loop(), List.of()));
+        node.id(),
+        new HttpListener(
+            parts,
+            new HostNames.Own(List.of("keelson")),
+            BUFFER_BYTES,
+            heap,
+            null,
+            node.loop(),
+            List.of()));
   }
 }

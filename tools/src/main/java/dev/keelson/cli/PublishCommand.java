@@ -59,6 +59,12 @@ final class PublishCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    // The JVM has already put this character in place of bytes that the locale cannot decode.
+    if (messages.stream().anyMatch(message -> message.indexOf('\ufffd') >= 0)) {
+      throw new CommandFailure(
+          "a message is not text in this locale, and would be stored changed. Nothing was sent."
+              + " Give the messages on standard input, which is stored byte for byte.");
+    }
     ApiClient client = api.client();
     if (messages.isEmpty()) {
       publishLines(client, new BufferedInputStream(System.in));

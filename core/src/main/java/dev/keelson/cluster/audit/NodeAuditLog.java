@@ -45,7 +45,7 @@ public final class NodeAuditLog implements AuditLog {
   }
 
   @Override
-  public void reportFirst(
+  public boolean reportFirst(
       Actor actor, String action, List<AuditRecord.Item> items, Runnable change) {
     var hasRun = new AtomicBoolean();
     Runnable once =
@@ -55,12 +55,17 @@ public final class NodeAuditLog implements AuditLog {
           }
         };
     Loop.Timer deadline = loop.schedule(PATIENCE_NANOS, once);
-    reports.add(
-        new AuditRecord(0, loop.wallMillis(), actor, action, items),
-        () -> {
-          deadline.cancel();
-          once.run();
-        });
+    boolean isQueued =
+        reports.add(
+            new AuditRecord(0, loop.wallMillis(), actor, action, items),
+            () -> {
+              deadline.cancel();
+              once.run();
+            });
+    if (!isQueued) {
+      deadline.cancel();
+    }
+    return isQueued;
   }
 
   @Override

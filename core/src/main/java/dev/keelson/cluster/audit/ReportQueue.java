@@ -20,7 +20,8 @@ import java.util.TreeMap;
  *
  * <p>A user needs no permission to be refused, so refusals must not be a way to fill the disks, or
  * to crowd others out of the log. Each user has an allowance for them, and those beyond it are only
- * counted. So is anything that finds the queue full.
+ * counted. So is anything that finds the user's share of the queue full. A change that is recorded
+ * first can still be refused, so those have an allowance too, and none is made without its record.
  */
 final class ReportQueue {
   private static final int MAX_QUEUED_BYTES = 1 << 20;
@@ -31,11 +32,15 @@ final class ReportQueue {
   /** For each user and period: about a hundred ordinary refusals. */
   private static final int ALLOWANCE_BYTES = 16 << 10;
 
+  /** For each user and period: some thousands of changes that are recorded first. */
+  private static final int CHANGE_ALLOWANCE_BYTES = 1 << 20;
+
   private record Report(AuditRecord record, Runnable onSaved) {}
 
   /** What one user has done in this period. */
   private static final class Usage {
     int refusalBytes;
+    int changeBytes;
     long unrecorded;
     Actor lastUnrecorded = Actor.KEELSON;
   }
@@ -48,6 +53,7 @@ final class ReportQueue {
   /** Only users who have signed in are here, so the metadata's size bounds it. */
   private final Map<String, Usage> usageByUser = new TreeMap<>();
 
+  private final Map<String, Integer> queuedBytesByUser = new TreeMap<>();
   private int queuedBytes;
   private boolean sending;
 
@@ -57,8 +63,8 @@ final class ReportQueue {
     send = new CoalescedTask(loop, GAP_NANOS, this::send);
   }
 
-  /** {@code onSaved} is never run for a record that is only counted. */
-  void add(AuditRecord record, Runnable onSaved) {
+  /** Returns false, and never runs {@code onSaved}, if the record is only counted. */
+  boolean add(AuditRecord record, Runnable onSaved) {
     if (usageByUser.isEmpty()) {
       loop.schedule(PERIOD_NANOS, this::endPeriod);
     }
@@ -66,12 +72,29 @@ final class ReportQueue {
     boolean isRefusal =
         record.items().stream()
             .noneMatch(item -> item.result() == Result.DONE || item.result() == Result.STARTED);
-    if ((isRefusal && usage.refusalBytes >= ALLOWANCE_BYTES) || isFull()) {
+    boolean isChange = record.items().stream().anyMatch(item -> item.result() == Result.STARTED);
+    if ((isRefusal && usage.refusalBytes >= ALLOWANCE_BYTES)
+        || (isChange && usage.changeBytes >= CHANGE_ALLOWANCE_BYTES)
+        || !hasRoomFor(record.actor().user())) {
       usage.unrecorded++;
       usage.lastUnrecorded = record.actor();
-    } else {
-      usage.refusalBytes += isRefusal ? record.sizeBytes() : 0;
-      enqueue(record, onSaved);
+      return false;
+    }
+    usage.refusalBytes += isRefusal ? record.sizeBytes() : 0;
+    usage.changeBytes += isChange ? record.sizeBytes() : 0;
+    enqueue(record, onSaved);
+    return true;
+  }
+
+  /** No user holds more of the queue than it leaves free. */
+  private boolean hasRoomFor(String user) {
+    return queuedBytesByUser.getOrDefault(user, 0) < MAX_QUEUED_BYTES - queuedBytes;
+  }
+
+  private void charge(AuditRecord record, int bytes) {
+    queuedBytes += bytes;
+    if (queuedBytesByUser.merge(record.actor().user(), bytes, Integer::sum) == 0) {
+      queuedBytesByUser.remove(record.actor().user());
     }
   }
 
@@ -81,7 +104,7 @@ final class ReportQueue {
 
   private void enqueue(AuditRecord record, Runnable onSaved) {
     queue.add(new Report(record, onSaved));
-    queuedBytes += record.sizeBytes();
+    charge(record, record.sizeBytes());
     send.ask();
   }
 
@@ -91,7 +114,9 @@ final class ReportQueue {
       Usage usage = all.next();
       if (usage.unrecorded == 0) {
         all.remove();
-      } else if (!isFull()) {
+      } else if (isFull()) {
+        usage.changeBytes = 0;
+      } else {
         String details = usage.unrecorded + " more requests by this user were only counted";
         var items = List.of(new AuditRecord.Item("", details, Result.UNKNOWN));
         enqueue(
@@ -127,7 +152,7 @@ final class ReportQueue {
     sending = false;
     for (int i = 0; i < count && result instanceof CommandResult.Decided; i++) {
       Report report = queue.remove();
-      queuedBytes -= report.record().sizeBytes();
+      charge(report.record(), -report.record().sizeBytes());
       report.onSaved().run();
     }
     send.ask();

@@ -48,6 +48,7 @@ final class ControllerLogic {
   private final IntPredicate isUp;
   private final RandomGenerator random;
   private final AuditRecorder audit;
+  private final RefusedTopics refusedTopics;
   private int nodesInService = UNCOUNTED;
   private int widestCreated;
 
@@ -64,6 +65,7 @@ final class ControllerLogic {
     this.isUp = isUp;
     this.delta = delta;
     this.placer = placer;
+    refusedTopics = new RefusedTopics(delta);
     this.random = random;
     featureLevels = new FeatureLevelRules(delta, isUp);
   }
@@ -111,6 +113,9 @@ final class ControllerLogic {
     List<Verdict> verdicts = carryOut(submit.command());
     if (delta.changes().size() > changesBefore) {
       audit.carriedOut(submit.actor(), submit.command(), verdicts);
+    }
+    if (submit.command() instanceof Command.CreateTopics create && !create.validateOnly()) {
+      refusedTopics.note(create.topics(), verdicts);
     }
     // A refusal needs a receipt only if an earlier attempt may still arrive. That attempt could
     // otherwise succeed after the client was told that the command had failed.
@@ -187,6 +192,8 @@ final class ControllerLogic {
       return Verdict.ALREADY_EXISTS;
     } else if (isReserved(topic.name())) {
       return Verdict.BEING_DELETED;
+    } else if (topic.onFirstUse() && refusedTopics.contains(topic.name())) {
+      return Verdict.INVALID_SETTINGS;
     } else if (replicas > 0 && topic.settings().objection(replicas) != null) {
       return Verdict.INVALID_SETTINGS;
     } else if (!isAtLevelFor(topic.settings())) {

@@ -152,7 +152,7 @@ public sealed interface ControllerRequest {
   private static void write(Encoder out, NewTopic topic) {
     out.text(topic.name()).number(topic.partitions()).number(topic.replicas());
     ChangeFormat.write(out, topic.settings());
-    writeNodeLists(out, topic.placedOn()).end();
+    writeNodeLists(out, topic.placedOn()).ignorable(1, topic.onFirstUse(), false, out::flag).end();
   }
 
   private static Encoder writeNodeLists(Encoder out, List<List<Integer>> lists) {
@@ -207,6 +207,7 @@ public sealed interface ControllerRequest {
             in.integer(),
             in.integer(),
             ChangeFormat.readSettings(in),
-            readNodeLists(in)));
+            readNodeLists(in),
+            in.tagged(1, in::flag, false)));
   }
 }

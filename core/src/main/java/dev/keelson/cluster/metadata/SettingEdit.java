@@ -1,9 +1,12 @@
 package dev.keelson.cluster.metadata;
 
+import dev.keelson.partition.Partitions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,22 @@ public record SettingEdit(TopicSetting setting, Operation operation, String text
     return edits;
   }
 
+  /**
+   * Lowers a value that Kafka takes to the highest that Keelson has, where that can lose nothing. A
+   * tool that copies a topic from Kafka cannot ask again with another value.
+   */
+  public SettingEdit capped() {
+    if (operation != Operation.SET || !(setting.parse(text) instanceof Integer value)) {
+      return this;
+    } else if (setting == TopicSetting.MAX_MESSAGE_BYTES && value > Partitions.MAX_BATCH_BYTES) {
+      return set(setting, Partitions.MAX_BATCH_BYTES);
+    } else if (setting == TopicSetting.COMPRESSION_ZSTD_LEVEL
+        && value <= CompressionType.ZSTD.maxLevel()) {
+      return set(setting, Math.min(value, TopicSetting.MAX_ZSTD_LEVEL));
+    }
+    return this;
+  }
+
   /** The setting's value after this change, or null for its default. */
   @Nullable Object applyTo(Object value) {
     return switch (operation) {
@@ -62,7 +81,9 @@ public record SettingEdit(TopicSetting setting, Operation operation, String text
       case RESET -> null;
       case APPEND ->
           Stream.concat(((List<?>) value).stream(), items().stream()).distinct().toList();
-      case SUBTRACT -> ((List<?>) value).stream().filter(Predicate.not(items()::contains)).toList();
+      case SUBTRACT ->
+          ((List<?>) value)
+              .stream().filter(Predicate.not(new HashSet<>(items())::contains)).toList();
     };
   }
 

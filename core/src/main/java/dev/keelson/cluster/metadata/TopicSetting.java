@@ -60,7 +60,9 @@ public enum TopicSetting {
       INT, CompressionType.LZ4.defaultLevel(), CompressionType.LZ4.levelValidator()),
   /** Kafka's highest is 22. Levels above 19 take hundreds of megabytes to compress one batch. */
   COMPRESSION_ZSTD_LEVEL(
-      INT, CompressionType.ZSTD.defaultLevel(), between(CompressionType.ZSTD.minLevel(), 19)),
+      INT,
+      CompressionType.ZSTD.defaultLevel(),
+      between(CompressionType.ZSTD.minLevel(), TopicSetting.MAX_ZSTD_LEVEL)),
 
   // An fsync on a majority before each acknowledgment meets any value of these that is accepted.
   MIN_INSYNC_REPLICAS(INT, 1, atLeast(1)),
@@ -88,6 +90,7 @@ public enum TopicSetting {
   FOLLOWER_REPLICATION_THROTTLED_REPLICAS(LIST, List.of()),
   ERRORS_DEADLETTERQUEUE_GROUP_ENABLE(BOOLEAN, false);
 
+  static final int MAX_ZSTD_LEVEL = 19;
   private static final int MAX_VALUE_CHARS = 4_096;
 
   private static final Map<String, TopicSetting> BY_KEY =

@@ -12,6 +12,9 @@ public final class GroupLimits {
   /** For a member's subscriptions together, and again for its assignment. */
   public static final int MEMBER_BYTES = 1 << 20;
 
+  /** The topics that the coordinator reads in a classic member's subscription or assignment. */
+  public static final int NAMES_PER_MEMBER = 50_000;
+
   /** For the records in one partition, on a node that has memory enough. */
   public static final int MAX_PARTITION_BYTES = 32 << 20;
 

@@ -14,7 +14,6 @@ import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -30,25 +29,28 @@ final class GroupRecordFormat {
 
   private GroupRecordFormat() {}
 
-  static byte[] encode(GroupRecordKey key, @Nullable GroupRecord record) {
+  /** {@code owner} is stored with a summary, unless it is empty. */
+  static byte[] encode(GroupRecordKey key, @Nullable GroupRecord record, String owner) {
     var out = new Encoder().number(FORMAT);
     out.text(key.group()).constant(key.kind()).text(key.name()).number(key.partition());
     out.flag(record != null);
     switch (record) {
       case null -> {}
-      case Summary summary -> write(out, summary);
+      case Summary summary -> write(out, summary, owner);
       case Membership membership -> write(out, membership);
       case Offset offset -> write(out, offset);
     }
     return out.end().toArray();
   }
 
-  static void decode(ByteBuffer value, BiConsumer<GroupRecordKey, @Nullable GroupRecord> change) {
+  static void decode(ByteBuffer value, GroupRecordTable into) {
     var in = new Decoder(value).format(FORMAT);
     var key = new GroupRecordKey(in.text(), in.constant(KINDS), in.text(), in.integer());
     GroupRecord record = in.flag() ? read(in, key.kind()) : null;
+    String owner = record instanceof Summary ? in.tagged(1, in::text, "") : "";
     in.end();
-    change.accept(key, record);
+    into.apply(key, record);
+    into.adopt(key.group(), owner);
   }
 
   private static GroupRecord read(Decoder in, Kind kind) {
@@ -59,10 +61,10 @@ final class GroupRecordFormat {
     };
   }
 
-  private static void write(Encoder out, Summary summary) {
+  private static void write(Encoder out, Summary summary, String owner) {
     out.constant(summary.type()).constant(summary.phase()).number(summary.generation());
     out.text(summary.protocolType()).text(summary.protocol()).text(summary.leaderSlot());
-    out.number(summary.sinceMillis());
+    out.number(summary.sinceMillis()).tagged(1, owner, "", out::text);
   }
 
   private static Summary readSummary(Decoder in) {
@@ -112,7 +114,9 @@ final class GroupRecordFormat {
   }
 
   private static ConsumerState readConsumer(Decoder in) {
-    var wanted = new Subscription(in.list(in::text), in.text(), in.text(), in.text());
+    // An earlier release saved whatever a classic member had sent.
+    var wanted =
+        new Subscription(in.list(in::text), in.text(), in.text(), in.text()).withinLimits();
     return in.end(
         new ConsumerState(
             wanted, in.integer(), in.integer(), in.flag(), readHeld(in), readHeld(in)));

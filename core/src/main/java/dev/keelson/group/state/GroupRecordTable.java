@@ -13,12 +13,34 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The latest record for each key in one partition, and what they weigh. */
+/**
+ * The latest record for each key in one partition, and what they weigh.
+ *
+ * <p>Each group is charged to its <i>owner</i>, the first user who has signed in and made it grow.
+ * A user may hold four times what is left free, so nobody can take the last of the room.
+ */
 public final class GroupRecordTable {
+  private static final int HELD_PER_FREE = 4;
+
+  /** What one user's groups take. */
+  private static final class Holding {
+    final String user;
+    long bytes;
+    int groups;
+
+    Holding(String user) {
+      this.user = user;
+    }
+  }
+
   private final NavigableMap<GroupRecordKey, GroupRecord> records = new TreeMap<>();
   private final NavigableMap<String, Summary> summaries = new TreeMap<>();
   private final Map<String, Integer> bytesByGroup = new HashMap<>();
+  private final Map<String, Holding> holdingsByUser = new HashMap<>();
+  private final Map<String, Holding> holdingsByGroup = new HashMap<>();
   private final long limitBytes;
+  private String actingUser = "";
+  private long refusals;
   private long weightBytes;
   private long latestMillis;
 
@@ -51,10 +73,46 @@ public final class GroupRecordTable {
   }
 
   private void charge(String group, int bytes) {
+    if (bytes > 0) {
+      adopt(group, actingUser);
+    }
     weightBytes += bytes;
+    Holding holding = holdingsByGroup.get(group);
+    if (holding != null) {
+      holding.bytes += bytes;
+    }
     if (bytesByGroup.merge(group, bytes, Integer::sum) == 0) {
       bytesByGroup.remove(group);
+      if (holding != null) {
+        holdingsByGroup.remove(group);
+        if (--holding.groups == 0) {
+          holdingsByUser.remove(holding.user);
+        }
+      }
     }
+  }
+
+  /** Runs the handling of a user's request. {@code user} is empty if nobody has signed in. */
+  public void actFor(String user, Runnable handling) {
+    actingUser = user;
+    handling.run();
+    actingUser = "";
+  }
+
+  /** Gives a group an owner, unless it has one. */
+  void adopt(String group, String user) {
+    if (!user.isEmpty() && !holdingsByGroup.containsKey(group)) {
+      Holding holding = holdingsByUser.computeIfAbsent(user, Holding::new);
+      holding.groups++;
+      holding.bytes += bytesByGroup.getOrDefault(group, 0);
+      holdingsByGroup.put(group, holding);
+    }
+  }
+
+  /** Empty if the group has no owner. */
+  String ownerOf(String group) {
+    Holding holding = holdingsByGroup.get(group);
+    return holding == null ? "" : holding.user;
   }
 
   /** By how much {@link #apply} would change the weight. */
@@ -67,11 +125,31 @@ public final class GroupRecordTable {
    * full partition still serves the groups that it has.
    */
   public boolean hasRoom(String group, long growthBytes) {
-    return growthBytes <= 0
-        || (bytesByGroup.getOrDefault(group, 0) + growthBytes <= GroupLimits.groupBytes(limitBytes)
-            && weightBytes + growthBytes <= limitBytes
+    if (growthBytes <= 0) {
+      return true;
+    }
+    long freeBytes = limitBytes - weightBytes - growthBytes;
+    int freeGroups = GroupLimits.GROUPS_PER_PARTITION - summaries.size();
+    Holding own = holdingsByGroup.getOrDefault(group, holdingsByUser.get(actingUser));
+    boolean fits =
+        bytesByGroup.getOrDefault(group, 0) + growthBytes <= GroupLimits.groupBytes(limitBytes)
+            && (own == null ? 0 : own.bytes + growthBytes) <= HELD_PER_FREE * freeBytes
             && (summaries.containsKey(group)
-                || summaries.size() < GroupLimits.GROUPS_PER_PARTITION));
+                || (own == null ? 0 : own.groups) < HELD_PER_FREE * freeGroups);
+    refusals += fits ? 0 : 1;
+    return fits;
+  }
+
+  /** How often {@link #hasRoom} has said no. */
+  public long refusals() {
+    return refusals;
+  }
+
+  /** The share of the room for bytes or for groups that is in use, whichever is larger. */
+  public double fullness() {
+    return Math.max(
+        (double) weightBytes / limitBytes,
+        (double) summaries.size() / GroupLimits.GROUPS_PER_PARTITION);
   }
 
   /** The latest time in any record that it has held. */

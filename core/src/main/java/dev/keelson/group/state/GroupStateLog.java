@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class GroupStateLog {
   private final LeaderHandle leadership;
   private final GroupRecordTable table;
   private final long maxBacklogBytes;
+  private final BooleanSupplier storesOwners;
   private final Deque<byte[]> unsent = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private ServiceClock clock;
@@ -44,7 +46,9 @@ public final class GroupStateLog {
   private long loggedBytes;
   private boolean writing;
 
-  public GroupStateLog(Loop loop, LeaderHandle leadership, long limitBytes) {
+  public GroupStateLog(
+      Loop loop, LeaderHandle leadership, long limitBytes, BooleanSupplier storesOwners) {
+    this.storesOwners = storesOwners;
     this.table = new GroupRecordTable(limitBytes);
     this.maxBacklogBytes = limitBytes / 8;
     this.loop = loop;
@@ -73,7 +77,8 @@ public final class GroupStateLog {
   /** Sets a record, or with null removes it. */
   public void put(GroupRecordKey key, @Nullable GroupRecord record) {
     table.apply(key, record);
-    byte[] change = GroupRecordFormat.encode(key, record);
+    String owner = storesOwners.getAsBoolean() ? table.ownerOf(key.group()) : "";
+    byte[] change = GroupRecordFormat.encode(key, record, owner);
     unsent.add(change);
     unsentBytes += change.length;
     madeChanges++;
@@ -133,7 +138,7 @@ public final class GroupStateLog {
     long next = offset;
     for (ByteBuffer bytes : batches) {
       loggedBytes += bytes.remaining();
-      RecordReader.forEachValue(bytes, value -> GroupRecordFormat.decode(value, table::apply));
+      RecordReader.forEachValue(bytes, value -> GroupRecordFormat.decode(value, table));
       next = RecordBatches.offsetAfter(bytes);
     }
     return next;

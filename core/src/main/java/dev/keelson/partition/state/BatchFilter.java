@@ -1,7 +1,9 @@
 package dev.keelson.partition.state;
 
 import dev.keelson.partition.Partitions;
+import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.RecordReader;
+import dev.keelson.record.decode.ZstdPacker;
 import dev.keelson.store.RecordFormat;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,6 +13,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.BitSet;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
@@ -19,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes records out of a {@link Payload}'s batch, as Kafka's cleaner does: the batch keeps its
- * first and last offsets, its producer, its epoch and its codec, and each record that stays keeps
- * its bytes. Kafka's own {@code MemoryRecords.filterTo} holds all of a batch's records as objects,
- * which for one compressed batch can be a gigabyte. This holds none, and reads a batch twice
- * instead.
+ * first and last offsets, its producer, its epoch and if it can its codec, and each record that
+ * stays keeps its bytes. Kafka's own {@code MemoryRecords.filterTo} holds all of a batch's records
+ * as objects, which for one compressed batch can be a gigabyte. This holds none, and reads a batch
+ * twice instead.
  */
 public final class BatchFilter implements RecordFormat {
   public static final RecordFormat INSTANCE = new BatchFilter();
@@ -31,8 +34,14 @@ public final class BatchFilter implements RecordFormat {
   private static final int LENGTH = Payload.BATCH + 8;
   private static final int CHECKSUM = Payload.BATCH + 17;
   private static final int CHECKED_FROM = Payload.BATCH + 21;
+  private static final int ATTRIBUTES = Payload.BATCH + 21;
+  private static final int CODEC_MASK = 0x07;
   private static final int MAX_TIMESTAMP = Payload.BATCH + 35;
   private static final int COUNT = Payload.BATCH + 57;
+
+  private interface Packer {
+    OutputStream into(ByteBufferOutputStream sink) throws IOException;
+  }
 
   private BatchFilter() {}
 
@@ -71,26 +80,29 @@ public final class BatchFilter implements RecordFormat {
     }
   }
 
+  /**
+   * The producer may have compressed far harder than the codec does by default. A batch that a
+   * compacted topic has accepted always fits uncompressed. The last resort is for one that was
+   * stored before its topic was compacted.
+   */
   private static ByteBuffer rewrite(ByteBuffer payload, BitSet kept, long maxTimeMillis)
       throws IOException {
-    var bytes = new ByteBufferOutputStream(payload.remaining());
-    bytes.write(payload.slice(payload.position(), HEADER_BYTES));
-    try (var records = RecordReader.ofStored(Payload.batch(payload));
-        OutputStream out =
-            Compression.of(records.codec())
-                .build()
-                .wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2)) {
-      RecordReader.Sink sink =
-          (piece, from, length) -> {
-            out.write(piece, from, length);
-            requireStorable(bytes);
-          };
-      for (int i = 0; i < kept.length(); i++) {
-        boolean _ = kept.get(i) ? records.copyNext(sink) : records.next();
-      }
+    CompressionType codec = RecordBatches.view(Payload.batch(payload)).compressionType();
+    ByteBuffer result =
+        pack(
+            payload,
+            kept,
+            codec,
+            sink -> Compression.of(codec).build().wrapForOutput(sink, RecordBatch.MAGIC_VALUE_V2));
+    if (result == null) {
+      result = pack(payload, kept, CompressionType.NONE, sink -> sink);
     }
-    requireStorable(bytes);
-    ByteBuffer result = bytes.buffer().flip();
+    if (result == null) {
+      result = pack(payload, kept, CompressionType.ZSTD, ZstdPacker::withLongestWindow);
+    }
+    if (result == null) {
+      throw new IOException("a batch is too large once it has been compressed again");
+    }
     result.putInt(LENGTH, result.limit() - LENGTH - Integer.BYTES);
     result.putInt(COUNT, kept.cardinality());
     result.putLong(MAX_TIMESTAMP, maxTimeMillis);
@@ -98,11 +110,29 @@ public final class BatchFilter implements RecordFormat {
     return result.putInt(CHECKSUM, (int) checksum);
   }
 
-  /** The producer may have compressed far harder than the codec does by default. */
-  private static void requireStorable(ByteBufferOutputStream bytes) throws IOException {
-    if (bytes.position() - Payload.BATCH > Partitions.MAX_BATCH_BYTES) {
-      throw new IOException("a batch is too large once it has been compressed again");
+  /** The payload with only the records that are kept, or null if that is too long to store. */
+  private static @Nullable ByteBuffer pack(
+      ByteBuffer payload, BitSet kept, CompressionType codec, Packer packer) throws IOException {
+    var bytes = new ByteBufferOutputStream(payload.remaining());
+    bytes.write(payload.slice(payload.position(), HEADER_BYTES));
+    try (var records = RecordReader.ofStored(Payload.batch(payload));
+        OutputStream out = packer.into(bytes)) {
+      RecordReader.Sink whileItFits =
+          (piece, from, length) -> out.write(piece, from, isStorable(bytes) ? length : 0);
+      for (int i = 0; i < kept.length() && isStorable(bytes); i++) {
+        boolean _ = kept.get(i) ? records.copyNext(whileItFits) : records.next();
+      }
     }
+    if (!isStorable(bytes)) {
+      return null;
+    }
+    ByteBuffer result = bytes.buffer().flip();
+    return result.putShort(
+        ATTRIBUTES, (short) ((result.getShort(ATTRIBUTES) & ~CODEC_MASK) | codec.id));
+  }
+
+  private static boolean isStorable(ByteBufferOutputStream bytes) {
+    return bytes.position() - Payload.BATCH <= Partitions.MAX_BATCH_BYTES;
   }
 
   @Override

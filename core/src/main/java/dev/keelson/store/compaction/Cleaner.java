@@ -15,9 +15,11 @@ import dev.keelson.store.segment.Segment;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,9 @@ public final class Cleaner {
   private final Consumer<Runnable> checkpoint;
   private final Queue<DiskLog> due = new ArrayDeque<>();
   private final Set<Long> resting = new HashSet<>();
+  private final Set<Long> stuck = new HashSet<>();
+  private volatile int stuckLogs;
+  private @Nullable CleaningPass pass;
 
   /** {@code checkpoint} takes one soon, and runs its argument once that is durable. */
   public Cleaner(
@@ -57,7 +62,17 @@ public final class Cleaner {
     this.context = new Replacement.Context(thread, contents, space);
   }
 
+  /** How many logs have a batch that keeps them from being compacted. Any loop may ask. */
+  public int stuckLogs() {
+    return stuckLogs;
+  }
+
   public void cleanDueLogs(Runnable whenOver) {
+    if (!stuck.isEmpty()) {
+      stuck.retainAll(
+          contents.compactedLogs().stream().map(DiskLog::id).collect(Collectors.toSet()));
+      stuckLogs = stuck.size();
+    }
     Slices.forEach(
         loop,
         contents.compactedLogs(),
@@ -83,13 +98,21 @@ public final class Cleaner {
     }
     Consumer<Boolean> done =
         finished -> {
+          if (finished) {
+            stuck.remove(log.id());
+          } else if (Objects.requireNonNull(pass).metUnfilterableBatch()) {
+            stuck.add(log.id());
+          }
+          stuckLogs = stuck.size();
+          pass = null;
           if (!finished && resting.add(log.id())) {
             long restNanos = INTERVALS_AFTER_FAILURE * settings.flushIntervalNanos();
             loop.schedule(restNanos, () -> resting.remove(log.id()));
           }
           cleanNext(whenOver);
         };
-    new CleaningPass(context, log, compaction.format(), plan.inputs, plan.toOffset, done).start();
+    pass = new CleaningPass(context, log, compaction.format(), plan.inputs, plan.toOffset, done);
+    pass.start();
   }
 
   /** Null unless the log is due. */

@@ -54,6 +54,7 @@ final class CleaningPass {
   private int firstUnreplaced;
 
   private @Nullable Replacement replacement;
+  private boolean metUnfilterableBatch;
 
   /**
    * @param inputs the log's oldest segments, none of which will grow
@@ -91,6 +92,11 @@ final class CleaningPass {
           }
           mapFrom(first, inputs.get(first).start());
         });
+  }
+
+  /** Whether the pass ended at a batch that would end the next one too. */
+  boolean metUnfilterableBatch() {
+    return metUnfilterableBatch;
   }
 
   private void mapFrom(int input, Point from) {
@@ -251,6 +257,7 @@ final class CleaningPass {
                     log.id(),
                     scanned.checked.upTo().offset(),
                     scanned.failure.toString());
+                metUnfilterableBatch = true;
                 giveUp();
               } else {
                 then.accept(scanned);

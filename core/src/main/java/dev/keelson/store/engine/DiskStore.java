@@ -283,6 +283,11 @@ public final class DiskStore implements Store {
     return flusher.heapBytes();
   }
 
+  /** How many logs have a batch that keeps them from being compacted. */
+  public int uncompactableLogs() {
+    return shards.stream().mapToInt(shard -> shard.cleaner.stuckLogs()).sum();
+  }
+
   @Override
   public long oldestPendingWriteNanos() {
     return wal.oldestPendingWriteNanos();

@@ -263,7 +263,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     declaredBytes = HttpUtil.getContentLength(head, 0L);
     keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HttpVersion.HTTP_1_1);
     headOnly = head.method().equals(HttpMethod.HEAD);
-    bodyUnread = declaredBytes > 0 || HttpUtil.isTransferEncodingChunked(head);
+    bodyUnread = declaredBytes > 0 || head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
     expectsContinue = HttpUtil.is100ContinueExpected(head);
     Request request = shared.router().match(head);
     checkSize(request, declaredBytes);

@@ -1,18 +1,29 @@
 package dev.keelson.http.network;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 
 /** JSON as the API speaks it. Input is read strictly: a misspelt field must not pass unnoticed. */
 public final class Json {
+  private static final byte[] BYTE_ORDER_MARK = "\ufeff".getBytes(UTF_8);
+
+  /** By default Jackson keeps the names of the fields that it has read, which clients choose. */
   public static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
@@ -28,17 +39,27 @@ public final class Json {
     }
   }
 
+  /** Fails on bytes that are not UTF-8, some of which Jackson would read as other characters. */
+  public static Reader textOf(byte[] body) {
+    int markBytes = BYTE_ORDER_MARK.length;
+    boolean isMarked =
+        Arrays.equals(body, 0, Math.min(markBytes, body.length), BYTE_ORDER_MARK, 0, markBytes);
+    var bytes = new ByteArrayInputStream(body, isMarked ? markBytes : 0, body.length);
+    return new InputStreamReader(bytes, UTF_8.newDecoder());
+  }
+
   /** An empty body counts as an empty object. */
   public static <T> T read(byte[] body, Class<T> type) {
     try {
-      T value = body.length == 0 ? MAPPER.readValue("{}", type) : MAPPER.readValue(body, type);
+      T value =
+          body.length == 0 ? MAPPER.readValue("{}", type) : MAPPER.readValue(textOf(body), type);
       if (value == null) {
         throw Problem.badRequest("The body must be a JSON object.");
       }
       return value;
     } catch (UnrecognizedPropertyException e) {
       throw Problem.badRequest(
-          "There is no field '%s'. The fields are %s."
+          "There is no field '%.100s'. The fields are %s."
               .formatted(e.getPropertyName(), e.getKnownPropertyIds()));
     } catch (JsonMappingException e) {
       String field = e.getPath().isEmpty() ? null : e.getPath().getLast().getFieldName();

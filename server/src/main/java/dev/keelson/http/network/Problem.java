@@ -21,10 +21,12 @@ public final class Problem extends RuntimeException {
     SEQUENCE_GAP(409, "A sequence number was skipped"),
     CONFLICT(409, "The cluster's state does not allow it"),
     TOO_LARGE(413, "The body is too large"),
+    UNSUPPORTED_ENCODING(415, "The body is in a coding that is not unpacked here"),
     OUT_OF_RANGE(416, "The offset is not in the partition"),
     UNREADABLE_BATCH(422, "A stored batch cannot be unpacked"),
     OVER_QUOTA(429, "Not done: the user is over a quota"),
     INTERNAL(500, "The node failed to answer"),
+    UNSUPPORTED_TRANSFER(501, "The transfer coding is not supported"),
     UNAVAILABLE(503, "Not done: try again"),
     OUTCOME_UNKNOWN(504, "It may or may not have been done"),
     DISK_FULL(507, "Not stored: no disk has room");

@@ -1,6 +1,10 @@
 package dev.keelson.http.network;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A request's head, matched to a route.
  *
  * @param name what stood in the path where the route has a {@code *}, or else empty
+ * @param query with one character for each byte
  */
 public record Request(
     Route route, String name, Map<String, List<String>> query, HttpHeaders headers) {
@@ -17,7 +22,26 @@ public record Request(
   }
 
   public @Nullable String parameter(String key) {
-    return single(key, query.getOrDefault(key, List.of()));
+    String bytes = single(key, query.getOrDefault(key, List.of()));
+    return bytes == null ? null : text(key, bytes);
+  }
+
+  /** A parameter that need not be text. */
+  public byte @Nullable [] binaryParameter(String key) {
+    String bytes = single(key, query.getOrDefault(key, List.of()));
+    return bytes == null ? null : bytes.getBytes(ISO_8859_1);
+  }
+
+  /** Reads UTF-8 strictly. With a replacement character, different names would become the same. */
+  static String text(String what, String bytes) {
+    if (bytes.chars().allMatch(each -> each < 0x80)) {
+      return bytes;
+    }
+    try {
+      return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw Problem.badRequest(what + " is not UTF-8.");
+    }
   }
 
   public long parameter(String key, long min, long max, long otherwise) {

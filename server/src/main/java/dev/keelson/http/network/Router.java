@@ -1,6 +1,9 @@
 package dev.keelson.http.network;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -10,19 +13,35 @@ import java.util.List;
 
 /** Finds the route for a request, or the reason why there is none. */
 public final class Router {
-  private final List<Route> routes;
+  /** Gives one character for each byte, escaped or not, so that no byte is lost or changed. */
+  private static final QueryStringDecoder.Builder ADDRESSES =
+      QueryStringDecoder.builder().charset(ISO_8859_1).semicolonIsNormalChar(true);
 
-  public Router(List<Route> routes) {
+  private final List<Route> routes;
+  private final HostNames hosts;
+
+  public Router(List<Route> routes, HostNames hosts) {
+    this.hosts = hosts;
     this.routes = List.copyOf(routes);
   }
 
   Request match(HttpRequest head) {
+    if (!hosts.admits(head.headers())) {
+      throw new Problem(
+          Problem.Kind.FORBIDDEN,
+          "This node does not answer to that Host. Use its address or localhost, or start it with"
+              + " --advertise-http and that name.");
+    }
     HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
     if (!method.equals(HttpMethod.GET)) {
       refuseOtherSites(head);
     }
+    if (head.uri().indexOf('#') >= 0) {
+      throw Problem.badRequest("The address has a #. Write it as %23.");
+    }
+    refuseCodings(head.headers());
     try {
-      return match(method, new QueryStringDecoder(head.uri()), head);
+      return match(method, ADDRESSES.build(head.uri()), head);
     } catch (IllegalArgumentException e) {
       throw Problem.badRequest("The address has a malformed % escape.");
     }
@@ -31,7 +50,7 @@ public final class Router {
   private Request match(HttpMethod method, QueryStringDecoder uri, HttpRequest head) {
     // Split before decoding, because a group's name may have a slash in it.
     String[] segments = uri.rawPath().split("/", -1);
-    Arrays.setAll(segments, i -> new QueryStringDecoder(segments[i]).path());
+    Arrays.setAll(segments, i -> Request.text("The path", ADDRESSES.build(segments[i]).path()));
     List<String> allowed = new ArrayList<>();
     for (Route route : routes) {
       if (!fits(route.path(), segments)) {
@@ -60,6 +79,22 @@ public final class Router {
       }
     }
     return true;
+  }
+
+  /** A body is used as it comes, so one that would have to be unpacked first must be refused. */
+  private static void refuseCodings(HttpHeaders headers) {
+    if (!headers.getAll(HttpHeaderNames.CONTENT_ENCODING).stream()
+        .allMatch("identity"::equalsIgnoreCase)) {
+      throw new Problem(
+              Problem.Kind.UNSUPPORTED_ENCODING,
+              "Send the body as it is, with no Content-Encoding.")
+          .withHeader(HttpHeaderNames.ACCEPT_ENCODING, "identity");
+    }
+    String transfer = String.join(",", headers.getAll(HttpHeaderNames.TRANSFER_ENCODING));
+    if (!transfer.isEmpty() && !transfer.equalsIgnoreCase("chunked")) {
+      throw new Problem(
+          Problem.Kind.UNSUPPORTED_TRANSFER, "The only Transfer-Encoding is chunked.");
+    }
   }
 
   /**

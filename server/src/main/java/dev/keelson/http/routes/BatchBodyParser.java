@@ -22,7 +22,7 @@ final class BatchBodyParser {
   private BatchBodyParser() {}
 
   static List<SimpleRecord> parse(byte[] body, long nowMillis) {
-    try (JsonParser json = Json.MAPPER.createParser(body)) {
+    try (JsonParser json = Json.MAPPER.createParser(Json.textOf(body))) {
       expect(json.nextToken() == JsonToken.START_OBJECT && "messages".equals(json.nextFieldName()));
       expect(json.nextToken() == JsonToken.START_ARRAY);
       var messages = new ArrayList<SimpleRecord>();
@@ -37,7 +37,8 @@ final class BatchBodyParser {
       expect(json.nextToken() == JsonToken.END_OBJECT && json.nextToken() == null);
       return messages;
     } catch (IOException e) {
-      throw Problem.badRequest("The body is not valid JSON, or has a field that is not Base64.");
+      throw Problem.badRequest(
+          "The body is not valid JSON in UTF-8, or has a field that is not Base64.");
     }
   }
 
@@ -65,7 +66,8 @@ final class BatchBodyParser {
         }
         default ->
             throw Problem.badRequest(
-                "A message has no field '" + field + "'. /openapi.yaml lists those that it has.");
+                "A message has no field '%.100s'. /openapi.yaml lists those that it has."
+                    .formatted(field));
       }
     }
     if (isTombstone ? key == null || value != null : value == null) {
@@ -80,7 +82,16 @@ final class BatchBodyParser {
     if (json.currentToken() != JsonToken.VALUE_STRING || earlier != null) {
       throw Problem.badRequest("Give " + field + " as a string, once and in one form.");
     }
-    return field.endsWith("Base64") ? json.getBinaryValue() : json.getText().getBytes(UTF_8);
+    return field.endsWith("Base64") ? json.getBinaryValue() : utf8(field, json.getText());
+  }
+
+  private static byte[] utf8(String field, String text) {
+    if (text.codePoints().anyMatch(each -> Character.getType(each) == Character.SURROGATE)) {
+      throw Problem.badRequest(
+          "A %s has half of a surrogate pair, which is not text. Use %sBase64."
+              .formatted(field, field));
+    }
+    return text.getBytes(UTF_8);
   }
 
   private static void expect(boolean holds) {

@@ -73,8 +73,7 @@ public final class PublishRoutes {
   }
 
   private void publishOne(Exchange exchange) {
-    String text = exchange.request().parameter("key");
-    byte[] key = text == null ? null : text.getBytes(UTF_8);
+    byte[] key = exchange.request().binaryParameter("key");
     long nowMillis = loop.wallMillis();
     BodyFormat raw = body -> List.of(new SimpleRecord(nowMillis, key, body));
     topics.find(exchange, topic -> new Publish(exchange, topic, raw, false).sendFrom(0));

@@ -150,12 +150,23 @@ public final class StreamRoutes {
     }
     exchange.offLoop(
         () -> Json.read(exchange.body().bytes(), CreateRequest.class),
-        wanted ->
-            commands.submit(
-                exchange,
-                new Command.CreateTopics(
-                    List.of(wanted.named(name, Placer.defaultReplicas(cluster.metadata())))),
-                verdict -> created(exchange, wanted, verdict)));
+        wanted -> create(exchange, name, wanted));
+  }
+
+  private void create(Exchange exchange, String name, CreateRequest wanted) {
+    NewTopic topic;
+    try {
+      topic = wanted.named(name, Placer.defaultReplicas(cluster.metadata()));
+    } catch (Problem refusal) {
+      var refused = new Command.CreateTopics(List.of(NewTopic.refused(name)));
+      cluster.submit(
+          exchange.actor(), refused, _ -> exchange.attempt(() -> exchange.fail(refusal)));
+      return;
+    }
+    commands.submit(
+        exchange,
+        new Command.CreateTopics(List.of(topic)),
+        verdict -> created(exchange, wanted, verdict));
   }
 
   /** A device may send its PUT at every boot, so finding what it asked for is a success. */

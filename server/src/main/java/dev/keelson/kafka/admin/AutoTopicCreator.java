@@ -4,7 +4,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
-import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.TopicRefusals;
@@ -36,6 +35,12 @@ public final class AutoTopicCreator {
   /** Kafka's answer while it is creating a topic. Every client asks again. */
   private static final Errors PENDING = Errors.LEADER_NOT_AVAILABLE;
 
+  /** An error on which producers fail, rather than wait for ever. */
+  private static final Refusal REFUSED_BEFORE =
+      new Refusal(
+          Errors.INVALID_TOPIC_EXCEPTION,
+          "The last request to create it was refused, so it does not get the default settings. Create it by name.");
+
   private final Loop loop;
   private final Cluster cluster;
   private final BrokerSettings settings;
@@ -58,12 +63,7 @@ public final class AutoTopicCreator {
     var topics = new ArrayList<NewTopic>();
     for (String name : names) {
       if (attempts.size() < MAX_ATTEMPTS && attempts.putIfAbsent(name, PENDING) == null) {
-        topics.add(
-            new NewTopic(
-                name,
-                settings.defaultPartitions(),
-                NewTopic.DEFAULT_REPLICAS,
-                TopicSettings.DEFAULT));
+        topics.add(NewTopic.onFirstUse(name, settings.defaultPartitions()));
       }
     }
     if (!topics.isEmpty()) {
@@ -85,6 +85,9 @@ public final class AutoTopicCreator {
       String name = topics.get(item).name();
       Refusal refusal =
           result instanceof CommandResult.Decided ? TopicRefusals.onItem(result, item) : null;
+      if (refusal != null && refusal.error() == Errors.INVALID_CONFIG) {
+        refusal = REFUSED_BEFORE;
+      }
       if (refusal == null || refusal.error() == Errors.TOPIC_ALREADY_EXISTS) {
         attempts.remove(name);
       } else {

@@ -137,6 +137,10 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
         answers.add(answer);
       } else {
         refuse(answer, refusal);
+        if (refusal.equals(one.refusal()) && !validateOnly) {
+          topics.add(NewTopic.refused(one.topic().name()));
+          answers.add(answer);
+        }
       }
     }
     if (topics.isEmpty()) {
@@ -150,6 +154,9 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
           int defaultReplicas = Placer.defaultReplicas(cluster.metadata());
           var configs = new HashMap<Shape, List<CreatableTopicConfigs>>();
           for (int item = 0; item < answers.size(); item++) {
+            if (answers.get(item).errorCode() != Errors.NONE.code()) {
+              continue; // It was refused here, with a better reason than the controller can give.
+            }
             Refusal refusal = TopicRefusals.onItem(result, item);
             if (refusal == null) {
               describe(call, answers.get(item), topics.get(item), defaultReplicas, configs);

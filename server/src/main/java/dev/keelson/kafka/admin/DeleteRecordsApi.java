@@ -10,6 +10,8 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.acl.AclOperation;
@@ -48,18 +50,22 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     call.holdLaterRequests();
     // No command is involved, so the audit record is made first: this node may not outlive the
     // trim.
-    var records = new Countdown(() -> trimAll(call, request));
+    var unrecorded = new HashSet<String>();
+    var records = new Countdown(() -> trimAll(call, request, unrecorded));
     request.topics().stream()
-        .filter(topic -> routing.topic(topic.name()) != null)
+        .filter(topic -> !topic.partitions().isEmpty() && routing.topic(topic.name()) != null)
         .filter(topic -> call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name()))
         .map(DeleteRecordsApi::describe)
         .gather(Gatherers.windowFixed(TOPICS_PER_AUDIT_RECORD))
         .forEach(
             items -> {
               records.begin();
-              cluster
+              if (!cluster
                   .audit()
-                  .reportFirst(call.actor(), signature().key().name, items, records::end);
+                  .reportFirst(call.actor(), signature().key().name, items, records::end)) {
+                items.forEach(item -> unrecorded.add(item.target()));
+                records.end();
+              }
             });
     records.seal();
   }
@@ -73,7 +79,7 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     return new AuditRecord.Item(topic.name(), offsets, AuditRecord.Result.STARTED);
   }
 
-  private void trimAll(Call call, DeleteRecordsRequestData request) {
+  private void trimAll(Call call, DeleteRecordsRequestData request, Set<String> unrecorded) {
     var response = new DeleteRecordsResponseData();
     var parts = new Countdown(() -> call.reply(response));
     for (var topic : request.topics()) {
@@ -84,6 +90,10 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
         var answer =
             new DeleteRecordsPartitionResult().setPartitionIndex(index).setLowWatermark(-1);
         answers.partitions().add(answer);
+        if (unrecorded.contains(topic.name())) {
+          answer.setErrorCode(Errors.THROTTLING_QUOTA_EXCEEDED.code());
+          continue;
+        }
         parts.begin();
         routing.confirmLeader(
             call,

@@ -10,6 +10,7 @@ import java.security.Signature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -39,13 +40,17 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
   public void handle(Call call, R request) {
     Actor actor = call.actorAt(cluster.self());
     String named = MessageFields.namesIn(request);
+    String subject = request instanceof OffsetDeleteRequestData delete ? delete.groupId() : "";
     boolean isTrial = MessageFields.isTrial(request);
     call.audit(
-        actor, (response, isRecorded) -> report(actor, named, response, isRecorded || isTrial));
+        actor,
+        (response, isRecorded) -> report(actor, named, subject, response, isRecorded || isTrial));
     api.handle(call, request);
   }
 
-  private void report(Actor actor, String named, ApiMessage response, boolean onlyFailures) {
+  /** {@code subject} is what the whole request is about, if the response does not repeat it. */
+  private void report(
+      Actor actor, String named, String subject, ApiMessage response, boolean onlyFailures) {
     List<Item> items = new ArrayList<>();
     for (MessageFields.Failure failure : MessageFields.failuresIn(response)) {
       String target = failure.names().isEmpty() ? named : failure.names();
@@ -53,9 +58,10 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
     }
     // Without a command, the parts that succeeded have no other record.
     if (!onlyFailures) {
-      String succeeded = items.isEmpty() ? named : MessageFields.successesIn(response);
-      if (items.isEmpty() || !succeeded.isEmpty()) {
-        items.add(new Item(succeeded, "", Result.DONE));
+      // The lack of an error is no success: a part that asks for nothing is not even authorized.
+      String succeeded = MessageFields.successesIn(response);
+      if (!succeeded.isEmpty()) {
+        items.add(new Item((subject + " " + succeeded).strip(), "", Result.DONE));
       }
     }
     if (!items.isEmpty()) {

@@ -23,6 +23,9 @@ public abstract class BudgetedConnection {
 
   private volatile boolean dropped;
 
+  /** Who has signed in, or empty. */
+  protected abstract String user();
+
   /** Bytes that have been read from the socket, for requests that have not started. */
   protected abstract long bufferedBytes();
 

@@ -10,8 +10,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
  * Bounds the bytes that all clients together have sent and the node has not yet dealt with. A
@@ -49,7 +52,7 @@ public final class RequestBudget {
   private final Alarm retry;
 
   /** Connections that may not read the rest of a large request yet, and that request's length. */
-  private final Map<BudgetedConnection, Integer> waitingToRead = new LinkedHashMap<>();
+  private final SequencedMap<BudgetedConnection, Integer> waitingToRead = new LinkedHashMap<>();
 
   /**
    * The connections that may read beyond the limit, and the length of each one's request. A
@@ -201,25 +204,41 @@ public final class RequestBudget {
   /**
    * Picks finishers among the waiting requests of one class of size. Each class may reserve a
    * quarter of the limit, or one request if that is larger. So a request never waits in line behind
-   * much larger ones.
+   * much larger ones. Nor does it wait behind another user's stalled ones: a user who has signed in
+   * gets half of that quarter, and once served goes to the end of the line.
    */
   private void chooseFinishers(IntPredicate ofThisSize) {
-    long reservedBytes =
-        finishers.values().stream().filter(ofThisSize::test).mapToLong(length -> length).sum();
+    Map<String, Long> bytesByUser = new HashMap<>();
+    finishers.forEach(
+        (finisher, length) ->
+            bytesByUser.merge(finisher.user(), ofThisSize.test(length) ? length : 0L, Long::sum));
+    long reservedBytes = bytesByUser.values().stream().mapToLong(bytes -> bytes).sum();
     List<BudgetedConnection> chosen = new ArrayList<>();
     for (Map.Entry<BudgetedConnection, Integer> waiter : waitingToRead.entrySet()) {
       int length = waiter.getValue();
-      if (ofThisSize.test(length)) {
+      String user = waiter.getKey().user();
+      long ownBytes = user.isEmpty() ? 0 : bytesByUser.getOrDefault(user, 0L);
+      if (ofThisSize.test(length) && (ownBytes == 0 || ownBytes + length <= limitBytes / 8)) {
         if (reservedBytes > 0 && reservedBytes + length > limitBytes / 4) {
           break;
         }
         reservedBytes += length;
+        bytesByUser.merge(user, (long) length, Long::sum);
         finishers.put(waiter.getKey(), length);
         waiter.getKey().finishingBytes = length;
         chosen.add(waiter.getKey());
       }
     }
     chosen.forEach(waitingToRead::remove);
+    if (!chosen.isEmpty()) {
+      Set<String> served =
+          chosen.stream().map(BudgetedConnection::user).collect(Collectors.toSet());
+      for (BudgetedConnection waiter : List.copyOf(waitingToRead.keySet())) {
+        if (served.contains(waiter.user())) {
+          waitingToRead.putLast(waiter, waitingToRead.get(waiter));
+        }
+      }
+    }
     chosen.forEach(BudgetedConnection::resume);
   }
 }

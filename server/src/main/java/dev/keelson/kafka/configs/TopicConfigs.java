@@ -38,7 +38,8 @@ public final class TopicConfigs {
         refusal = new Refusal(Errors.INVALID_CONFIG, name + " needs a value.");
       } else if (edits.put(
               setting,
-              new SettingEdit(setting, OPERATIONS.get(operation), requireNonNullElse(value, "")))
+              new SettingEdit(setting, OPERATIONS.get(operation), requireNonNullElse(value, ""))
+                  .capped())
           != null) {
         refusal = new Refusal(Errors.INVALID_REQUEST, "The request names " + name + " twice.");
       }

@@ -11,7 +11,11 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.PerLoop;
 import io.netty.util.AttributeKey;
 import java.security.Signature;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves consumers. Each connection has one {@link FetchSession}, whether or not its client asks
@@ -21,6 +25,9 @@ public final class FetchApi implements Api<FetchRequest> {
   private static final AttributeKey<FetchSession> SESSION = AttributeKey.valueOf("fetchSession");
 
   private final PerLoop<FetchContext> contexts;
+
+  /** What each user's sessions weigh, on all loops. Only an administrator can add a user. */
+  private final Map<String, AtomicLong> weightsByUser = new ConcurrentHashMap<>();
 
   public FetchApi(
       Loop loop,
@@ -54,6 +61,14 @@ public final class FetchApi implements Api<FetchRequest> {
     // The session keeps what it needs of the request, and has a budget of its own.
     call.forgetRequest();
     ClientContext client = call.client();
-    client.state(SESSION, _ -> FetchSession.open(contexts.get(), client)).fetch(call, request);
+    client
+        .state(SESSION, _ -> FetchSession.open(contexts.get(), client, weightOf(client)))
+        .fetch(call, request);
+  }
+
+  private @Nullable AtomicLong weightOf(ClientContext client) {
+    return client.isSignedIn()
+        ? weightsByUser.computeIfAbsent(client.user(), _ -> new AtomicLong())
+        : null;
   }
 }

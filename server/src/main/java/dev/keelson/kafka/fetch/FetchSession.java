@@ -1,13 +1,17 @@
 package dev.keelson.kafka.fetch;
 
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.fetch.FetchRequest.PartitionList;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.ClientContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchMetadata;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that one connection consumes, which each fetch replaces or amends (KIP-227). */
@@ -29,6 +33,10 @@ final class FetchSession {
   private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
   private final FetchContext context;
+
+  /** The weight of all sessions of this client's user. Null if nobody signs in. */
+  private final @Nullable AtomicLong userWeight;
+
   private final LongPoll poll;
   private final CursorTable cursors;
 
@@ -44,14 +52,16 @@ final class FetchSession {
 
   private boolean closed;
 
-  private FetchSession(FetchContext context) {
+  private FetchSession(FetchContext context, @Nullable AtomicLong userWeight) {
+    this.userWeight = userWeight;
     this.context = context;
     this.poll = new LongPoll(context);
     this.cursors = new CursorTable(context.loop().random().nextLong());
   }
 
-  static FetchSession open(FetchContext context, ClientContext client) {
-    var session = new FetchSession(context);
+  static FetchSession open(
+      FetchContext context, ClientContext client, @Nullable AtomicLong userWeight) {
+    var session = new FetchSession(context, userWeight);
     client.onClose(session::close);
     return session;
   }
@@ -69,7 +79,7 @@ final class FetchSession {
       call.reply(new FetchResponseData().setErrorCode(error.code()));
       return;
     }
-    List<FetchCursor> listed = update(request, full);
+    List<FetchCursor> listed = update(call, request, full);
     if (listed == null) {
       call.disconnect();
       return;
@@ -108,7 +118,7 @@ final class FetchSession {
   }
 
   /** Returns the cursors that the request lists, or null if the session would be too large. */
-  private @Nullable List<FetchCursor> update(FetchRequest request, boolean full) {
+  private @Nullable List<FetchCursor> update(Call call, FetchRequest request, boolean full) {
     fetches++;
     boolean anyClosed = false;
     for (int i = 0; i < request.forgotten().size(); i++) {
@@ -122,7 +132,7 @@ final class FetchSession {
     List<FetchCursor> listed = new ArrayList<>(wanted.size());
     for (int i = 0; i < wanted.size(); i++) {
       FetchCursor cursor = cursors.find(wanted, i);
-      cursor = cursor != null ? cursor : addCursor(wanted, i);
+      cursor = cursor != null ? cursor : addCursor(call, wanted, i);
       if (cursor == null) {
         return null;
       }
@@ -153,19 +163,26 @@ final class FetchSession {
     }
   }
 
-  private @Nullable FetchCursor addCursor(PartitionList wanted, int i) {
+  private @Nullable FetchCursor addCursor(Call call, PartitionList wanted, int i) {
     var key =
         new FetchCursor.Key(
             wanted.topic(i), wanted.topicIdHigh(i), wanted.topicIdLow(i), wanted.partition(i));
-    if (key.topic().length() > MAX_TOPIC_NAME_LENGTH || !hasRoomFor(key)) {
+    if (key.topic().length() > MAX_TOPIC_NAME_LENGTH || !hasRoomFor(call, key)) {
       return null;
     }
     var cursor = new FetchCursor(key, poll, context);
     cursors.add(cursor);
     weight += weightOf(key);
-    context.heap().charge((long) CURSOR_BYTES * Math.max(0, weight - chargedWeight));
-    chargedWeight = Math.max(chargedWeight, weight);
+    charge(Math.max(0, weight - chargedWeight));
     return cursor;
+  }
+
+  private void charge(int moreWeight) {
+    chargedWeight += moreWeight;
+    context.heap().charge((long) CURSOR_BYTES * moreWeight);
+    if (userWeight != null) {
+      userWeight.addAndGet(moreWeight);
+    }
   }
 
   /**
@@ -176,14 +193,27 @@ final class FetchSession {
     return 1 + key.topic().length() / NAME_CHARS_PER_CURSOR;
   }
 
-  private boolean hasRoomFor(FetchCursor.Key key) {
+  private boolean hasRoomFor(Call call, FetchCursor.Key key) {
     int wanted = weight + weightOf(key);
     long held = context.heap().usedBytes() / CURSOR_BYTES;
     long most = Math.min(MOST_CURSORS, context.heap().limitBytes() / CURSOR_BYTES);
-    // The last fifth is kept for small sessions.
-    return wanted <= chargedWeight
-        || held < most - most / 5
-        || wanted <= (held >= most ? TINY_SESSION_CURSORS : SMALL_SESSION_CURSORS);
+    long free = most - held;
+    if (wanted <= Math.max(chargedWeight, TINY_SESSION_CURSORS)) {
+      return true;
+    } else if (userWeight == null) {
+      // The last fifth is kept for small sessions.
+      return free > most / 5 || (free > 0 && wanted <= SMALL_SESSION_CURSORS);
+    }
+    // A user's share shrinks with what is free, so some is always left for the next user.
+    long own = userWeight.get();
+    return own < free / 8 || (own < 4 * free && isReadable(call, key));
+  }
+
+  private boolean isReadable(Call call, FetchCursor.Key key) {
+    Topic topic = context.routing().topic(key.topic(), key.topicId());
+    return topic != null
+        && topic.partitionId(key.partition()) >= 0
+        && call.may(AclOperation.READ, ResourceType.TOPIC, topic.name());
   }
 
   private void forget(FetchCursor cursor) {
@@ -196,8 +226,7 @@ final class FetchSession {
     closed = true;
     poll.close();
     cursors.toList().forEach(this::forget);
-    context.heap().charge((long) -CURSOR_BYTES * chargedWeight);
-    chargedWeight = 0;
+    charge(-chargedWeight);
     poll.dropClosedCursors();
   }
 }

@@ -31,7 +31,7 @@ public final class ClientContext {
     return user;
   }
 
-  boolean isSignedIn() {
+  public boolean isSignedIn() {
     return !user.equals(ANONYMOUS);
   }
 

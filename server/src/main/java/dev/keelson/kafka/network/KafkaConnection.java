@@ -109,6 +109,11 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   }
 
   @Override
+  protected String user() {
+    return client.user();
+  }
+
+  @Override
   protected long bufferedBytes() {
     return requests.heldBytes();
   }

@@ -4,6 +4,7 @@ import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
+import dev.keelson.socket.ClientBuffers;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -126,6 +127,7 @@ public final class ClientPorts {
 
   private void accept(
       Channel client, long fixedBytes, UnauthenticatedConnections pending, Protocol protocol) {
+    client.config().setAllocator(ClientBuffers.INSTANCE);
     clients.add(client);
     client.closeFuture().addListener(_ -> clients.remove(client));
     if (wire instanceof Wire.Plain) {

@@ -5,6 +5,8 @@ import dev.keelson.loop.ShardLoop;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
+import dev.keelson.socket.ClientBuffers;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
@@ -78,9 +80,19 @@ public final class TcpNetwork implements Network {
     configure(channel);
     ConnectionBudget.Account account = callers.open(channel);
     account.charge(Memory.PEER_CONNECTION_BYTES + wire.connectionBytes());
+    ByteBufAllocator pooled = channel.alloc();
+    channel
+        .config()
+        .setAllocator(ClientBuffers.INSTANCE); // Until the caller is known to be a node.
     wire.acceptPeer(channel, account);
     pending.enter(channel);
-    var caller = new PeerSocket.Caller(account, () -> pending.leave(channel));
+    var caller =
+        new PeerSocket.Caller(
+            account,
+            () -> {
+              pending.leave(channel);
+              channel.config().setAllocator(pooled);
+            });
     var socket = new PeerSocket(loop, channel, tlsWarning, caller);
     socket.attach(acceptor.apply(socket));
   }
