@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** One pass over a batch's records, which keeps none of them. Any thread may run it. */
 public final class RecordScan {
@@ -77,7 +76,7 @@ public final class RecordScan {
       }
       maxTimeMillis = Math.max(maxTimeMillis, timeMillis);
       maxRecordBytes = Math.max(maxRecordBytes, records.recordBytes());
-      unpackedBytes += ByteUtils.sizeOfVarint(records.recordBytes()) + records.recordBytes();
+      unpackedBytes += records.recordBytes();
       allHaveKeys &= records.hasKey();
       if (foundIndex < 0
           && records.offsetDelta() >= sought.fromIndex()

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class ScriptedCluster implements Cluster {
   public final List<Command> commands = new ArrayList<>();
   public final Set<Integer> down = new HashSet<>();
+  public final List<AuditRecord.Item> reported = new ArrayList<>();
+  public boolean auditHasRoom = true;
   public boolean ready = true;
 
   /** What the controller says of every item, or null if it never answers. */
@@ -148,13 +150,17 @@ public final class ScriptedCluster implements Cluster {
   public AuditLog audit() {
     return new AuditLog() {
       @Override
-      public void report(Actor actor, String action, List<AuditRecord.Item> items) {}
+      public void report(Actor actor, String action, List<AuditRecord.Item> items) {
+        reported.addAll(items);
+      }
 
       @Override
       public boolean reportFirst(
           Actor actor, String action, List<AuditRecord.Item> items, Runnable change) {
-        change.run();
-        return true;
+        if (auditHasRoom) {
+          change.run();
+        }
+        return auditHasRoom;
       }
 
       @Override

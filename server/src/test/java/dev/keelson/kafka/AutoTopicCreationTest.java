@@ -4,9 +4,13 @@ import static dev.keelson.kafka.KafkaRequests.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.kafka.configs.BrokerSettings;
+import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -80,5 +84,52 @@ class AutoTopicCreationTest {
 
     assertThat(askFor("typo", true)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     assertThat(node.cluster.commands).isEmpty();
+  }
+
+  @Test
+  void controllerHearsOfATopicThatIsRefusedHereAndItsFirstUseThenFails() {
+    assertThat(create("remote.storage.enable", "true").errorCode())
+        .isEqualTo(Errors.INVALID_CONFIG.code());
+    assertThat(node.cluster.commands)
+        .containsExactly(new Command.CreateTopics(List.of(NewTopic.refused("accounts"))));
+
+    node.cluster.verdict = Verdict.INVALID_SETTINGS;
+
+    assertThat(askFor("accounts", true)).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+    assertThat(
+            ((Command.CreateTopics) node.cluster.commands.getLast())
+                .topics()
+                .getFirst()
+                .onFirstUse())
+        .isTrue();
+  }
+
+  @Test
+  void limitsThatAreHigherInKafkaAreLoweredAndNotRefused() {
+    assertThat(create("max.message.bytes", "10485760").configs())
+        .anyMatch(
+            config ->
+                config.name().equals("max.message.bytes") && config.value().equals("8388608"));
+    assertThat(create("compression.zstd.level", "22").configs())
+        .anyMatch(
+            config ->
+                config.name().equals("compression.zstd.level") && config.value().equals("19"));
+  }
+
+  private CreateTopicsResponseData.CreatableTopicResult create(String setting, String value) {
+    var topic =
+        new CreateTopicsRequestData.CreatableTopic()
+            .setName("accounts")
+            .setNumPartitions(4)
+            .setReplicationFactor((short) -1);
+    topic
+        .configs()
+        .add(new CreateTopicsRequestData.CreatableTopicConfig().setName(setting).setValue(value));
+    var request = new CreateTopicsRequestData();
+    request.topics().add(topic);
+    TestKafkaListener.Wire client = node.connect();
+    client.send(7, request);
+    node.runMillis(1_000);
+    return client.answer(CreateTopicsResponseData.class).topics().find("accounts");
   }
 }

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.kafka.network.KafkaConnection;
 import dev.keelson.loop.HeapAccount;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -328,5 +330,20 @@ class HostileClientsTest {
   private static int fetchedBytes(TestKafkaListener.Wire reader) {
     var topic = reader.answer(FetchResponseData.class).responses().getFirst();
     return topic.partitions().getFirst().records().sizeInBytes();
+  }
+
+  @Test
+  void unfinishedRequestIsNotKeptInThePoolThatItWasReadInto() {
+    var pool = new UnpooledByteBufAllocator(true, true);
+    TestKafkaListener.Wire idler = node.connect();
+
+    for (int read = 0; read < 3; read++) {
+      ByteBuf bytes = pool.ioBuffer(10_000).writeInt(100_000).writeZero(9_996);
+      node.loop.deliver(node.loop, () -> idler.channel.writeInbound(bytes));
+      node.runMillis(0);
+    }
+
+    assertThat(node.listener.stats().requestBytes()).isGreaterThanOrEqualTo(30_000);
+    assertThat(pool.metric().usedDirectMemory()).isZero();
   }
 }

@@ -29,6 +29,9 @@ public class RequestFuzzTest extends PortFuzzing {
   /** Picks one of {@link HostileRequests}, and some of its first bytes to change. */
   private static final byte LONG_LIST = 3;
 
+  /** What a {@link FuzzedMember} puts in its subscription and its assignment. */
+  private static final byte MEMBER = 4;
+
   private static final int LONG_LIST_ITEMS = 2_000;
 
   private static final int MUTANTS_EACH = 10;
@@ -40,6 +43,12 @@ public class RequestFuzzTest extends PortFuzzing {
 
   @Override
   protected long bytesAllocatedFor(byte[] input) {
+    if (input[0] == MEMBER && input.length > FuzzedMember.CHOICES) {
+      var member = new FuzzedMember();
+      long allocatedBefore = allocatedBytes();
+      member.play(Arrays.copyOfRange(input, 1, input.length));
+      return allocatedBytes() - allocatedBefore;
+    }
     var node = new TestKafkaListener();
     node.lead("scans", 2).getFirst().save(KafkaRequests.batch("a"));
     byte[] bytes = wireBytes(input[0], Arrays.copyOfRange(input, 1, input.length));
@@ -119,7 +128,25 @@ public class RequestFuzzTest extends PortFuzzing {
     for (byte api = 0; api < 4; api++) {
       seeds.add(seed(LONG_LIST, new byte[] {api, 1, 0, api}));
     }
+    for (FuzzedMember.Company company : FuzzedMember.Company.values()) {
+      for (FuzzedMember.Part part : FuzzedMember.Part.values()) {
+        seeds.add(memberSeed(company, part));
+      }
+    }
     return seeds;
+  }
+
+  /** A name of 20,000 letters, or a sound message. */
+  private static byte[] memberSeed(FuzzedMember.Company company, FuzzedMember.Part part) {
+    byte[] whole =
+        switch (part) {
+          case SUBSCRIPTION -> FuzzedMember.subscription(part, new byte[0]);
+          case ASSIGNMENT -> FuzzedMember.assignment(part, new byte[0]);
+          case TOPIC, OWNED_TOPIC, RACK, ASSIGNED_TOPIC -> new byte[0];
+        };
+    var input = ByteBuffer.allocate(FuzzedMember.CHOICES + whole.length);
+    input.put((byte) company.ordinal()).put((byte) part.ordinal());
+    return seed(MEMBER, input.put((byte) 'a').putShort((short) 20_000).put(whole).array());
   }
 
   private static byte[] seed(byte kind, byte[] rest) {

@@ -270,4 +270,24 @@ class AuditLogTest {
         .map(String::strip)
         .toList();
   }
+
+  @Test
+  void aFloodOfChangesLeavesRoomForAnotherUsersRecord() {
+    SimNode node = cluster.node(1);
+    var mallory = new Actor("mallory", "10.0.0.66", "kafka", 1);
+    var done = List.of(new Item("x".repeat(250), "", Result.DONE));
+    var started = List.of(new Item("payroll", "", Result.STARTED));
+    var ran = new ArrayList<Actor>();
+    node.loop()
+        .execute(
+            () -> {
+              IntStream.range(0, 10_000).forEach(_ -> auditOf(node).report(mallory, "X", done));
+              auditOf(node).reportFirst(mallory, "Trim", started, () -> ran.add(mallory));
+              auditOf(node).reportFirst(ANN, "Trim", started, () -> ran.add(ANN));
+            });
+    cluster.runFor(seconds(20));
+
+    assertThat(ran).containsExactly(ANN);
+    assertThat(readAll(node).getLast().actor()).isEqualTo(ANN);
+  }
 }

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -127,5 +128,26 @@ class BatchFilterTest {
     var records = new ArrayList<Record>();
     batch.forEach(records::add);
     return records;
+  }
+
+  /** The value repeats itself from further back than the codec looks when it packs it again. */
+  @Test
+  void batchThatItsCodecCannotPackAgainIsStoredInAnotherWay() throws IOException {
+    byte[] period = new byte[60_000];
+    new Random(1).nextBytes(period);
+    var value = ByteBuffer.allocate(250 * period.length);
+    IntStream.range(0, 250).forEach(_ -> value.put(period));
+    var batch =
+        MemoryRecords.withRecords(
+            Compression.gzip().level(1).build(),
+            new SimpleRecord(1, "k".getBytes(UTF_8), "old".getBytes(UTF_8)),
+            new SimpleRecord(1, "big".getBytes(UTF_8), value.array()));
+
+    ByteBuffer filtered = FORMAT.filter(Payload.of(7, batch.buffer()), (at, _, _, _) -> at == 1);
+
+    DefaultRecordBatch after = RecordBatches.view(Payload.batch(requireNonNull(filtered)));
+    after.ensureValid();
+    assertThat(records(after)).hasSize(1);
+    assertThat(records(after).getFirst().value().equals(value.flip())).isTrue();
   }
 }

@@ -1,8 +1,10 @@
 package dev.keelson.http.network;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpContent;
@@ -37,6 +39,8 @@ final class RequestParser {
   /** The decoder keeps a buffer as long as the longest line that it has seen. */
   private static final int MAX_KEPT_LINE_BYTES = 512;
 
+  private static final ByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
+
   private final List<Object> parts = new ArrayList<>(2);
   private Decoder decoder = new Decoder();
   private ByteBuf unread = Unpooled.EMPTY_BUFFER;
@@ -45,10 +49,10 @@ final class RequestParser {
   private long textBytes;
   private int fields;
 
-  /** Copies {@code arrived}, and releases it. */
+  /** Copies {@code arrived} to the heap, and releases it. */
   void add(ByteBuf arrived) {
     ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(arrived));
-    unread = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(arrived.alloc(), unread, copy);
+    unread = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(HEAP, unread, copy);
     arrived.release();
   }
 

@@ -62,6 +62,8 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
       String succeeded = MessageFields.successesIn(response);
       if (!succeeded.isEmpty()) {
         items.add(new Item((subject + " " + succeeded).strip(), "", Result.DONE));
+      } else if (items.isEmpty()) {
+        items.add(new Item(named, "nothing was done", Result.REFUSED));
       }
     }
     if (!items.isEmpty()) {

@@ -86,7 +86,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     quota =
         new ConnectionQuota(
             shared.quotas.newMeter(), shared.quotas.largePublishes().newClient(), client);
-    requests = new RequestBuffer(shared.requestBudget);
+    requests = new RequestBuffer(shared.requestBudget, allocator);
     socket = new LoopSocket(channel, shared.control, shared.pollers, this);
     pipeline = new Pipeline(socket, shared.responseBudget);
   }

@@ -2,6 +2,7 @@ package dev.keelson.kafka.network;
 
 import dev.keelson.kafka.budget.RequestBudget;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
  */
 final class RequestBuffer {
   private final RequestBudget requestBudget;
+  private final ByteBufAllocator allocator;
   private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
 
   /** Whether {@link #bytes} is the socket's read buffer, which is too large to keep. */
@@ -18,7 +20,9 @@ final class RequestBuffer {
 
   private volatile int chargedBytes;
 
-  RequestBuffer(RequestBudget requestBudget) {
+  /** {@code allocator} is the connection's. The read buffer may be of a pool that peers use. */
+  RequestBuffer(RequestBudget requestBudget, ByteBufAllocator allocator) {
+    this.allocator = allocator;
     this.requestBudget = requestBudget;
   }
 
@@ -34,7 +38,7 @@ final class RequestBuffer {
         int claimed = mayGrow && hasPrefix() ? Frames.LENGTH_BYTES + length() : needed;
         // Behind a whole request comes only what a client that has hung up left in its socket.
         int wanted = hasWholeRequest() ? 2 * needed : Math.min(claimed, 2 * needed);
-        moveTo(arrived.alloc().ioBuffer(Math.max(needed, wanted)));
+        moveTo(allocator.ioBuffer(Math.max(needed, wanted)));
       }
       bytes.writeBytes(arrived);
       arrived.release();
@@ -89,7 +93,7 @@ final class RequestBuffer {
       bytes.release();
       bytes = Unpooled.EMPTY_BUFFER;
     } else if (borrowed || bytes.readerIndex() > bytes.capacity() / 2) {
-      moveTo(bytes.alloc().ioBuffer(bytes.readableBytes()));
+      moveTo(allocator.ioBuffer(bytes.readableBytes()));
     }
     if (bytes.capacity() != chargedBytes) {
       requestBudget.chargeBuffered(bytes.capacity() - chargedBytes);

@@ -1,0 +1,56 @@
+package dev.keelson.cluster.controller;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RefusedTopicsTest {
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+
+  private Verdict create(int via, NewTopic topic) {
+    var command = new Command.CreateTopics(List.of(topic));
+    return ((CommandResult.Decided) cluster.submit(cluster.node(via), command)).verdict();
+  }
+
+  @Test
+  void topicThatWasRefusedIsNotCreatedOnFirstUseUntilItIsAskedForAgain() {
+    assertThat(create(1, new NewTopic("accounts", 4, 5, TopicSettings.DEFAULT)))
+        .isEqualTo(Verdict.NOT_ENOUGH_NODES);
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.awaitReady();
+
+    assertThat(create(2, NewTopic.onFirstUse("accounts", 1))).isEqualTo(Verdict.INVALID_SETTINGS);
+    assertThat(create(2, NewTopic.onFirstUse("orders", 1))).isEqualTo(Verdict.DONE);
+    assertThat(create(3, NewTopic.named("accounts"))).isEqualTo(Verdict.DONE);
+
+    cluster.submit(
+        new Command.DeleteTopics(
+            List.of(requireNonNull(cluster.node(3).metadata().topic("accounts")).id())));
+    assertThat(create(2, NewTopic.onFirstUse("accounts", 1))).isEqualTo(Verdict.DONE);
+  }
+
+  @Test
+  void floodOfRefusalsIsBoundedAndDisplacesItsOwnNames() {
+    create(1, NewTopic.refused("accounts"));
+    create(1, NewTopic.refused("payments"));
+
+    var flood =
+        IntStream.range(0, 2 * RefusedTopics.MAX_NAMES).mapToObj(i -> NewTopic.refused("own-" + i));
+    cluster.submit(cluster.node(1), new Command.CreateTopics(flood.toList()));
+
+    assertThat(cluster.node(1).metadata().valuesBetween("refused-topic/", "refused-topic/~"))
+        .hasSize(RefusedTopics.MAX_NAMES);
+    assertThat(create(2, NewTopic.onFirstUse("accounts", 1))).isEqualTo(Verdict.INVALID_SETTINGS);
+    assertThat(create(2, NewTopic.onFirstUse("payments", 1))).isEqualTo(Verdict.INVALID_SETTINGS);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.keelson.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a node that asks nobody to sign in does with a web page whose name resolves to it. */
+class RebindingTest {
+  private final Simulation cluster = Simulation.ofNodes(1).withStream("scans", 1);
+  private final SimHttp http = new SimHttp(cluster);
+
+  private int status(String line, String host, String more) {
+    String request = line + " HTTP/1.1\r\nHost: " + host + "\r\n" + more + "\r\n";
+    return http.connect(cluster.node(1)).send(request).answer().status();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "evil.example:8080",
+        "127.0.0.1.evil.example",
+        "localhost.evil.example",
+        "printer"
+      })
+  void pageOfAnotherNameCanNeitherReadNorDelete(String host) {
+    assertThat(status("GET /v1/streams/scans/messages?wait=0", host, "Accept-Encoding: gzip\r\n"))
+        .isEqualTo(403);
+    assertThat(status("DELETE /v1/streams/scans", host, "Origin: http://" + host + "\r\n"))
+        .isEqualTo(403);
+    assertThat(cluster.metadata().topic("scans")).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"127.0.0.1:8080", "[::1]:8080", "[::1]", "LocalHost:8080", "keelson:8080"})
+  void browserMayUseAnAddressOrTheNodesOwnName(String host) {
+    assertThat(status("GET /v1/streams/scans", host, "Accept-Encoding: gzip\r\n")).isEqualTo(200);
+  }
+
+  @Test
+  void clientThatIsNoBrowserMaySendOneWord() {
+    assertThat(status("GET /v1/streams/scans", "x", "")).isEqualTo(200);
+    assertThat(status("GET /v1/streams/scans", "evil.example", "")).isEqualTo(403);
+  }
+}

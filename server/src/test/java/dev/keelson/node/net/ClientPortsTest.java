@@ -1,0 +1,59 @@
+package dev.keelson.node.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.node.memory.Memory;
+import dev.keelson.peer.Address;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClientPortsTest {
+  /**
+   * Requests, answers and TLS records on both ports are all in buffers from the channel's
+   * allocator.
+   */
+  @Test
+  void buffersThatAClientKeepsHoldNoMoreMemoryThanTheirOwn() throws IOException {
+    RealLoops loops = RealLoops.fixed(1);
+    var ports =
+        new ClientPorts(
+            loops.control, new Wire.Plain(), new Memory(Memory.MIN_BYTES), HeapAccount.unlimited());
+    var accepted = new ArrayList<Channel>();
+    int port;
+    try (var free = new ServerSocket(0)) {
+      port = free.getLocalPort();
+    }
+    ports.open(
+        new Address("127.0.0.1", port), "--listen", 0, (channel, _, _) -> accepted.add(channel));
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      loops.runUntil(() -> !accepted.isEmpty());
+    }
+    ports.stopListening();
+    ByteBufAllocator allocator = accepted.getFirst().alloc();
+
+    var kept = new ArrayList<ByteBuf>(List.of(allocator.ioBuffer(32 << 10)));
+    var metric = ((ByteBufAllocatorMetricProvider) kept.getFirst().alloc()).metric();
+    long beforeBytes = metric.usedDirectMemory();
+    for (int round = 0; round < 100; round++) {
+      var passing = new ArrayList<ByteBuf>(List.of(allocator.ioBuffer(1_000 << 10)));
+      IntStream.range(0, 21).forEach(_ -> passing.add(allocator.ioBuffer(32 << 10)));
+      kept.add(allocator.ioBuffer(32 << 10));
+      passing.forEach(ByteBuf::release);
+    }
+    long heldBytes = metric.usedDirectMemory() - beforeBytes;
+    kept.forEach(ByteBuf::release);
+
+    assertThat(heldBytes).isEqualTo(100 * (32 << 10));
+  }
+}
