@@ -63,7 +63,10 @@ final class GroupCoordinator {
   private final GroupRecordTable table;
   private final OffsetManager offsets;
   private final ConsumerSettings consumers;
-  private final MemberScanPacer pacer;
+  private final StatePacer reads;
+
+  /** Apart from {@link #reads}, so that looking at a group never delays its rebalance. */
+  private final StatePacer writes;
 
   /**
    * The groups that have members, and that have been used since this node became the leader. Only
@@ -78,7 +81,8 @@ final class GroupCoordinator {
       GroupStateLog state,
       ConsumerSettings consumers) {
     this.consumers = consumers;
-    this.pacer = new MemberScanPacer(loop);
+    this.reads = new StatePacer(loop);
+    this.writes = new StatePacer(loop);
     this.loop = loop;
     this.cluster = cluster;
     this.leadership = leadership;
@@ -98,6 +102,32 @@ final class GroupCoordinator {
   }
 
   void handle(Envelope envelope, GroupReply<ApiMessage> reply) {
+    String user = envelope.caller().user();
+    if (!mayStart(user, envelope)) {
+      reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      return;
+    }
+    long beforeBytes = state.changedBytes();
+    carryOut(envelope, reply);
+    if (!(envelope.request() instanceof OffsetCommitRequestData)) {
+      writes.charge(user, StatePacer.Work.SAVE, state.changedBytes() - beforeBytes);
+    }
+  }
+
+  /** A small change to a member, or to its assignment, saves all of its subscription again. */
+  private boolean mayStart(String user, Envelope envelope) {
+    return switch (envelope.request()) {
+      case JoinGroupRequestData join -> writes.mayStart(user, table.weightBytes(join.groupId()));
+      case ConsumerGroupHeartbeatRequestData beat when beat.memberEpoch() >= 0 ->
+          (envelope.isPlainHeartbeat() && beat.rackId() == null)
+              || writes.mayStart(user, table.weightBytes(beat.groupId()));
+      case OffsetFetchRequestData fetch when fetch.topics() == null ->
+          reads.tryStart(user, StatePacer.Work.COPY, table.weightBytes(fetch.groupId()));
+      default -> true;
+    };
+  }
+
+  private void carryOut(Envelope envelope, GroupReply<ApiMessage> reply) {
     switch (envelope.request()) {
       case ConsumerGroupHeartbeatRequestData beat -> consumerHeartbeat(envelope, beat, reply);
       case ConsumerGroupDescribeRequestData describe ->
@@ -201,7 +231,8 @@ final class GroupCoordinator {
   }
 
   private Errors upgrade(ClassicGroup classic, Envelope envelope) {
-    return pacer.tryStart(envelope.caller(), classic.members(), MemberScanPacer.Scan.PARSE)
+    return reads.tryStart(
+            envelope.caller().user(), StatePacer.Work.PARSE, classic.members().savedBytes())
         ? ProtocolChange.upgrade(classic.members(), state, cluster.metadata())
         : Errors.COORDINATOR_LOAD_IN_PROGRESS;
   }
@@ -224,7 +255,8 @@ final class GroupCoordinator {
 
   private void describeMembers(
       Group group, Envelope envelope, GroupReply<ApiMessage> reply, Supplier<ApiMessage> query) {
-    if (pacer.tryStart(envelope.caller(), group.members(), MemberScanPacer.Scan.COPY)) {
+    if (reads.tryStart(
+        envelope.caller().user(), StatePacer.Work.COPY, group.members().savedBytes())) {
       answerQuery(reply, query);
     } else {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
@@ -329,7 +361,8 @@ final class GroupCoordinator {
     } else if (!group.isEmpty()
         && !group.summary().protocolType().equals(ConsumerBytes.PROTOCOL_TYPE)) {
       reply.refuse(Errors.NON_EMPTY_GROUP);
-    } else if (!pacer.tryStart(envelope.caller(), group.members(), MemberScanPacer.Scan.PARSE)) {
+    } else if (!reads.tryStart(
+        envelope.caller().user(), StatePacer.Work.PARSE, group.members().savedBytes())) {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else {
       reply.answer(offsets.delete(request, group.subscribedTopics()));

@@ -229,4 +229,20 @@ class HostileMembersTest {
     rig.cluster.nodes().forEach(SimNode::restart);
     rig.cluster.awaitReady().runFor(Nanos.seconds(5));
   }
+
+  @Test
+  void shortHeartbeatsCannotHaveALongSubscriptionSavedAgainAndAgain() {
+    var mallory = new ScriptedMember(rig, "mallory");
+    List<String> topics = IntStream.range(0, 4_000).mapToObj(i -> "t".repeat(240) + i).toList();
+    assertThat(mallory.send(mallory.joining().setSubscribedTopicNames(topics)))
+        .isEqualTo(Errors.NONE);
+    long startNanos = rig.cluster.nanos();
+
+    int saves = 0;
+    for (int millis = 40_000; rig.cluster.nanos() - startNanos < Nanos.seconds(1); millis++) {
+      saves += mallory.send(mallory.plain().setRebalanceTimeoutMs(millis)) == Errors.NONE ? 1 : 0;
+    }
+
+    assertThat(saves).as("of a megabyte each").isBetween(10, 30);
+  }
 }

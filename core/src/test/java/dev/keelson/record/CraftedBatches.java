@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4FrameOutputStream;
@@ -20,6 +22,7 @@ import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -175,5 +178,39 @@ public final class CraftedBatches {
 
   private static SimpleRecord keyed(long timeMillis, String value) {
     return new SimpleRecord(timeMillis, "k".getBytes(UTF_8), value.getBytes(UTF_8));
+  }
+
+  /**
+   * Two records in under 8 MiB of LZ4, the second of 10 MB. Its value is all matches of four bytes,
+   * which quick compressors do not look for.
+   */
+  public static ByteBuffer ofShortestMatches() {
+    int blocks = 3;
+    int literalBytes = 60_000;
+    int matches = 850_000;
+    int valueBytes = blocks * (literalBytes + 4 * matches + 12);
+    var first = new SimpleRecord(1, "a".getBytes(UTF_8), new byte[0]);
+    var second = new SimpleRecord(1, "b".getBytes(UTF_8), new byte[valueBytes]);
+    ByteBuffer plain = MemoryRecords.withRecords(Compression.NONE, first, second).buffer();
+    int headBytes = plain.remaining() - HEADER_BYTES - valueBytes - 1;
+    var random = new Random(1);
+    var frame = ByteBuffer.allocate(8 << 20).order(LITTLE_ENDIAN).put(hex("04224d18607073"));
+    frame.putInt(headBytes | Integer.MIN_VALUE).put(plain.slice(HEADER_BYTES, headBytes));
+    for (int block = 0; block < blocks; block++) {
+      int lengthAt = frame.position();
+      frame.putInt(0).put((byte) 0xf0);
+      IntStream.range(0, (literalBytes - 15) / 255).forEach(_ -> frame.put((byte) 255));
+      frame.put((byte) ((literalBytes - 15) % 255));
+      random.ints(literalBytes).forEach(each -> frame.put((byte) each));
+      // Each match is followed by the next one's token, and the last by that of the closing
+      // literals.
+      random
+          .ints(matches, 4, literalBytes)
+          .forEach(back -> frame.putShort((short) back).put((byte) 0));
+      frame.put(frame.position() - 1, (byte) 0xc0).put(new byte[12]);
+      frame.putInt(lengthAt, frame.position() - lengthAt - Integer.BYTES);
+    }
+    frame.putInt(1 | Integer.MIN_VALUE).put((byte) 0).putInt(0);
+    return of(CompressionType.LZ4, Arrays.copyOf(frame.array(), frame.position()));
   }
 }

@@ -87,7 +87,7 @@ class TopicsTest {
     request.topics().add(topic("safe", "min.insync.replicas", "2"));
     request.topics().add(topic("compacted", "cleanup.policy", "compact"));
     request.topics().add(topic("unclean", "unclean.leader.election.enable", "true"));
-    request.topics().add(topic("huge", "max.message.bytes", "100000000"));
+    request.topics().add(topic("none", "max.message.bytes", "0"));
 
     client.send(7, request);
     node.runMillis(300);
@@ -98,9 +98,11 @@ class TopicsTest {
         .containsExactly(
             Errors.NONE, Errors.NONE, Errors.NONE, Errors.INVALID_CONFIG, Errors.INVALID_CONFIG);
     var created = ((Command.CreateTopics) node.cluster.commands.getFirst()).topics();
-    assertThat(created)
+    assertThat(created.subList(0, 3))
         .extracting(Command.NewTopic::name)
         .containsExactly("kept", "safe", "compacted");
+    assertThat(created.subList(3, created.size()))
+        .containsExactly(Command.NewTopic.refused("unclean"), Command.NewTopic.refused("none"));
     assertThat(created.getFirst().settings().retentionMillis()).isEqualTo(60_000);
   }
 

@@ -161,6 +161,10 @@ public final class GroupRecordTable {
     return weightBytes;
   }
 
+  public long weightBytes(String group) {
+    return bytesByGroup.getOrDefault(group, 0);
+  }
+
   /** Every group's summary, by name. */
   public NavigableMap<String, Summary> summaries() {
     return summaries;

@@ -41,6 +41,7 @@ public final class GroupStateLog {
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private ServiceClock clock;
   private long madeChanges;
+  private long changedBytes;
   private long savedChanges;
   private long unsentBytes;
   private long loggedBytes;
@@ -81,6 +82,7 @@ public final class GroupStateLog {
     byte[] change = GroupRecordFormat.encode(key, record, owner);
     unsent.add(change);
     unsentBytes += change.length;
+    changedBytes += change.length;
     madeChanges++;
     if (!writing) {
       writing = true;
@@ -95,6 +97,11 @@ public final class GroupStateLog {
     } else {
       waiters.add(new Waiter(madeChanges, task));
     }
+  }
+
+  /** The bytes of all changes so far, saved or not. */
+  public long changedBytes() {
+    return changedBytes;
   }
 
   public boolean hasUnsentChanges() {

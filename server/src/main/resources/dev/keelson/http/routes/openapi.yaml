@@ -24,7 +24,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/producerId"
         - $ref: "#/components/parameters/sequence"
-        - {name: key, in: query, description: The message's key., schema: {type: string}}
+        - {name: key, in: query, description: "The message's key, which may be any bytes. A + stands for a space.", schema: {type: string}}
       requestBody:
         content:
           "*/*": {}
@@ -835,10 +835,12 @@ components:
             - urn:keelson:sequence-gap
             - urn:keelson:conflict
             - urn:keelson:too-large
+            - urn:keelson:unsupported-encoding
             - urn:keelson:out-of-range
             - urn:keelson:unreadable-batch
             - urn:keelson:over-quota
             - urn:keelson:internal
+            - urn:keelson:unsupported-transfer
             - urn:keelson:unavailable
             - urn:keelson:outcome-unknown
             - urn:keelson:disk-full
