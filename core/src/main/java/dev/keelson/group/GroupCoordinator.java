@@ -11,6 +11,7 @@ import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.group.state.StatePacer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
@@ -103,26 +104,44 @@ final class GroupCoordinator {
 
   void handle(Envelope envelope, GroupReply<ApiMessage> reply) {
     String user = envelope.caller().user();
-    if (!mayStart(user, envelope)) {
+    long waitNanos = reads.reserve(user, StatePacer.Work.COPY, bytesCopiedBy(envelope.request()));
+    if (waitNanos == StatePacer.TOO_LONG || !maySave(user, envelope)) {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-      return;
-    }
-    long beforeBytes = state.changedBytes();
-    carryOut(envelope, reply);
-    if (!(envelope.request() instanceof OffsetCommitRequestData)) {
-      writes.charge(user, StatePacer.Work.SAVE, state.changedBytes() - beforeBytes);
+    } else if (waitNanos > 0) {
+      loop.schedule(
+          waitNanos,
+          () -> {
+            if (!leadership.isOver()) {
+              carryOut(envelope, reply);
+            }
+          });
+    } else {
+      long beforeBytes = state.changedBytes();
+      carryOut(envelope, reply);
+      if (!(envelope.request() instanceof OffsetCommitRequestData)) {
+        writes.charge(user, StatePacer.Work.SAVE, state.changedBytes() - beforeBytes);
+      }
     }
   }
 
+  /** For the questions whose answer is all of a group. They change nothing, and so can wait. */
+  private long bytesCopiedBy(ApiMessage request) {
+    return switch (request) {
+      case DescribeGroupsRequestData asked -> table.weightBytes(asked.groups().getFirst());
+      case ConsumerGroupDescribeRequestData asked -> table.weightBytes(asked.groupIds().getFirst());
+      case OffsetFetchRequestData asked when asked.topics() == null ->
+          table.weightBytes(asked.groupId());
+      default -> 0;
+    };
+  }
+
   /** A small change to a member, or to its assignment, saves all of its subscription again. */
-  private boolean mayStart(String user, Envelope envelope) {
+  private boolean maySave(String user, Envelope envelope) {
     return switch (envelope.request()) {
       case JoinGroupRequestData join -> writes.mayStart(user, table.weightBytes(join.groupId()));
       case ConsumerGroupHeartbeatRequestData beat when beat.memberEpoch() >= 0 ->
           (envelope.isPlainHeartbeat() && beat.rackId() == null)
               || writes.mayStart(user, table.weightBytes(beat.groupId()));
-      case OffsetFetchRequestData fetch when fetch.topics() == null ->
-          reads.tryStart(user, StatePacer.Work.COPY, table.weightBytes(fetch.groupId()));
       default -> true;
     };
   }
@@ -131,8 +150,7 @@ final class GroupCoordinator {
     switch (envelope.request()) {
       case ConsumerGroupHeartbeatRequestData beat -> consumerHeartbeat(envelope, beat, reply);
       case ConsumerGroupDescribeRequestData describe ->
-          withGroup(
-              describe.groupIds().getFirst(), group -> describeConsumers(group, envelope, reply));
+          withGroup(describe.groupIds().getFirst(), group -> describeConsumers(group, reply));
       case JoinGroupRequestData join ->
           withGroup(
               join.groupId(),
@@ -151,8 +169,7 @@ final class GroupCoordinator {
           withGroup(delete.groupId(), group -> deleteOffsets(group, envelope, delete, reply));
       case DescribeGroupsRequestData describe ->
           withGroup(
-              describe.groups().getFirst(),
-              group -> describeMembers(group, envelope, reply, () -> describe(group)));
+              describe.groups().getFirst(), group -> answerQuery(reply, () -> describe(group)));
       case DeleteGroupsRequestData delete ->
           withGroup(delete.groupsNames().getFirst(), group -> delete(group, reply));
       case ListGroupsRequestData _ -> answerQuery(reply, this::list);
@@ -231,7 +248,7 @@ final class GroupCoordinator {
   }
 
   private Errors upgrade(ClassicGroup classic, Envelope envelope) {
-    return reads.tryStart(
+    return writes.tryStart(
             envelope.caller().user(), StatePacer.Work.PARSE, classic.members().savedBytes())
         ? ProtocolChange.upgrade(classic.members(), state, cluster.metadata())
         : Errors.COORDINATOR_LOAD_IN_PROGRESS;
@@ -253,24 +270,10 @@ final class GroupCoordinator {
     reply.answer(response);
   }
 
-  private void describeMembers(
-      Group group, Envelope envelope, GroupReply<ApiMessage> reply, Supplier<ApiMessage> query) {
-    if (reads.tryStart(
-        envelope.caller().user(), StatePacer.Work.COPY, group.members().savedBytes())) {
-      answerQuery(reply, query);
-    } else {
-      reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    }
-  }
-
-  private void describeConsumers(Group group, Envelope envelope, GroupReply<ApiMessage> reply) {
+  private static void describeConsumers(Group group, GroupReply<ApiMessage> reply) {
     if (group instanceof ConsumerGroup consumerGroup) {
       var response = new ConsumerGroupDescribeResponseData();
-      describeMembers(
-          group,
-          envelope,
-          reply,
-          () -> response.setGroups(List.of(consumerGroup.describeInFull())));
+      answerQuery(reply, () -> response.setGroups(List.of(consumerGroup.describeInFull())));
     } else {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     }
@@ -361,7 +364,7 @@ final class GroupCoordinator {
     } else if (!group.isEmpty()
         && !group.summary().protocolType().equals(ConsumerBytes.PROTOCOL_TYPE)) {
       reply.refuse(Errors.NON_EMPTY_GROUP);
-    } else if (!reads.tryStart(
+    } else if (!writes.tryStart(
         envelope.caller().user(), StatePacer.Work.PARSE, group.members().savedBytes())) {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else {

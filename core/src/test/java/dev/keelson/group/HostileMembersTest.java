@@ -245,4 +245,16 @@ class HostileMembersTest {
 
     assertThat(saves).as("of a megabyte each").isBetween(10, 30);
   }
+
+  @Test
+  void descriptionsOfALargeGroupAreSpacedOut() {
+    var mallory = new ScriptedMember(rig, "mallory");
+    List<String> topics = IntStream.range(0, 10_000).mapToObj(i -> "t" + i).toList();
+    mallory.send(mallory.joining().setSubscribedTopicNames(topics));
+    long startNanos = rig.cluster.nanos();
+
+    IntStream.range(0, 40).forEach(_ -> assertThat(rig.describe().members()).hasSize(1));
+
+    assertThat(rig.cluster.nanos() - startNanos).isBetween(Nanos.millis(500), Nanos.seconds(2));
+  }
 }

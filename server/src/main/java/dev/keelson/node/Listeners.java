@@ -29,7 +29,7 @@ import dev.keelson.security.Accounts;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.security.Passwords;
 import dev.keelson.status.NodeMonitor;
-import dev.keelson.status.Notice;
+import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.store.Store;
 import dev.keelson.store.engine.DiskStore;
 import java.util.Map;

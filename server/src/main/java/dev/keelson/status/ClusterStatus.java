@@ -10,6 +10,7 @@ import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Release;
+import dev.keelson.status.NodeStatus.Notice;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

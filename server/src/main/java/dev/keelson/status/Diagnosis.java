@@ -11,6 +11,7 @@ import dev.keelson.security.CertificateWatcher;
 import dev.keelson.status.ClusterStatus.Health;
 import dev.keelson.status.ClusterStatus.NodeView;
 import dev.keelson.status.ClusterStatus.PartitionCounts;
+import dev.keelson.status.NodeStatus.Notice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -17,6 +17,7 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.security.CertificateWatcher;
+import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.status.history.NodeHistory;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;

@@ -5,6 +5,7 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.status.NodeStatus.Notice;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

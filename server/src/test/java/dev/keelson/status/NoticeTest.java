@@ -2,6 +2,7 @@ package dev.keelson.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.status.NodeStatus.Notice;
 import org.junit.jupiter.api.Test;
 
 class NoticeTest {

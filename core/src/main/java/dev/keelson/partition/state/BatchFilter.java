@@ -1,7 +1,6 @@
 package dev.keelson.partition.state;
 
 import dev.keelson.partition.Partitions;
-import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.RecordReader;
 import dev.keelson.record.decode.ZstdPacker;
 import dev.keelson.store.RecordFormat;
@@ -87,7 +86,8 @@ public final class BatchFilter implements RecordFormat {
    */
   private static ByteBuffer rewrite(ByteBuffer payload, BitSet kept, long maxTimeMillis)
       throws IOException {
-    CompressionType codec = RecordBatches.view(Payload.batch(payload)).compressionType();
+    CompressionType codec =
+        CompressionType.forId(payload.getShort(payload.position() + ATTRIBUTES) & CODEC_MASK);
     ByteBuffer result =
         pack(
             payload,

@@ -40,6 +40,7 @@ final class CleaningPass {
   private final LogState state;
   private final RecordFormat format;
   private final List<Segment> inputs;
+  private final long startOffset;
   private final long mapFromOffset;
   private final long purgeBelowOffset;
   private final int rebuildsAtStart;
@@ -75,6 +76,7 @@ final class CleaningPass {
     this.inputs = inputs;
     this.mapFromOffset = state.marks().cleanedOffset();
     this.mapToOffset = toOffset;
+    this.startOffset = log.allowed().startOffset();
     this.purgeBelowOffset = Math.min(log.allowed().purgeBelow(), mapFromOffset);
     this.rebuildsAtStart = state.rebuilds();
     this.done = done;
@@ -294,6 +296,10 @@ final class CleaningPass {
         }
         return keptBytes < context.thread().settings.chunkBytes();
       } catch (IOException | RuntimeException | Error unfilterable) {
+        if (format.endOffset(entry.payload()) <= startOffset) {
+          kept.add(entry.payload()); // It has been deleted, and only waits for its segment to go.
+          return false;
+        }
         // Every replica has this batch, and would meet it again after each restart. Filtering has
         // changed nothing outside this pass, so only the pass need end.
         failure = unfilterable;

@@ -1,4 +1,4 @@
-package dev.keelson.group;
+package dev.keelson.group.state;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -9,10 +9,10 @@ import java.util.Map;
  * Spaces out each user's requests whose work follows what has been saved. Such a request is a few
  * bytes long, so the listener cannot charge for it. State of an ordinary size costs nothing here.
  */
-final class StatePacer {
+public final class StatePacer {
   /** What is done with the state. Each rate is several times the worst real cost. */
-  enum Work {
-    COPY(10),
+  public enum Work {
+    COPY(50),
     SAVE(50),
     PARSE(200);
 
@@ -23,20 +23,23 @@ final class StatePacer {
     }
   }
 
+  public static final long TOO_LONG = Long.MAX_VALUE;
+
+  private static final long MAX_WAIT_NANOS = Nanos.seconds(2);
   private static final long FREE_BYTES = 16 << 10;
 
-  /** A user may be this far in debt without being refused. */
+  /** A user may be this far in debt with no effect. */
   private static final long CREDIT_NANOS = Nanos.millis(200);
 
   private final Loop loop;
   private final Map<String, Long> paidAtNanosByUser = new HashMap<>();
 
-  StatePacer(Loop loop) {
+  public StatePacer(Loop loop) {
     this.loop = loop;
   }
 
   /** Charges for work on this much state, or returns false if the client must try again later. */
-  boolean tryStart(String user, Work work, long bytes) {
+  public boolean tryStart(String user, Work work, long bytes) {
     boolean mayStart = mayStart(user, bytes);
     if (mayStart) {
       charge(user, work, bytes);
@@ -44,12 +47,28 @@ final class StatePacer {
     return mayStart;
   }
 
-  boolean mayStart(String user, long bytes) {
-    Long paidAtNanos = paidAtNanosByUser.get(user);
-    return bytes <= FREE_BYTES || paidAtNanos == null || paidAtNanos - loop.nanos() <= CREDIT_NANOS;
+  public boolean mayStart(String user, long bytes) {
+    return waitNanos(user, bytes) == 0;
   }
 
-  void charge(String user, Work work, long bytes) {
+  /**
+   * Charges for work that can wait, and returns for how long it must. {@link #TOO_LONG} is free.
+   */
+  public long reserve(String user, Work work, long bytes) {
+    long waitNanos = waitNanos(user, bytes);
+    if (waitNanos > MAX_WAIT_NANOS) {
+      return TOO_LONG;
+    }
+    charge(user, work, bytes);
+    return waitNanos;
+  }
+
+  private long waitNanos(String user, long bytes) {
+    Long paidAtNanos = bytes <= FREE_BYTES ? null : paidAtNanosByUser.get(user);
+    return paidAtNanos == null ? 0 : Math.max(0, paidAtNanos - CREDIT_NANOS - loop.nanos());
+  }
+
+  public void charge(String user, Work work, long bytes) {
     if (bytes > FREE_BYTES) {
       long nowNanos = loop.nanos();
       paidAtNanosByUser.values().removeIf(paidAtNanos -> paidAtNanos <= nowNanos);
