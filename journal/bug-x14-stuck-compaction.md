@@ -8,8 +8,8 @@
 Zstandard with the longest window, which suffices for the audit's. A partition whose compaction fails makes the status `degraded`, and counts in `keelson_partitions_uncompactable`.
 
 **Still open:** a batch that was stored before its topic was compacted, or by an earlier release, and that neither codec brings within 8 MiB. Keeping it whole would bring deleted keys back once their tombstones
-had gone, and splitting it needs entries of several batches. The status names the node, and DeleteRecords removes the batch.
+had gone, and splitting it needs entries of several batches. The status names the node, and compaction goes on once DeleteRecords has removed the batch.
 
-**Test.** `RecompressionTest`, `BatchFilterTest` (which also shows what is open), `NoticeTest`.
+**Test.** `RecompressionTest`, `BatchFilterTest` (which also shows what is open), `CleanerLimitsTest`, `NoticeTest`.
 
 **Cost.** The new limit on compacted topics. A batch may change its codec in compaction.

@@ -5,6 +5,7 @@ import static dev.keelson.store.engine.KeyedLog.eager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
@@ -33,6 +34,26 @@ class CleanerLimitsTest {
     assertThat(rig.failures).isEmpty();
     assertThat(odd.read()).hasSize(2);
     assertThat(other.read()).hasSize(1);
+  }
+
+  @Test
+  void logThatCannotBeCompactedIsCountedUntilItsBatchHasBeenDeleted() {
+    compactOddBy(
+        payload -> {
+          if (BatchFilter.INSTANCE.endOffset(payload) == 1) {
+            throw new IllegalStateException("too large");
+          }
+          return payload;
+        });
+    odd.save("a=1");
+    odd.save("a=2");
+    rig.runMillis(3_000);
+    assertThat(rig.store.uncompactableLogs()).isEqualTo(1);
+
+    odd.log().allow(odd.log().allowed().max(new CleanupOffsets(1, 0, 0)));
+    rig.runMillis(35_000);
+
+    assertThat(rig.store.uncompactableLogs()).isZero();
   }
 
   /** A producer may have compressed a batch fifty times as well as the cleaner does. */
