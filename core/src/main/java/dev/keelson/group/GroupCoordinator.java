@@ -247,9 +247,10 @@ final class GroupCoordinator {
         id, GroupType.CONSUMER, group -> ((ConsumerGroup) group).heartbeat(envelope, beat, reply));
   }
 
+  /** Only a stable group's subscriptions are read. */
   private Errors upgrade(ClassicGroup classic, Envelope envelope) {
-    return writes.tryStart(
-            envelope.caller().user(), StatePacer.Work.PARSE, classic.members().savedBytes())
+    long bytes = classic.summary().phase() == Phase.STABLE ? classic.members().savedBytes() : 0;
+    return reads.tryStart(envelope.caller().user(), StatePacer.Work.PARSE, bytes)
         ? ProtocolChange.upgrade(classic.members(), state, cluster.metadata())
         : Errors.COORDINATOR_LOAD_IN_PROGRESS;
   }
@@ -364,7 +365,7 @@ final class GroupCoordinator {
     } else if (!group.isEmpty()
         && !group.summary().protocolType().equals(ConsumerBytes.PROTOCOL_TYPE)) {
       reply.refuse(Errors.NON_EMPTY_GROUP);
-    } else if (!writes.tryStart(
+    } else if (!reads.tryStart(
         envelope.caller().user(), StatePacer.Work.PARSE, group.members().savedBytes())) {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else {

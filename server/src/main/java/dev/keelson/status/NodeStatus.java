@@ -69,8 +69,10 @@ public record NodeStatus(
       }
       long percent = Math.round(100 * groupFullness);
       if (percent >= GROUP_ROOM_PERCENT) {
-        String text = "%d%% of the room for some consumer groups on node %d is in use";
-        notices.add(new Notice(false, text.formatted(percent, node)));
+        String text =
+            "%d%% of the room for some consumer groups on node %d is in use"
+                .formatted(percent, node);
+        notices.add(new Notice(false, text));
       }
       return notices;
     }
