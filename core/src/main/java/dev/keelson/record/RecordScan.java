@@ -24,12 +24,14 @@ public final class RecordScan {
    *
    * @param minTimeMillis leaves out records that have no timestamp
    * @param maxRecordBytes the length of the longest record, unpacked
+   * @param unpackedBytes the length that the batch would have with no compression
    * @param foundIndex the offset delta of the record sought, or -1
    */
   public record Sound(
       long minTimeMillis,
       long maxTimeMillis,
       int maxRecordBytes,
+      int unpackedBytes,
       boolean allHaveKeys,
       int foundIndex,
       long foundTimeMillis)
@@ -63,6 +65,7 @@ public final class RecordScan {
     long minTimeMillis = Long.MAX_VALUE;
     long maxTimeMillis = Long.MIN_VALUE;
     int maxRecordBytes = 0;
+    int unpackedBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     boolean allHaveKeys = true;
     int foundIndex = -1;
     long foundTimeMillis = -1;
@@ -73,6 +76,7 @@ public final class RecordScan {
       }
       maxTimeMillis = Math.max(maxTimeMillis, timeMillis);
       maxRecordBytes = Math.max(maxRecordBytes, records.recordBytes());
+      unpackedBytes += records.recordBytes();
       allHaveKeys &= records.hasKey();
       if (foundIndex < 0
           && records.offsetDelta() >= sought.fromIndex()
@@ -82,6 +86,12 @@ public final class RecordScan {
       }
     }
     return new Sound(
-        minTimeMillis, maxTimeMillis, maxRecordBytes, allHaveKeys, foundIndex, foundTimeMillis);
+        minTimeMillis,
+        maxTimeMillis,
+        maxRecordBytes,
+        unpackedBytes,
+        allHaveKeys,
+        foundIndex,
+        foundTimeMillis);
   }
 }

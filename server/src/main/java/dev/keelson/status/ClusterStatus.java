@@ -10,6 +10,7 @@ import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Release;
+import dev.keelson.status.NodeStatus.Notice;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -173,6 +174,10 @@ public record ClusterStatus(
                 .map(NodeReport::divergence)
                 .filter(not(String::isEmpty))
                 .sorted()
+                .toList(),
+            reports.stream()
+                .flatMap(report -> report.notices().stream())
+                .sorted(Comparator.comparing(Notice::text))
                 .toList(),
             sum(heard, status -> status.waiting().needRecovery()) > 0,
             events);

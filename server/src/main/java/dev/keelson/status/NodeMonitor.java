@@ -17,6 +17,7 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.security.CertificateWatcher;
+import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.status.history.NodeHistory;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
@@ -78,6 +79,7 @@ public final class NodeMonitor {
   private Loop.Timer deadline = () -> {};
   private @Nullable CertificateWatcher certificates;
   private boolean hasUsers;
+  private Supplier<List<Notice>> notices = List::of;
 
   public NodeMonitor(
       Loop loop,
@@ -111,6 +113,11 @@ public final class NodeMonitor {
   /** Says that clients sign in here, which they can only once the controller has answered. */
   public void expectUsers() {
     hasUsers = true;
+  }
+
+  /** Adds what the node's other parts have to say to the cluster's status. */
+  public void reportNotices(Supplier<List<Notice>> notices) {
+    this.notices = notices;
   }
 
   public NodeStatus status() {
@@ -180,7 +187,8 @@ public final class NodeMonitor {
   }
 
   private NodeReport refresh() {
-    report = new NodeReport(summarize(), publishes.lastSecond(), describeDivergence());
+    report =
+        new NodeReport(summarize(), publishes.lastSecond(), describeDivergence(), notices.get());
     staleAtNanos =
         loop.nanos() + Math.max(FRESH_NANOS, replicas().size() * FRESH_NANOS_PER_REPLICA);
     return report;

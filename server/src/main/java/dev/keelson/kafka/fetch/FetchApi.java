@@ -12,7 +12,11 @@ import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
 import io.netty.util.AttributeKey;
 import java.security.Signature;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves consumers. Each connection has one {@link FetchSession}, whether or not its client asks
@@ -23,6 +27,9 @@ public final class FetchApi implements Api<FetchRequest> {
 
   private final Partitions partitions;
   private final PerLoop<FetchContext> contexts;
+
+  /** What each user's sessions weigh, on all loops. Only an administrator can add a user. */
+  private final Map<String, AtomicLong> weightsByUser = new ConcurrentHashMap<>();
 
   public FetchApi(
       Loop loop,
@@ -64,6 +71,14 @@ public final class FetchApi implements Api<FetchRequest> {
       return;
     }
     ClientContext client = call.client();
-    client.state(SESSION, _ -> FetchSession.open(contexts.get(), client)).fetch(call, request);
+    client
+        .state(SESSION, _ -> FetchSession.open(contexts.get(), client, weightOf(client)))
+        .fetch(call, request);
+  }
+
+  private @Nullable AtomicLong weightOf(ClientContext client) {
+    return client.isSignedIn()
+        ? weightsByUser.computeIfAbsent(client.user(), _ -> new AtomicLong())
+        : null;
   }
 }

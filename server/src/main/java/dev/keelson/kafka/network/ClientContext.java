@@ -42,7 +42,7 @@ public final class ClientContext {
     return user;
   }
 
-  boolean isSignedIn() {
+  public boolean isSignedIn() {
     return !user.equals(ANONYMOUS);
   }
 
