@@ -7,4 +7,17 @@ public final class UnusableFolderException extends IOException {
   public UnusableFolderException(String message) {
     super(message);
   }
+
+  /**
+   * An error in reading says nothing about what a file holds: the cause may be its permissions, or
+   * a volume that falters for a moment. So it stops a start, and is never taken for damage.
+   */
+  public static UnusableFolderException unreadable(Object folder, String name, IOException error) {
+    var failure =
+        new UnusableFolderException(
+            "cannot read %s in %s (%s). No data was given up. Check the disk, and the owner and mode of the files, then start again."
+                .formatted(name, folder, error));
+    failure.initCause(error);
+    return failure;
+  }
 }

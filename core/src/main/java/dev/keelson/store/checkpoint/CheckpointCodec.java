@@ -34,6 +34,9 @@ public final class CheckpointCodec {
    */
   public record Loaded(Checkpoint checkpoint, FolderFingerprint fingerprint, List<LogState> logs) {}
 
+  /** The bytes were read, and are not those of a checkpoint. */
+  static final class DamagedException extends IOException {}
+
   /**
    * Comes where a log's number of terms would, if the log has retained data. So the layout of all
    * other logs is that of the releases before compaction.
@@ -238,7 +241,7 @@ public final class CheckpointCodec {
 
   private static void require(boolean sound) throws IOException {
     if (!sound) {
-      throw new IOException("it is damaged");
+      throw new DamagedException();
     }
   }
 }

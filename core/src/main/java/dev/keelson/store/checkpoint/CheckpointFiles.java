@@ -10,6 +10,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.FreeSpace;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -113,7 +114,11 @@ public final class CheckpointFiles {
     return lastFingerprint;
   }
 
-  /** The first sound copy among the files {@code present}, if there is one. */
+  /**
+   * The first sound copy among the files {@code present}, if there is one. A copy that cannot be
+   * read is not passed over: it may be the newer, and a start from the older would delete what the
+   * newer refers to.
+   */
   public CheckpointCodec.@Nullable Loaded load(List<String> present, Range featureLevels)
       throws UnusableFolderException {
     for (String name : copiesAmong(present)) {
@@ -121,10 +126,12 @@ public final class CheckpointFiles {
         InputStream in = new BufferedInputStream(new Input(file), bufferBytes);
         checkHeader(ByteBuffer.wrap(in.readNBytes(HEADER_BYTES)), featureLevels);
         return CheckpointCodec.read(in);
+      } catch (CheckpointCodec.DamagedException | EOFException _) {
+        LOG.warn("Cannot use {} in {}: it is damaged", name, disk);
       } catch (UnusableFolderException e) {
         throw e;
       } catch (IOException e) {
-        LOG.warn("Cannot use {} in {}: {}", name, disk, e.toString());
+        throw UnusableFolderException.unreadable(disk, name, e);
       }
     }
     return null;
@@ -134,7 +141,7 @@ public final class CheckpointFiles {
     if (header.limit() < HEADER_BYTES
         || header.getLong() != MAGIC
         || header.getInt(CHECKED_BYTES) != Checksum.of(header, 0, CHECKED_BYTES)) {
-      throw new IOException("its header is damaged");
+      throw new CheckpointCodec.DamagedException();
     }
     int level = header.getInt() - LAST_UNSTABLE_VERSION;
     if (level < Feature.FIRST_LEVEL) {

@@ -71,7 +71,11 @@ final class FileIdentity {
     if (has(status, STATX_BTIME) && 512 * status.get(JAVA_LONG, BLOCKS) >= RESERVED_BYTES) {
       return Nanos.seconds(status.get(JAVA_LONG, BTIME)) + status.get(JAVA_INT, BTIME + 8);
     }
-    return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
+    var changed = (FileTime) Files.getAttribute(file, "unix:ctime");
+    if (!has(status, STATX_BLOCKS) && has(statx(file, STATX_BLOCKS), STATX_BLOCKS)) {
+      throw new IOException("cannot read the birth time of " + file); // It would pass for a copy.
+    }
+    return changed.to(TimeUnit.NANOSECONDS);
   }
 
   /** See {@link Store#mountId}. Linux 6.8 and later never reuse a mount's ID before they reboot. */

@@ -1,5 +1,6 @@
 package dev.keelson.store.engine;
 
+import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -74,7 +75,7 @@ final class Quarantine {
     }
     for (String name : names) {
       try (Disk.File copy = disk.openOrCreate(name + suffix)) {
-        for (long at = 0; read(name, at) && buffer.hasRemaining(); at += buffer.capacity()) {
+        for (long at = 0; read(name, at); at += buffer.capacity()) {
           copy.write(buffer, at);
         }
         copy.sync();
@@ -97,28 +98,24 @@ final class Quarantine {
   }
 
   /** True if it is all zeros, as a spare file of the write-ahead log is. */
-  boolean isBlank(String name) {
+  boolean isBlank(String name) throws IOException {
     for (long at = 0; read(name, at); at += buffer.capacity()) {
-      if (!buffer.hasRemaining()) {
-        return true;
-      }
       while (buffer.hasRemaining()) {
         if (buffer.get() != 0) {
           return false;
         }
       }
     }
-    return false;
+    return true;
   }
 
-  /** False if that part of the file cannot be read. */
-  private boolean read(String name, long position) {
+  /** False at the end of the file. */
+  private boolean read(String name, long position) throws IOException {
     try (Disk.File file = disk.open(name)) {
       file.read(buffer.clear(), position);
-      buffer.flip();
-      return true;
-    } catch (IOException _) {
-      return false;
+      return buffer.flip().hasRemaining();
+    } catch (IOException e) {
+      throw UnusableFolderException.unreadable(disk, name, e);
     }
   }
 }

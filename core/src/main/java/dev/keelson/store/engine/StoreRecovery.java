@@ -114,10 +114,14 @@ final class StoreRecovery {
   }
 
   /** A first start that was cut short leaves only drafts and blank files. */
-  private boolean hasBeenUsed(List<Integer> walFiles) {
+  private boolean hasBeenUsed(List<Integer> walFiles) throws IOException {
+    for (int number : walFiles) {
+      if (!quarantine.isBlank(WalFiles.name(number))) {
+        return true;
+      }
+    }
     return foundFiles.stream().anyMatch(Segment::isFileName)
-        || !CheckpointFiles.copiesAmong(foundFiles).isEmpty()
-        || !walFiles.stream().map(WalFiles::name).allMatch(quarantine::isBlank);
+        || !CheckpointFiles.copiesAmong(foundFiles).isEmpty();
   }
 
   private void restore(CheckpointCodec.Loaded loaded, List<Integer> walFiles) throws IOException {
@@ -138,6 +142,7 @@ final class StoreRecovery {
     folderLevel = FolderLevel.decode(notes.get(FolderLevel.NOTE));
     trial.read(walFiles, this::inspectFrame);
     folderLevel.requireWithin(featureLevels, disk);
+    trial.lookForLaterSync(walFiles);
     if (trial.damage() != null || trial.end() < checkpoint.position()) {
       quarantine.damageFound();
     }
@@ -146,7 +151,13 @@ final class StoreRecovery {
     WalReader reader = readerAfter(checkpoint);
     reader.read(walFiles, this::replayFrame);
     nextWalFile = Math.max(nextWalFile, reader.highestFile() + 1);
-    String damage = reader.damage();
+    String damage = reader.damage() == null ? trial.damage() : reader.damage();
+    if (damage == null && reader.end() < trial.end()) {
+      throw new UnusableFolderException(
+          "the write-ahead log in "
+              + disk
+              + " did not read the same twice. Check the disk, then start again.");
+    }
     if (damage != null) {
       onDamage(damage);
     } else if (reader.end() < checkpoint.position()) {

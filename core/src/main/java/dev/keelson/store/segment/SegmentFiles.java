@@ -122,13 +122,17 @@ public final class SegmentFiles {
     }
   }
 
-  /** Visits the entries from {@code fromIndex} to the segment's end, or to the first damage. */
+  /**
+   * Visits the entries from {@code fromIndex} to the segment's end, or to the first damage. An
+   * error in reading is thrown.
+   */
   public Checked visit(Segment segment, long fromIndex, Consumer<Entry> visitor)
       throws IOException {
     try (SegmentScanner scanner = scanTo(segment, fromIndex)) {
       for (ByteBuffer body = scanner.next(); body != null; body = scanner.next()) {
         visitor.accept(EntryBody.decode(body));
       }
+      scanner.requireNoReadError();
       return new Checked(scanner.at(), scanner.isDamaged());
     }
   }
@@ -206,6 +210,7 @@ public final class SegmentFiles {
   /** The point before the entry {@code index}, or before damage that hides that point. */
   public Point pointBefore(Segment segment, long index) throws IOException {
     try (SegmentScanner scanner = scanTo(segment, index)) {
+      scanner.requireNoReadError();
       return scanner.at();
     }
   }

@@ -1,16 +1,19 @@
 package dev.keelson.store.segment;
 
+import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Walks through a segment on a disk thread, checking every entry. A file that is missing, short or
- * unreadable is damage like any other, so nothing here throws.
+ * unreadable stops it as damage does, since writing a peer's copy over the place mends each and
+ * loses nothing. A caller that would give entries up must {@link #requireNoReadError} first.
  */
 final class SegmentScanner implements Closeable {
   private final Disk disk;
@@ -22,6 +25,7 @@ final class SegmentScanner implements Closeable {
   private long windowPosition;
   private Point at;
   private boolean damaged;
+  private @Nullable IOException readError;
 
   SegmentScanner(Disk disk, Segment segment, Point from, int readAheadBytes) {
     this.disk = disk;
@@ -37,6 +41,13 @@ final class SegmentScanner implements Closeable {
 
   boolean isDamaged() {
     return damaged;
+  }
+
+  /** Throws if what seems to be damage may be only an error in reading. */
+  void requireNoReadError() throws IOException {
+    if (damaged && readError != null) {
+      throw UnusableFolderException.unreadable(disk, segment.fileName(), readError);
+    }
   }
 
   /** The next entry's body, which the caller may keep; null at the end, or at damage. */
@@ -102,8 +113,10 @@ final class SegmentScanner implements Closeable {
         file = disk.open(segment.fileName());
       }
       file.read(window, windowPosition);
-    } catch (IOException unreadable) {
-      // What was read before the error is still good, and the checksums judge it.
+    } catch (NoSuchFileException _) {
+      // The window stays empty.
+    } catch (IOException e) {
+      readError = e; // What was read before the error is still good, and the checksums judge it.
     }
     return window.flip().limit() >= bytes;
   }

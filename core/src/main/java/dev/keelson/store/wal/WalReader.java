@@ -1,9 +1,11 @@
 package dev.keelson.store.wal;
 
+import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.wal.WalFrame.Place;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public final class WalReader {
   private final WalSectors sectors;
   private final long salt;
   private final long fileBytes;
+  private final List<Integer> filesRead = new ArrayList<>();
   private Place place;
   private int highestFile;
   private @Nullable String damage;
@@ -55,6 +58,12 @@ public final class WalReader {
     return damage;
   }
 
+  /** The files that the log goes through, in order. */
+  public List<Integer> filesRead() {
+    return filesRead;
+  }
+
+  /** Reads up to the first frame that is not sound. */
   public void read(List<Integer> files, Visitor visitor) throws IOException {
     boolean more = true;
     while (more) {
@@ -66,22 +75,20 @@ public final class WalReader {
         damage = name + " is missing";
         return;
       }
-      try (Disk.File file = disk.open(name)) {
+      filesRead.add(place.file());
+      try (Disk.File file = open(place.file())) {
         if (file.size() < fileBytes) {
           damage = name + " has been cut short";
         }
         more = readFrames(file, visitor);
       }
     }
-    for (int i = 0; i < files.size() && damage == null; i++) {
-      lookForLaterSync(files.get(i));
-    }
   }
 
   /** True if the log goes on in another file. */
   private boolean readFrames(Disk.File file, Visitor visitor) throws IOException {
     while (true) {
-      ByteBuffer first = read(file, place.offset(), sectors.sectorBytes);
+      ByteBuffer first = read(place.file(), file, place.offset(), sectors.sectorBytes);
       if (!isSound(first, 0)) {
         return false;
       }
@@ -108,7 +115,7 @@ public final class WalReader {
     // One sector beyond the end of the file is enough to fail on, whatever length is claimed.
     long left = file.size() - place.offset() + sectors.sectorBytes;
     int count = (int) (Math.min(sectors.size(length), left) / sectors.sectorBytes);
-    ByteBuffer bytes = read(file, place.offset(), count * sectors.sectorBytes);
+    ByteBuffer bytes = read(place.file(), file, place.offset(), count * sectors.sectorBytes);
     ByteBuffer contents = ByteBuffer.allocate(count * sectors.contentBytes);
     for (int index = 0; index < count; index++) {
       if (!isSound(bytes, index)) {
@@ -150,14 +157,22 @@ public final class WalReader {
    * Looks for proof that the frame at which reading stopped had been synced. A sector that the disk
    * has zeroed, or never stored, looks like an unfinished write. A power cut can leave sound frames
    * after an unfinished sector, but no frame that was written after that sector's sync returned.
-   * Such a frame would be later in the same file, or early in another.
+   * Such a frame may be anywhere in the rest of the last file or in one that reading did not reach,
+   * since one write can fill many files.
    */
-  private void lookForLaterSync(int number) throws IOException {
-    try (Disk.File file = disk.open(WalFiles.name(number))) {
-      boolean last = number == place.file();
-      long end = last ? file.size() : Math.min(file.size(), SCAN_BYTES);
-      for (long from = last ? place.offset() : 0; from < end; from += SCAN_BYTES) {
-        ByteBuffer bytes = read(file, from, (int) Math.min(end - from, SCAN_BYTES));
+  public void lookForLaterSync(List<Integer> files) throws IOException {
+    for (int number : files) {
+      if (damage == null && (number == place.file() || !filesRead.contains(number))) {
+        lookForLaterSync(number, number == place.file() ? place.offset() : 0);
+      }
+    }
+  }
+
+  private void lookForLaterSync(int number, long start) throws IOException {
+    try (Disk.File file = open(number)) {
+      long end = file.size();
+      for (long from = start; from < end; from += SCAN_BYTES) {
+        ByteBuffer bytes = read(number, file, from, (int) Math.min(end - from, SCAN_BYTES));
         for (int at = 0; at + sectors.sectorBytes <= bytes.limit(); at += sectors.sectorBytes) {
           WalFrame frame = WalFrame.parse(sectors.contents(bytes, at), salt);
           if (frame != null
@@ -171,13 +186,21 @@ public final class WalReader {
     }
   }
 
+  private Disk.File open(int number) throws IOException {
+    try {
+      return disk.open(WalFiles.name(number));
+    } catch (IOException e) {
+      throw UnusableFolderException.unreadable(disk, WalFiles.name(number), e);
+    }
+  }
+
   /** What lies beyond the end of the file reads as zeros: a large frame may have had to grow it. */
-  private ByteBuffer read(Disk.File file, long offset, int length) {
+  private ByteBuffer read(int number, Disk.File file, long offset, int length) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
     try {
       file.read(bytes, offset);
     } catch (IOException e) {
-      damage = "the write-ahead log cannot be read (" + e + ")";
+      throw UnusableFolderException.unreadable(disk, WalFiles.name(number), e);
     }
     return bytes.clear();
   }

@@ -57,6 +57,7 @@ public final class SimDisk implements Disk {
   private LongSupplier syncNanos = () -> Nanos.millis(2);
   private long capacityBytes = 1L << 40;
   private boolean failNextSync;
+  private long readsUntilError = -1;
   private long callsUntilInterrupt = -1;
   private long segmentSyncNanos;
   private long filesMade;
@@ -128,6 +129,16 @@ public final class SimDisk implements Disk {
   /** The next sync of a file fails, and no later one saves the writes that it covered. */
   public void failNextSync() {
     failNextSync = true;
+  }
+
+  /** After so many more reads, one fails, though the file is sound. -1 means never. */
+  public void failReadAfter(int reads) {
+    readsUntilError = reads;
+  }
+
+  /** Whether the read that {@link #failReadAfter} chose is still to come. */
+  public boolean isReadStillToFail() {
+    return readsUntilError >= 0;
   }
 
   /** A write that would take the files beyond this size stops there, and fails. */
@@ -410,8 +421,11 @@ public final class SimDisk implements Disk {
     }
 
     @Override
-    public void read(ByteBuffer into, long position) {
+    public void read(ByteBuffer into, long position) throws IOException {
       call();
+      if (readsUntilError >= 0 && readsUntilError-- == 0) {
+        throw new IOException("Input/output error");
+      }
       file.read(into, position);
     }
 

@@ -1,11 +1,17 @@
 package dev.keelson.store.engine;
 
+import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.store.engine.StoreRig.entries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Read;
 import dev.keelson.store.disk.SimDisk.Kind;
+import dev.keelson.store.disk.SimFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -104,5 +110,26 @@ class DamageTest {
     rig.start();
     assertThat(rig.store.incarnation()).isNotEqualTo(incarnation);
     assertThat(rig.store.logs()).isEmpty();
+  }
+
+  @Test
+  void zeroedSectorIsDamageEvenIfTheWritesThatVouchForItLieDeepInTheNextFile() throws IOException {
+    rig.settings =
+        new StoreSettings(1, 32 << 20, 512 << 10, 4 << 20, 8 << 20, 512, 64 << 20, 0, seconds(60));
+    rig.cutPowerAndStart();
+    String firstFile = rig.disk.files(Kind.WAL).getFirst();
+    StoredLog log = rig.newLog(1);
+    // One write fills the first file, and half of the second.
+    for (int index = 1; index <= 12; index++) {
+      log.append(new Entry(index, 1, Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(450_000)));
+    }
+    rig.save(log, 5);
+    int incarnation = rig.store.incarnation();
+    rig.disk.cutPower();
+
+    rig.disk.open(firstFile).write(ByteBuffer.allocate(SimFile.SECTOR_BYTES), 3 << 20);
+    rig.start();
+
+    assertThat(rig.store.incarnation()).isNotEqualTo(incarnation);
   }
 }

@@ -1,0 +1,57 @@
+package dev.keelson.store.engine;
+
+import static dev.keelson.store.engine.StoreRig.entries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.store.UnusableFolderException;
+import java.io.UncheckedIOException;
+import org.junit.jupiter.api.Test;
+
+/** An error in reading a file says nothing about what the file holds. */
+class ReadErrorTest {
+  @Test
+  void whicheverReadOfAStartFailsNothingIsGivenUp() {
+    boolean failed = true;
+    for (int reads = 0; failed; reads++) {
+      var rig = new StoreRig(1);
+      rig.save(rig.newLog(1), 40);
+      // Two starts with no snapshot between them, so that the second must read segments too.
+      rig.cutPowerAndStart();
+      rig.save(rig.log(1), 30);
+      int incarnation = rig.store.incarnation();
+      rig.disk.crash();
+
+      rig.disk.failReadAfter(reads);
+      try {
+        rig.start();
+      } catch (UncheckedIOException e) {
+        assertThat(e).hasMessageContaining("Input/output error");
+        rig.disk.crash();
+        rig.start();
+      }
+      failed = !rig.disk.isReadStillToFail();
+      rig.disk.failReadAfter(-1);
+
+      assertThat(rig.store.incarnation()).as("after read %d", reads).isEqualTo(incarnation);
+      assertThat(rig.disk.list()).noneMatch(name -> name.contains("damage"));
+      rig.log(1).commit(70);
+      assertThat(rig.readAll(rig.log(1))).isEqualTo(entries(1, 70));
+    }
+  }
+
+  @Test
+  void checkpointThatCannotBeReadStopsTheStartWithNothingChanged() {
+    var rig = new StoreRig(1);
+    rig.logInSegments();
+    rig.disk.crash();
+    var before = rig.disk.contents();
+
+    rig.disk.failReadAfter(0);
+
+    assertThatThrownBy(rig::start)
+        .hasCauseInstanceOf(UnusableFolderException.class)
+        .hasMessageContaining("cannot read a.checkpoint");
+    assertThat(rig.disk.contents()).isEqualTo(before);
+  }
+}
