@@ -84,6 +84,12 @@ public interface Store {
   /** Free space on the file system, as last seen by a disk thread. */
   long freeBytes();
 
+  /**
+   * How many more bytes of messages the disk can take, full or not, and still keep the room to
+   * start, to delete and to let consumers read.
+   */
+  long bytesForMessages();
+
   /** True while space is so short that no new messages should be stored. */
   boolean isFull();
 }

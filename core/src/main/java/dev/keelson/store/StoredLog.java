@@ -137,6 +137,9 @@ public interface StoredLog extends Log {
   /** The bytes kept for this log, in memory or on disk. */
   long sizeBytes();
 
+  /** Whether the entries from {@code index} on hold no message, or take about so much at most. */
+  boolean messagesFit(long index, long bytes);
+
   /** The entry, if it is in memory. Its payload is valid only until the caller returns. */
   @Nullable Entry cached(long index);
 

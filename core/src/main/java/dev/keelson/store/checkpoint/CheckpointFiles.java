@@ -77,11 +77,15 @@ public final class CheckpointFiles {
     return DRAFTS.size() * bytes;
   }
 
-  /** Writes both copies under temporary names. Recovery ignores them until {@link #commit}. */
-  public void writeDraft(Checkpoint checkpoint) throws IOException {
+  public void deleteDrafts() throws IOException {
     for (String name : DRAFTS) {
       disk.delete(name);
     }
+  }
+
+  /** Writes both copies under temporary names. Recovery ignores them until {@link #commit}. */
+  public void writeDraft(Checkpoint checkpoint) throws IOException {
+    deleteDrafts();
     FolderFingerprint fingerprint = FolderFingerprint.create(disk, ++lastFingerprint);
     try (Disk.File first = disk.openOrCreate(DRAFTS.getFirst());
         Disk.File second = disk.openOrCreate(DRAFTS.getLast())) {

@@ -129,13 +129,25 @@ public final class Checkpointer implements SegmentSyncer.Pace {
     this.retentionCheckedNanos = cutNanos;
   }
 
-  /** How much more the log may grow before a checkpoint must finish. Any loop may ask. */
+  /**
+   * How much more the log may grow before a checkpoint must finish. A start may need as much room
+   * as the log that it replays, so near the reserve that is kept short. Any loop may ask.
+   */
   public long roomBytes() {
     long maxBytes =
         settings.memoryBytes()
             + distanceBytes
             + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
-    return maxBytes - (wal.end() - committedPosition);
+    long replayableBytes =
+        Math.max(
+            settings.memoryBytes() + settings.checkpointBytes(),
+            space.freeBytes() - settings.reserveBytes() / 2);
+    return Math.min(maxBytes, replayableBytes) - bytesToReplay();
+  }
+
+  /** How much of the log a start would replay now. Any loop may ask. */
+  public long bytesToReplay() {
+    return wal.end() - committedPosition;
   }
 
   /** True if a checkpoint should begin without waiting for the next timed flush. */
@@ -146,7 +158,10 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private boolean hasGrownEnough() {
     boolean isRecent =
         loop.nanos() - cutNanos < RECENT_FLUSH_INTERVALS * settings.flushIntervalNanos();
-    return wal.end() - cutPosition >= (isRecent ? distanceBytes : settings.checkpointBytes());
+    long nearReserveBytes =
+        Math.max(settings.memoryBytes() / 8, (space.freeBytes() - settings.reserveBytes()) / 4);
+    return wal.end() - cutPosition
+        >= Math.min(nearReserveBytes, isRecent ? distanceBytes : settings.checkpointBytes());
   }
 
   /**

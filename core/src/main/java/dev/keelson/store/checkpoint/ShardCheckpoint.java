@@ -76,8 +76,9 @@ final class ShardCheckpoint {
   /** This can be called in the middle of an append, so it changes no log. */
   Part capture() {
     WalMemory.View view = memory.view();
-    return new Part(
-        contents.logs().stream().map(log -> log.state().image(view)).toList(),
-        contents.takeDiscarded());
+    List<LogState.Image> images =
+        contents.logs().stream().map(log -> log.state().image(view)).toList();
+    contents.setHistoryHeapBytes(images.stream().mapToLong(LogState.Image::historyHeapBytes).sum());
+    return new Part(images, contents.takeDiscarded());
   }
 }

@@ -85,22 +85,30 @@ final class Replacement {
     segments.clear();
   }
 
-  /** Syncs after each chunk, so that the write-ahead log's syncs never wait behind much. */
-  private void write(
-      List<ByteBuffer> payloads, boolean isLast, long writtenMillis, Consumer<Boolean> done) {
-    CleanerThread thread = context.thread;
+  static long bytesOf(List<ByteBuffer> payloads) {
     long bytes = 0;
     for (ByteBuffer payload : payloads) {
       bytes += Segment.RECORD_HEADER_BYTES + EntryBody.HEADER_BYTES + payload.remaining();
     }
+    return bytes;
+  }
+
+  /** Syncs after each chunk, so that the write-ahead log's syncs never wait behind much. */
+  private void write(
+      List<ByteBuffer> payloads, boolean isLast, long writtenMillis, Consumer<Boolean> done) {
+    CleanerThread thread = context.thread;
+    long bytes = bytesOf(payloads);
+    long maxBytes = thread.settings.segmentBytes();
+    boolean beginsSegment =
+        segments.isEmpty() || (unsyncedBytes == 0 && segments.getLast().bytes() >= maxBytes);
     // Only a checkpoint frees the old segments, so half of the reserve is left for checkpoints.
     if (context.space.freeBytes() - bytes < thread.settings.reserveBytes() / 2
+        || !context.space.claimFiles(beginsSegment ? 2 : 0)
         || !context.space.claim(bytes + 2 * FreeSpace.BLOCK_BYTES)) {
       done.accept(false);
       return;
     }
-    long maxBytes = thread.settings.segmentBytes();
-    if (segments.isEmpty() || (unsyncedBytes == 0 && segments.getLast().bytes() >= maxBytes)) {
+    if (beginsSegment) {
       Point start = new Point(0, 1, endOffset(), Long.MIN_VALUE);
       long serial = context.contents.takeSegmentSerial();
       segments.add(new Segment(logId, serial, start, start, createdMillis, writtenMillis));

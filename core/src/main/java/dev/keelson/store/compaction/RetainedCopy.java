@@ -3,6 +3,7 @@ package dev.keelson.store.compaction;
 import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
+import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Retained;
@@ -30,6 +31,7 @@ final class RetainedCopy implements Rebuild {
   private long nextOffset;
   private CleanerMarks marks;
   private Replacement replacement;
+  private boolean awaitsDeletion;
   private boolean over;
   private boolean succeeded;
 
@@ -94,6 +96,8 @@ final class RetainedCopy implements Rebuild {
     } else if (piece.startOffset() > nextOffset || !joined.areSafe()) {
       startAgain(piece.startOffset());
       whenWritten.run();
+    } else if (state.retained().isMissing() && !makeRoomFor(piece)) {
+      whenWritten.run(); // The piece will be asked for again.
     } else {
       marks = joined;
       replacement.add(
@@ -101,6 +105,27 @@ final class RetainedCopy implements Rebuild {
           nowMillis(),
           ifWritten(nextOffset == toOffset ? () -> finish(whenWritten) : whenWritten, whenWritten));
     }
+  }
+
+  /**
+   * Returns whether the piece can be written now. Rather than fill the disk, the copy gives up the
+   * superseded segments one by one. They are only a precaution: a majority without this replica has
+   * committed all that lies before the base.
+   */
+  private boolean makeRoomFor(Piece piece) {
+    FreeSpace space = context.space();
+    long leftBytes = space.bytesForMessages() - Replacement.bytesOf(piece.payloads());
+    // The reserve's first quarter, and as much again, since a checkpoint takes a while.
+    if (leftBytes < context.thread().settings.reserveBytes() / 2 && !awaitsDeletion) {
+      List<Segment> dropped = state.dropOldestSuperseded();
+      if (!dropped.isEmpty()) {
+        awaitsDeletion = true;
+        context.contents().discard(dropped);
+        // The files go after the first checkpoint, and the second finds the room that they leave.
+        checkpoint.accept(() -> checkpoint.accept(() -> awaitsDeletion = false));
+      }
+    }
+    return leftBytes >= (awaitsDeletion ? context.thread().settings.reserveBytes() / 4 : 0);
   }
 
   private List<ByteBuffer> take(List<ByteBuffer> payloads) {

@@ -27,6 +27,9 @@ public interface Disk {
 
     long size() throws IOException;
 
+    /** Cuts off what lies beyond {@code size}. Like a write, that is durable once synced. */
+    void truncate(long size) throws IOException;
+
     /** Makes the contents and the size durable, but not the name. */
     void sync() throws IOException;
   }
@@ -57,6 +60,11 @@ public interface Disk {
         to.write(buffer.flip(), at);
       }
     }
+  }
+
+  /** Whether the file has a second name, here or elsewhere, under which a change would show too. */
+  default boolean isLinked(String name) throws IOException {
+    return false;
   }
 
   /** Deletes a file, if it exists. */
@@ -93,6 +101,9 @@ public interface Disk {
   long mountId() throws IOException;
 
   long freeBytes() throws IOException;
+
+  /** How many more files can be made; {@code Long.MAX_VALUE} if only their bytes limit that. */
+  long freeFiles() throws IOException;
 
   /** The unit that a power cut leaves either old or new. This never blocks. */
   int sectorBytes();

@@ -107,6 +107,12 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public boolean isLinked(String name) throws IOException {
+    beforeCall();
+    return disk.isLinked(name);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     beforeCall();
     disk.delete(name);
@@ -159,6 +165,12 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public long freeFiles() throws IOException {
+    beforeCall();
+    return disk.freeFiles();
+  }
+
+  @Override
   public ByteBuffer allocate(int bytes) {
     return disk.allocate(bytes);
   }
@@ -191,6 +203,12 @@ public final class FaultyDisk implements Disk {
     public long size() throws IOException {
       beforeCall();
       return file.size();
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      beforeCall();
+      file.truncate(size);
     }
 
     @Override

@@ -1,12 +1,17 @@
 package dev.keelson.store.disk;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.keelson.os.Libc;
 import dev.keelson.store.UnusableFolderException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -26,11 +31,16 @@ import java.util.stream.Stream;
 
 /** A real folder, locked against other processes until it is closed. */
 public final class FileDisk implements Disk, Closeable {
+  // Offsets in struct statvfs.
+  private static final int F_FILES = 40;
+  private static final int F_FAVAIL = 56;
+
   private final Path folder;
   private final FileChannel lock;
   private final FileStore fileSystem;
   private final PacedWriteback writeback = new PacedWriteback();
   private final FileIdentity identity = new FileIdentity();
+  private final Libc statvfs = new Libc("statvfs", ADDRESS, ADDRESS);
   private final ExecutorService syncers =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-sync-", 0).daemon().factory());
 
@@ -115,6 +125,11 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public boolean isLinked(String name) throws IOException {
+    return (int) Files.getAttribute(folder.resolve(name), "unix:nlink") > 1;
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(folder.resolve(name));
   }
@@ -195,6 +210,17 @@ public final class FileDisk implements Disk, Closeable {
     return fileSystem.getUsableSpace();
   }
 
+  /** A file system that makes inodes as it needs them, such as btrfs, says that it has none. */
+  @Override
+  public long freeFiles() {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment status = arena.allocate(JAVA_LONG, 32);
+      statvfs.call(arena.allocateFrom(folder.toString()), status);
+      long free = status.get(JAVA_LONG, F_FAVAIL);
+      return status.get(JAVA_LONG, F_FILES) == 0 || free < 0 ? Long.MAX_VALUE : free;
+    }
+  }
+
   @Override
   public ByteBuffer allocate(int bytes) {
     return ByteBuffer.allocateDirect(bytes);
@@ -232,6 +258,11 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public long size() throws IOException {
       return channel.size();
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
     }
 
     @Override

@@ -4,14 +4,31 @@ import dev.keelson.store.StoreSettings;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The file system's free space, as last seen by a disk thread. Any loop may claim some. */
+/**
+ * The file system's free bytes and inodes, as last seen by a disk thread. Any loop may claim some.
+ * The reserve is given out in this order:
+ *
+ * <ul>
+ *   <li>Its first quarter takes messages that a commit is waiting for, and copies of retained data.
+ *   <li>Its second quarter takes what compaction writes before it can free anything.
+ *   <li>The rest is for checkpoints, the controller, consumer groups and the next start.
+ * </ul>
+ */
 public final class FreeSpace {
   public static final int BLOCK_BYTES = 4096;
+
+  /** The inodes that segments leave for checkpoints, the write-ahead log and the next start. */
+  public static final int KEPT_FILES = 64;
+
+  private static final int RESERVE_FILES = 2 * KEPT_FILES;
+
+  private record Seen(long bytes, long files) {}
 
   private final Disk disk;
   private final DiskWorkers.Worker worker;
   private final long reserveBytes;
   private final AtomicLong freeBytes = new AtomicLong();
+  private final AtomicLong freeFiles = new AtomicLong();
   private volatile boolean full;
   private volatile boolean wasShort;
 
@@ -21,7 +38,23 @@ public final class FreeSpace {
     this.disk = disk;
     this.worker = worker;
     this.reserveBytes = settings.reserveBytes();
-    update(disk.freeBytes());
+    update(look());
+  }
+
+  private Seen look() throws IOException {
+    return new Seen(disk.freeBytes(), disk.freeFiles());
+  }
+
+  /** What messages may yet take, the reserve's first quarter included. It can be negative. */
+  public long bytesForMessages() {
+    return freeFiles.get() <= KEPT_FILES ? 0 : freeBytes() - reserveBytes * 3 / 4;
+  }
+
+  /** Claims inodes for segments and their indexes, if there seem to be enough. */
+  public boolean claimFiles(int files) {
+    return files == 0
+        || freeFiles.getAndUpdate(free -> free - files < KEPT_FILES ? free : free - files) - files
+            >= KEPT_FILES;
   }
 
   public long freeBytes() {
@@ -52,9 +85,9 @@ public final class FreeSpace {
   /** Only for the control loop. */
   public void refresh(Runnable done) {
     worker.call(
-        disk::freeBytes,
-        bytes -> {
-          update(bytes);
+        this::look,
+        seen -> {
+          update(seen);
           done.run();
         });
   }
@@ -63,9 +96,14 @@ public final class FreeSpace {
    * A full disk stays full until it has a quarter more than the reserve, so that the state does not
    * flap.
    */
-  private void update(long bytes) {
-    freeBytes.set(bytes);
+  private void update(Seen seen) {
+    freeBytes.set(seen.bytes);
+    freeFiles.set(seen.files);
     wasShort = false;
-    full = bytes < reserveBytes + (full ? reserveBytes / 4 : 0);
+    full = isBelow(seen.bytes, reserveBytes) || isBelow(seen.files, RESERVE_FILES);
+  }
+
+  private boolean isBelow(long free, long reserve) {
+    return free < reserve + (full ? reserve / 4 : 0);
   }
 }

@@ -84,10 +84,7 @@ public final class DiskStore implements Store {
     this.node = new NodeRecords(loop, checkpoint);
     List<StoreContents> contents =
         loop.loops().shards().stream()
-            .map(
-                _ ->
-                    new StoreContents(
-                        node.clock(), start.firstNewSegmentSerial(), node.nextSegmentSerial()))
+            .map(_ -> new StoreContents(node.clock(), node.nextSegmentSerial()))
             .toList();
     this.incarnation = checkpoint.incarnation();
     this.hasNewIncarnation = start.hasNewIncarnation();
@@ -276,11 +273,12 @@ public final class DiskStore implements Store {
   }
 
   /**
-   * The bytes of the entries that were moved to the heap because they have waited long for a
-   * commit.
+   * The heap that the logs take as they grow: their lists of segments and terms, and the entries
+   * that were moved there because they have waited long for a commit.
    */
   public long heapBytes() {
-    return flusher.heapBytes();
+    return flusher.heapBytes()
+        + shards.stream().mapToLong(shard -> shard.contents.historyHeapBytes()).sum();
   }
 
   @Override
@@ -307,6 +305,11 @@ public final class DiskStore implements Store {
   @Override
   public long freeBytes() {
     return space.freeBytes();
+  }
+
+  @Override
+  public long bytesForMessages() {
+    return flusher.bytesForMessages();
   }
 
   @Override

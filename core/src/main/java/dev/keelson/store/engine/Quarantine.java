@@ -68,6 +68,17 @@ final class Quarantine {
     }
   }
 
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Gives a file that stays in use a second name, which it returns. The caller syncs that. */
+  String keep(String name) throws IOException {
+    disk.delete(name + suffix);
+    disk.link(name, name + suffix);
+    return name + suffix;
+  }
+
   /** For files that are about to be replaced, but must keep their names until then. */
   void copyIfDamaged(List<String> names) throws IOException {
     if (!damaged) {

@@ -34,6 +34,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   private final @Nullable ByteBuffer[] buffers = new ByteBuffer[DiskWorkers.FLUSH_THREADS];
 
   private boolean running;
+  private boolean wasComplete;
   private long startedAtNanos;
   private long targetPosition;
 
@@ -111,6 +112,10 @@ final class SegmentFlusher implements ShardFlusher.Pace {
     return Math.max(0, Math.min(capacity - used, checkpointer.roomBytes()));
   }
 
+  long bytesForMessages() {
+    return Math.max(0, space.bytesForMessages() - checkpointer.bytesToReplay());
+  }
+
   long heapBytes() {
     return heapBytes;
   }
@@ -177,7 +182,8 @@ final class SegmentFlusher implements ShardFlusher.Pace {
 
   private void onFlushed(List<ShardFlusher.Result> results) {
     checkpointer.written(results.stream().flatMap(each -> each.written().stream()).toList());
-    if (results.stream().allMatch(ShardFlusher.Result::isComplete)) {
+    wasComplete = results.stream().allMatch(ShardFlusher.Result::isComplete);
+    if (wasComplete) {
       release();
     } else {
       checkpointIfDue();
@@ -247,7 +253,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
    */
   private void finish() {
     running = false;
-    if (!space.wasShort()) {
+    if (wasComplete && !space.wasShort()) {
       flushIfNeeded();
     }
   }

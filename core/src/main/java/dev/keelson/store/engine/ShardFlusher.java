@@ -112,6 +112,12 @@ final class ShardFlusher {
     private final Deque<DiskLog> left = new ArrayDeque<>(contents.logs());
     private final List<Segment.Growth> written = new ArrayList<>();
 
+    /**
+     * What logs hold for which there was no inode. While that is little it waits on the heap and in
+     * checkpoints, as uncommitted entries do, so that the other logs go on.
+     */
+    private long bytesWithoutFiles;
+
     Flush(long targetPosition, long limitPosition, Consumer<Result> done) {
       this.targetPosition = targetPosition;
       this.limitPosition = limitPosition;
@@ -124,7 +130,8 @@ final class ShardFlusher {
         loop.schedule(0, this::step);
       } else if (writes.isEmpty()
           || !space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
-        done.accept(new Result(written, writes.isEmpty()));
+        long heapShareBytes = settings.memoryBytes() / 4 / loop.loops().shards().size();
+        done.accept(new Result(written, writes.isEmpty() && bytesWithoutFiles <= heapShareBytes));
       } else {
         writes.forEach(write -> write.state().beginFlush());
         long nowMillis = contents.serviceMillis();
@@ -155,13 +162,18 @@ final class ShardFlusher {
         }
         Segment segment = segmentFor(log);
         long room =
-            log.retention().roomIn(segment, settings.segmentBytes(), contents.serviceMillis());
+            log.retention()
+                .roomIn(state, segment, settings.segmentBytes(), contents.serviceMillis());
         long limit = Math.min(budgetBytes, room);
         long next = first;
         long bytes = 0;
         do {
           bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
         } while (bytes < limit && next <= last && tail.position(next) < limitPosition);
+        if (!space.claimFiles(files.newFiles(segment, bytes))) {
+          bytesWithoutFiles += state.unflushedBytes();
+          continue;
+        }
         budgetBytes -= bytes;
         Bodies bodies = tail.bodies(first, next - 1, memory.view());
         boolean hasMore = next <= last && tail.position(next) < targetPosition;
@@ -209,9 +221,8 @@ final class ShardFlusher {
     long nowMillis = contents.serviceMillis();
     Segment last = state.segmentAt(state.flushedIndex());
     if (last != null
-        && contents.isAppendable(last)
         && !state.isSealed()
-        && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
+        && log.retention().roomIn(state, last, settings.segmentBytes(), nowMillis) > 0) {
       return last;
     }
     return state.nextSegment(contents.takeSegmentSerial(), nowMillis);

@@ -14,6 +14,7 @@ import dev.keelson.store.checkpoint.CheckpointFiles;
 import dev.keelson.store.checkpoint.FolderFingerprint;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.Segment;
@@ -26,6 +27,7 @@ import dev.keelson.store.wal.WalRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +35,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,19 +45,17 @@ import org.slf4j.LoggerFactory;
  * new log begins. What was read may have been only in the page cache, where a failed sync can leave
  * it for good; so it is written again and synced, not merely synced (safety rule 5). Until the new
  * checkpoint is durable nothing that the old one needs is changed, so a crash here changes nothing.
+ *
+ * <p>A start first frees whatever was written after the checkpoint and is also in the log. So it
+ * needs room only for what the last process had yet to flush, and it goes on in the same segments.
  */
 final class StoreRecovery {
-  /**
-   * The durable state from which the store runs: the new checkpoint, and its logs.
-   *
-   * @param firstNewSegmentSerial segments with a lower one are from before this start
-   */
+  /** The durable state from which the store runs: the new checkpoint, and its logs. */
   record Result(
       Checkpoint checkpoint,
       boolean hasNewIncarnation,
       long mountId,
       long fingerprintNumber,
-      long firstNewSegmentSerial,
       List<LogState> logs) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
@@ -64,12 +66,20 @@ final class StoreRecovery {
   private final Range featureLevels;
   private final SegmentFiles segmentFiles;
   private final CheckpointFiles checkpointFiles;
+  private final boolean hadSegments;
+
+  /** All but the segments, of which there can be very many. */
   private final List<String> foundFiles;
+
   private final Quarantine quarantine;
   private final ByteBuffer buffer;
   private final Map<Long, LogState> logs = new TreeMap<>();
   private final Map<String, byte[]> notes = new TreeMap<>();
   private final Set<String> unsynced = new TreeSet<>();
+
+  /** The serials of the old segments that this start has found fit to append to. */
+  private final Set<Long> resumed = new HashSet<>();
+
   private FolderLevel folderLevel = FolderLevel.decode(null);
   private int incarnation;
   private boolean hasNewIncarnation;
@@ -87,7 +97,9 @@ final class StoreRecovery {
     this.settings = settings;
     this.featureLevels = featureLevels;
     this.segmentFiles = new SegmentFiles(disk, settings);
-    this.foundFiles = disk.list();
+    List<String> names = disk.list();
+    this.hadSegments = names.stream().anyMatch(Segment::isFileName);
+    this.foundFiles = names.stream().filter(name -> !Segment.isFileName(name)).toList();
     long lastFingerprint = FolderFingerprint.numbers(foundFiles).stream().reduce(0L, Math::max);
     this.checkpointFiles = new CheckpointFiles(disk, settings, lastFingerprint);
     this.quarantine = new Quarantine(disk, foundFiles, settings.chunkBytes());
@@ -110,7 +122,7 @@ final class StoreRecovery {
       }
       discardStraySegments();
     }
-    return startAnew(walFiles);
+    return startAnew();
   }
 
   /** A first start that was cut short leaves only drafts and blank files. */
@@ -120,8 +132,7 @@ final class StoreRecovery {
         return true;
       }
     }
-    return foundFiles.stream().anyMatch(Segment::isFileName)
-        || !CheckpointFiles.copiesAmong(foundFiles).isEmpty();
+    return hadSegments || !CheckpointFiles.copiesAmong(foundFiles).isEmpty();
   }
 
   private void restore(CheckpointCodec.Loaded loaded, List<Integer> walFiles) throws IOException {
@@ -142,14 +153,13 @@ final class StoreRecovery {
     folderLevel = FolderLevel.decode(notes.get(FolderLevel.NOTE));
     trial.read(walFiles, this::inspectFrame);
     folderLevel.requireWithin(featureLevels, disk);
-    trial.lookForLaterSync(walFiles);
     if (trial.damage() != null || trial.end() < checkpoint.position()) {
       quarantine.damageFound();
     }
-    discardStraySegments();
+    makeRoom(trial, walFiles);
 
     WalReader reader = readerAfter(checkpoint);
-    reader.read(walFiles, this::replayFrame);
+    reader.read(WalFiles.numbers(disk.list()), this::replayFrame);
     nextWalFile = Math.max(nextWalFile, reader.highestFile() + 1);
     String damage = reader.damage() == null ? trial.damage() : reader.damage();
     if (damage == null && reader.end() < trial.end()) {
@@ -168,6 +178,46 @@ final class StoreRecovery {
     }
     if (logs.values().stream().mapToLong(LogState::unflushedBytes).sum() > buffer.capacity()) {
       flushToSegments();
+    }
+  }
+
+  private void makeRoom(WalReader trial, List<Integer> walFiles) throws IOException {
+    Set<Long> hadMovedOn = discardStraySegments();
+    boolean isShort = disk.freeBytes() < settings.reserveBytes() + (trial.end() - position);
+    if (isShort && !quarantine.isDamaged()) {
+      for (int number : walFiles) {
+        if (!trial.filesRead().contains(number)) {
+          disk.delete(WalFiles.name(number));
+        }
+      }
+      checkpointFiles.deleteDrafts();
+    }
+    for (LogState log : logs.values()) {
+      reopenLastSegment(log);
+      if (hadMovedOn.contains(log.id())) {
+        log.seal(); // The last process had closed it, by settings that are not known here.
+      }
+    }
+  }
+
+  /**
+   * Makes the files of a log's last segment end where the segment does, so that it can grow again.
+   * It is sealed instead if its file is short, or must stay as it is: after damage what lies beyond
+   * its end may be the last copy, and a file with a second name has been set aside.
+   */
+  private void reopenLastSegment(LogState log) throws IOException {
+    if (log.segments().isEmpty()) {
+      return;
+    }
+    Segment last = log.segments().getLast();
+    long length = segmentFiles.lengthOf(last.fileName());
+    if (length < last.bytes() || disk.isLinked(last.fileName())) {
+      log.seal();
+    } else if (length > last.bytes() && quarantine.isDamaged()) {
+      unsynced.add(quarantine.keep(last.fileName()));
+      log.seal();
+    } else if (segmentFiles.cutBack(last)) {
+      unsynced.add(last.indexName());
     }
   }
 
@@ -292,31 +342,46 @@ final class StoreRecovery {
   }
 
   /**
-   * Moves committed entries out of memory. They go to new segments, so that old damage cannot stand
-   * between an owner and the entries that it must replay. A log with only a few bytes keeps them in
-   * the checkpoint: a new file and an fsync for each of thousands would make the start slow.
+   * Moves committed entries out of memory. A log with only a few bytes keeps them in the
+   * checkpoint: an fsync for each of thousands would make the start slow. So does one that finds no
+   * inode.
    */
   private void flushToSegments() throws IOException {
     bytesSinceFlush = 0;
     long fewBytes =
         Math.min(
             settings.chunkBytes() / 256, settings.memoryBytes() / 8 / Math.max(1, logs.size()));
+    long freeFiles = disk.freeFiles() - FreeSpace.KEPT_FILES / 2;
     for (LogState log : logs.values()) {
       long from = log.flushedIndex() + 1;
       if (from > log.commitIndex() || log.unflushedBytes() < fewBytes) {
         continue;
       }
       Segment segment = log.segmentAt(from - 1);
-      if (segment == null
-          || segment.serial() < firstNewSerial
-          || segment.bytes() >= settings.segmentBytes()) {
+      if (segment == null || !canGoOnIn(log, segment)) {
         segment = log.nextSegment(nextSerial++, serviceMillis);
       }
+      int newFiles = segmentFiles.newFiles(segment, log.unflushedBytes());
+      if (newFiles > Math.max(0, freeFiles)) {
+        continue;
+      }
+      freeFiles -= newFiles;
       Bodies bodies = log.tail().bodies(from, log.commitIndex(), null);
       log.flushed(segmentFiles.append(segment, bodies, buffer, serviceMillis));
       log.tail().dropThrough(log.commitIndex());
       unsynced.add(segment.fileName());
     }
+  }
+
+  /** Old damage must not come to stand between an owner and the entries that it must replay. */
+  private boolean canGoOnIn(LogState log, Segment last) throws IOException {
+    if (log.isSealed() || last.bytes() >= settings.segmentBytes()) {
+      return false;
+    }
+    long from = Math.min(log.snapshot().index(), last.lastIndex()) + 1;
+    return last.serial() >= firstNewSerial
+        || !resumed.add(last.serial())
+        || !segmentFiles.visit(last, from, _ -> {}).damaged();
   }
 
   /**
@@ -333,6 +398,7 @@ final class StoreRecovery {
           log.cutAt(segment, checked.upTo());
           // A replay may now enter the segment at an earlier point, and meet other damage.
           checkReplayable(log);
+          reopenLastSegment(log);
           return;
         }
       }
@@ -343,7 +409,7 @@ final class StoreRecovery {
    * Commits a new checkpoint, and begins an empty write-ahead log. Its first file gets a number
    * that was never used, because reusing the number of a missing file would hide the loss.
    */
-  private Result startAnew(List<Integer> oldWalFiles) throws IOException {
+  private Result startAnew() throws IOException {
     WalFiles.fill(disk, nextWalFile, 0, settings.walFileBytes(), settings.chunkBytes());
     unsynced.add(WalFiles.name(nextWalFile));
     List<String> names = List.copyOf(unsynced);
@@ -370,14 +436,17 @@ final class StoreRecovery {
       disk.delete(FolderFingerprint.name(fingerprint));
     }
     discardStraySegments();
-    quarantine.discard(oldWalFiles.stream().map(WalFiles::name).toList());
+    quarantine.discard(
+        WalFiles.numbers(disk.list()).stream()
+            .filter(number -> number != nextWalFile)
+            .map(WalFiles::name)
+            .toList());
     quarantine.finish();
     return new Result(
         checkpoint,
         hasNewIncarnation,
         mountId(),
         checkpointFiles.lastFingerprint(),
-        firstNewSerial,
         List.copyOf(logs.values()));
   }
 
@@ -391,28 +460,35 @@ final class StoreRecovery {
     return mountId == Store.UNKNOWN_MOUNT ? mountId : mountId * 0x9e3779b97f4a7c15L + stamp;
   }
 
-  private void discardStraySegments() throws IOException {
-    Set<String> wanted = new HashSet<>();
-    for (LogState log : logs.values()) {
-      for (Segment segment : log.allSegments()) {
-        wanted.add(segment.fileName());
-        wanted.add(segment.indexName());
-      }
-    }
+  /** Returns the logs that had begun a segment since the checkpoint. */
+  private Set<Long> discardStraySegments() throws IOException {
+    var wanted = new Long2ObjectHashMap<Segment>();
+    logs.values()
+        .forEach(log -> log.allSegments().forEach(each -> wanted.put(each.serial(), each)));
     var strays = new ArrayList<String>();
+    var owners = new HashSet<Long>();
     var superseded = new HashMap<Long, List<Segment>>();
     for (String name : disk.list()) {
-      if (Segment.isFileName(name) && !wanted.contains(name)) {
+      if (Segment.isFileName(name) && !isFileOf(wanted.get(Segment.serialIn(name)), name)) {
         Segment segment = Segment.named(name);
         if (segment != null && mayBeSuperseded(segment)) {
           superseded.computeIfAbsent(segment.log(), _ -> new ArrayList<>()).add(segment);
         } else {
           strays.add(name);
+          if (segment != null && segment.serial() >= firstNewSerial) {
+            owners.add(segment.log());
+          }
         }
       }
     }
+    superseded.values().forEach(old -> old.sort(Comparator.comparingLong(Segment::serial)));
     logs.forEach((id, log) -> log.setSuperseded(superseded.getOrDefault(id, List.of())));
     quarantine.discard(strays);
+    return owners;
+  }
+
+  private static boolean isFileOf(@Nullable Segment segment, String name) {
+    return segment != null && (name.equals(segment.fileName()) || name.equals(segment.indexName()));
   }
 
   /**

@@ -52,6 +52,12 @@ public final class CompactionTiming {
       dirtyBytes += dirtyShare * (double) segment.bytes();
       isOverdue |= dirtyShare > 0 && age(segment.createdMillis()) >= policy.maxLagMillis();
     }
+    if (Retention.isCrowded(state, settings.segmentBytes())
+        && offset < state.segments().getLast().end().offset()) {
+      // The open segment cannot be closed until the others have been compacted, so it counts now.
+      bytes += (double) state.segments().getLast().bytes();
+      dirtyBytes += (double) state.segments().getLast().bytes();
+    }
     return offset > cleanedOffset && (isOverdue || dirtyBytes >= policy.minDirtyRatio() * bytes)
         ? offset
         : 0;
@@ -66,8 +72,10 @@ public final class CompactionTiming {
 
   private boolean isClosed(DiskLog log, Segment segment) {
     return !log.state().isLast(segment)
-        || !contents.isAppendable(segment)
-        || log.retention().roomIn(segment, settings.segmentBytes(), contents.serviceMillis()) <= 0;
+        || log.state().isSealed()
+        || log.retention()
+                .roomIn(log.state(), segment, settings.segmentBytes(), contents.serviceMillis())
+            <= 0;
   }
 
   /** Whether followers have had their time to fetch the segment's entries. */

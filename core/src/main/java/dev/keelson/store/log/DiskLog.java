@@ -163,6 +163,8 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     if (state.isRetained(segment)) {
       state.setDamagedRetained(segment);
       index = baseIndex();
+    } else if (state.isLast(segment)) {
+      state.seal(); // Until it is repaired, the damage hides the entries that closely follow it.
     }
     if (owner != null) {
       owner.onDamage(index);
@@ -288,6 +290,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   @Override
   public long sizeBytes() {
     return state.sizeBytes();
+  }
+
+  @Override
+  public boolean messagesFit(long index, long bytes) {
+    return state.messagesFit(index, bytes);
   }
 
   @Override

@@ -34,7 +34,21 @@ public final class LogState {
       List<Terms.Run> terms,
       Retained retained,
       List<Segment> segments,
-      Bodies tail) {}
+      Bodies tail) {
+    /** With its places in its log's list and the scrubber's. */
+    private static final int SEGMENT_HEAP_BYTES = 170;
+
+    /** With the leader epoch that the log's owner may keep for it. */
+    private static final int TERM_HEAP_BYTES = 70;
+
+    /** The heap that the log's history takes. */
+    public long historyHeapBytes() {
+      return (long) SEGMENT_HEAP_BYTES * (segments.size() + retained.segments().size())
+          + (long) TERM_HEAP_BYTES * (terms.size() - 1);
+    }
+  }
+
+  private static final int FEW_SEGMENTS = 8;
 
   private final long id;
 
@@ -49,12 +63,17 @@ public final class LogState {
   private long endOffset;
   private long segmentBytes;
   private long unflushedBytes;
+
+  /** No entry after this one holds a message. */
+  private long lastMessageIndex;
+
   private Retained retained = Retained.NONE;
   private long retainedBytes;
 
   /**
    * The segments that a reset has taken out of the log. They may be the last copy of their messages
-   * until the retained data has been copied from a peer, so their files stay until then.
+   * until the retained data has been copied from a peer, so their files stay until then, unless the
+   * copy needs their room.
    */
   private List<Segment> superseded = List.of();
 
@@ -159,6 +178,14 @@ public final class LogState {
     }
     List<Segment> dropped = superseded;
     superseded = List.of();
+    return dropped;
+  }
+
+  /** Returns the oldest superseded segment, if there is one, and forgets it. */
+  public List<Segment> dropOldestSuperseded() {
+    int count = Math.min(1, superseded.size());
+    List<Segment> dropped = List.copyOf(superseded.subList(0, count));
+    superseded = List.copyOf(superseded.subList(count, superseded.size()));
     return dropped;
   }
 
@@ -286,6 +313,30 @@ public final class LogState {
     return retainedBytes + segmentBytes + unflushedBytes;
   }
 
+  /** See {@link StoredLog#messagesFit}. Entries that lie together count as equally long. */
+  boolean messagesFit(long index, long bytes) {
+    if (index > lastMessageIndex) {
+      return true;
+    }
+    long left = bytes - shareFrom(index, flushedIndex() + 1, lastIndex(), unflushedBytes);
+    for (int i = segments.size() - 1;
+        left >= 0 && i >= 0 && segments.get(i).lastIndex() >= index;
+        i--) {
+      Segment segment = segments.get(i);
+      left -= shareFrom(index, segment.firstIndex(), segment.lastIndex(), segment.bytes());
+    }
+    return left >= 0;
+  }
+
+  private static long shareFrom(long index, long first, long last, long bytes) {
+    return index <= first ? bytes : Math.ceilDiv(bytes, last + 1 - first) * (last + 1 - index);
+  }
+
+  /** Whether the Raft log has more than a few segments beyond one for each {@code bytesEach}. */
+  boolean hasManySegments(long bytesEach) {
+    return segments.size() >= FEW_SEGMENTS + segmentBytes / Math.max(1, bytesEach);
+  }
+
   long termAt(long index) {
     if (index < base.index() || index > lastIndex()) {
       throw new IllegalArgumentException("no term at index " + index + " of " + this);
@@ -319,6 +370,7 @@ public final class LogState {
     tail.add(position, endOffset, bodyBytes, copy);
     terms.append(lastIndex(), term);
     endOffset += records;
+    lastMessageIndex = records > 0 ? lastIndex() : lastMessageIndex;
     unflushedBytes += Segment.RECORD_HEADER_BYTES + bodyBytes;
   }
 
@@ -340,6 +392,7 @@ public final class LogState {
       }
       tail.dropAfter(index);
       terms.dropAfter(index);
+      lastMessageIndex = Math.min(lastMessageIndex, index);
     }
   }
 
@@ -462,6 +515,7 @@ public final class LogState {
   private void endAtSegments() {
     commitIndex = flushedIndex();
     endOffset = flushedOffset();
+    lastMessageIndex = commitIndex;
     tail = new Tail(commitIndex + 1);
     terms.dropAfter(commitIndex);
     segmentBytes = segments.stream().mapToLong(Segment::bytes).sum();

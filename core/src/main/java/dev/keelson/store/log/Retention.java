@@ -3,6 +3,7 @@ package dev.keelson.store.log;
 import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.segment.Segment;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,11 @@ public record Retention(
 
   /** An open segment is never compacted, so a compacted log's are kept this many times smaller. */
   private static final int COMPACTED_SEGMENTS_PER_SEGMENT = 8;
+
+  /**
+   * Each segment takes heap and an inode, so a log may have only a few that are this much smaller.
+   */
+  private static final int SMALL_SEGMENTS_PER_SEGMENT = 32;
 
   /** The end of the oldest segments that are beyond the limit on age or on size, or 0. */
   long dueOffset(LogState log, long nowMillis) {
@@ -63,23 +69,35 @@ public record Retention(
     return ageMillis >= 0 && nowMillis - segment.writtenMillis() > ageMillis;
   }
 
-  /** How much more {@code segment} should take before another is begun; 0 or less for none. */
-  public long roomIn(Segment segment, long maxBytes, long nowMillis) {
-    if (segment.bytes() > 0
-        && ageMillis >= 0
-        && nowMillis - segment.createdMillis() > ageMillis / SEGMENTS_PER_LIMIT) {
+  /** Whether the log has so many small segments that its settings may not freely add more. */
+  static boolean isCrowded(LogState log, long maxBytes) {
+    return log.hasManySegments(maxBytes / SMALL_SEGMENTS_PER_SEGMENT);
+  }
+
+  /**
+   * How much more {@code segment} should take before another is begun; 0 or less for none. Whatever
+   * the settings, a crowded log closes only a few more small segments: one for each quarter of the
+   * time that its oldest must be kept, and none once that time is up.
+   */
+  public long roomIn(LogState log, Segment segment, long maxBytes, long nowMillis) {
+    boolean isCrowded = isCrowded(log, maxBytes);
+    long openMillis = segment.bytes() > 0 ? nowMillis - segment.createdMillis() : -1;
+    long oldestMillis = isCrowded ? nowMillis - log.segments().getFirst().writtenMillis() : 0;
+    LongPredicate spansItsShareOf =
+        keptMillis -> openMillis > keptMillis / SEGMENTS_PER_LIMIT && oldestMillis <= keptMillis;
+    if (ageMillis >= 0 && spansItsShareOf.test(ageMillis)) {
       return 0;
     }
-    long limit = maxBytes;
-    if (startOffset > segment.firstOffset()) {
-      limit = maxBytes / 32;
-    }
+    long smallBytes = maxBytes / SMALL_SEGMENTS_PER_SEGMENT;
+    long limit = startOffset > segment.firstOffset() ? smallBytes : maxBytes;
     if (bytes >= 0) {
       limit = Math.min(limit, Math.max(maxBytes / 1024, bytes / SEGMENTS_PER_LIMIT));
     }
     if (compaction != null) {
-      long openMillis = Math.min(compaction.segmentMillis(), compaction.maxLagMillis());
-      if (segment.bytes() > 0 && nowMillis - segment.createdMillis() > openMillis) {
+      if (openMillis > Math.min(compaction.segmentMillis(), compaction.maxLagMillis())
+          && (!isCrowded
+              || segment.bytes() >= smallBytes
+              || spansItsShareOf.test(compaction.minLagMillis()))) {
         return 0;
       }
       limit =
@@ -87,7 +105,7 @@ public record Retention(
               limit,
               Math.clamp(compaction.segmentBytes(), 1, maxBytes / COMPACTED_SEGMENTS_PER_SEGMENT));
     }
-    return limit - segment.bytes();
+    return (isCrowded ? Math.max(limit, smallBytes) : limit) - segment.bytes();
   }
 
   /** Whether a segment of retained data may take in more, and so come to span that much time. */

@@ -18,14 +18,12 @@ public final class StoreContents {
 
   private final List<Segment> discarded = new ArrayList<>();
   private final ServiceClock clock;
-  private final long firstNewSegmentSerial;
   private final AtomicLong nextSegmentSerial;
+  private volatile long historyHeapBytes;
 
   /** Starts with no logs. All shards share the clock and the numbering of segments. */
-  public StoreContents(
-      ServiceClock clock, long firstNewSegmentSerial, AtomicLong nextSegmentSerial) {
+  public StoreContents(ServiceClock clock, AtomicLong nextSegmentSerial) {
     this.clock = clock;
-    this.firstNewSegmentSerial = firstNewSegmentSerial;
     this.nextSegmentSerial = nextSegmentSerial;
   }
 
@@ -72,12 +70,13 @@ public final class StoreContents {
     return nextSegmentSerial.getAndIncrement();
   }
 
-  /**
-   * Segments from before this start are never appended to. Their files may hold more than the
-   * checkpoint knew of, and a power cut could bring those old index slots back over new ones.
-   */
-  public boolean isAppendable(Segment segment) {
-    return segment.serial() >= firstNewSegmentSerial;
+  /** The heap that the logs' segments and terms took at the last checkpoint. Any loop may ask. */
+  public long historyHeapBytes() {
+    return historyHeapBytes;
+  }
+
+  public void setHistoryHeapBytes(long bytes) {
+    historyHeapBytes = bytes;
   }
 
   /**

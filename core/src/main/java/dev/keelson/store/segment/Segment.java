@@ -51,6 +51,13 @@ public record Segment(
     return NAME.matcher(name).matches();
   }
 
+  /** The serial in a name that {@link #isFileName}; -1 if no segment could have it. */
+  public static long serialIn(String name) {
+    int from = name.lastIndexOf('-') + 1;
+    int to = name.lastIndexOf('.');
+    return to - from > 18 ? -1 : Long.parseLong(name, from, to, 10);
+  }
+
   /** For a file that no checkpoint describes, and that may therefore hold any offsets. */
   static Segment ofUnknownExtent(long log, long serial) {
     return new Segment(

@@ -2,11 +2,13 @@ package dev.keelson.store.segment;
 
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
+import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -152,6 +154,44 @@ public final class SegmentFiles {
       }
       return new Checked(scanner.at(), scanner.isDamaged());
     }
+  }
+
+  /** How many files come into being if the segment grows by so much. */
+  public int newFiles(Segment segment, long moreBytes) {
+    boolean beginsIndex =
+        SegmentIndex.fileBytes(segment.bytes(), strideBytes) == 0
+            && SegmentIndex.fileBytes(segment.bytes() + moreBytes, strideBytes) > 0;
+    return (segment.bytes() == 0 ? 1 : 0) + (beginsIndex ? 1 : 0);
+  }
+
+  /** The length of a file, or -1 if it is missing. */
+  public long lengthOf(String name) throws IOException {
+    try (Disk.File file = disk.open(name)) {
+      return file.size();
+    } catch (NoSuchFileException _) {
+      return -1;
+    } catch (IOException e) {
+      throw UnusableFolderException.unreadable(disk, name, e);
+    }
+  }
+
+  /**
+   * Cuts off what the segment's files hold beyond its end. Returns whether the index was cut, which
+   * must then be synced: slots that a power cut brought back might not fit the entries to come.
+   */
+  public boolean cutBack(Segment segment) throws IOException {
+    cutBack(segment.fileName(), segment.bytes());
+    return cutBack(segment.indexName(), SegmentIndex.fileBytes(segment.bytes(), strideBytes));
+  }
+
+  private boolean cutBack(String name, long length) throws IOException {
+    if (lengthOf(name) <= length) {
+      return false;
+    }
+    try (Disk.File file = disk.openOrCreate(name)) {
+      file.truncate(length);
+    }
+    return true;
   }
 
   public boolean isShort(Segment segment) {

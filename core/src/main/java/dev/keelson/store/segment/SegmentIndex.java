@@ -69,6 +69,12 @@ final class SegmentIndex {
     return best[0];
   }
 
+  /** The length of the file, which is not made while this is 0, for a segment of so many bytes. */
+  static long fileBytes(long segmentBytes, int strideBytes) {
+    long slots = (segmentBytes - 1) / strideBytes;
+    return slots <= FIRST_SLOT ? 0 : slots * SLOT_BYTES;
+  }
+
   /** Whether a search has met a bad slot. */
   boolean isDamaged() {
     return damaged;

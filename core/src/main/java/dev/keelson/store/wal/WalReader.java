@@ -63,7 +63,6 @@ public final class WalReader {
     return filesRead;
   }
 
-  /** Reads up to the first frame that is not sound. */
   public void read(List<Integer> files, Visitor visitor) throws IOException {
     boolean more = true;
     while (more) {
@@ -83,6 +82,7 @@ public final class WalReader {
         more = readFrames(file, visitor);
       }
     }
+    lookForLaterSync(files);
   }
 
   /** True if the log goes on in another file. */
@@ -160,7 +160,7 @@ public final class WalReader {
    * Such a frame may be anywhere in the rest of the last file or in one that reading did not reach,
    * since one write can fill many files.
    */
-  public void lookForLaterSync(List<Integer> files) throws IOException {
+  private void lookForLaterSync(List<Integer> files) throws IOException {
     for (int number : files) {
       if (damage == null && (number == place.file() || !filesRead.contains(number))) {
         lookForLaterSync(number, number == place.file() ? place.offset() : 0);

@@ -366,6 +366,11 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
+  public boolean messagesFit(long index, long bytes) {
+    return log.messagesFit(index, bytes);
+  }
+
+  @Override
   public long sizeBytes() {
     return log.sizeBytes();
   }

@@ -201,6 +201,11 @@ public final class WatchedStore implements Store {
   }
 
   @Override
+  public long bytesForMessages() {
+    return store.bytesForMessages();
+  }
+
+  @Override
   public boolean isFull() {
     return store.isFull();
   }

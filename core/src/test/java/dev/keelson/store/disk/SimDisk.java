@@ -56,6 +56,7 @@ public final class SimDisk implements Disk {
   private final Map<String, SimFile> visible = folder.visible;
   private LongSupplier syncNanos = () -> Nanos.millis(2);
   private long capacityBytes = 1L << 40;
+  private long capacityFiles = Long.MAX_VALUE;
   private boolean failNextSync;
   private long readsUntilError = -1;
   private long callsUntilInterrupt = -1;
@@ -144,6 +145,11 @@ public final class SimDisk implements Disk {
   /** A write that would take the files beyond this size stops there, and fails. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** Creating a file beyond this number fails, as on a file system that is out of inodes. */
+  public void setCapacityFiles(long files) {
+    capacityFiles = files;
   }
 
   public long opensForWriting() {
@@ -316,9 +322,12 @@ public final class SimDisk implements Disk {
   }
 
   @Override
-  public File openOrCreate(String name) {
+  public File openOrCreate(String name) throws IOException {
     opensForWriting++;
     if (!visible.containsKey(name)) {
+      if (visible.size() >= capacityFiles) {
+        throw new IOException("No space left on device");
+      }
       SimFile created = new SimFile(++filesMade);
       folder.change(call(), files -> files.put(name, created));
     }
@@ -404,6 +413,11 @@ public final class SimDisk implements Disk {
   }
 
   @Override
+  public long freeFiles() {
+    return Math.max(0, capacityFiles - visible.size());
+  }
+
+  @Override
   public ByteBuffer allocate(int bytes) {
     return ByteBuffer.allocate(bytes);
   }
@@ -449,6 +463,11 @@ public final class SimDisk implements Disk {
     @Override
     public long size() {
       return file.size();
+    }
+
+    @Override
+    public void truncate(long size) {
+      file.truncate(size, call());
     }
 
     @Override

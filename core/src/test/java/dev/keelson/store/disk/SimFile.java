@@ -20,6 +20,9 @@ public final class SimFile {
     long durableAtNanos = Long.MAX_VALUE;
     boolean dropped;
 
+    /** It has no bytes, and ends the file at its position. */
+    boolean truncates;
+
     Write(long atNanos, int position, byte[] bytes) {
       this.atNanos = atNanos;
       this.position = position;
@@ -40,7 +43,12 @@ public final class SimFile {
     }
 
     void put(Write write) {
-      put(write.position, write.bytes, 0, write.bytes.length);
+      if (!write.truncates) {
+        put(write.position, write.bytes, 0, write.bytes.length);
+      } else if (write.position < size) {
+        Arrays.fill(array, write.position, size, (byte) 0);
+        size = write.position;
+      }
     }
 
     Bytes copy(int newSize) {
@@ -81,6 +89,13 @@ public final class SimFile {
     from.get(write.bytes);
     cached.add(write);
     visible.put(write);
+  }
+
+  void truncate(long size, long atNanos) {
+    Write cut = new Write(atNanos, Math.toIntExact(size), new byte[0]);
+    cut.truncates = true;
+    cached.add(cut);
+    visible.put(cut);
   }
 
   /** When the latest write takes effect, if it began at {@code position}; otherwise 0. */
@@ -128,7 +143,9 @@ public final class SimFile {
 
   /** After a {@link #crash}, makes it one that struck at any byte of the last unsynced write. */
   void cutLastWriteShort(RandomGenerator random) {
-    if (!cached.isEmpty() && cached.getLast().durableAtNanos == Long.MAX_VALUE) {
+    if (!cached.isEmpty()
+        && cached.getLast().durableAtNanos == Long.MAX_VALUE
+        && !cached.getLast().truncates) {
       Write whole = cached.removeLast();
       byte[] prefix = Arrays.copyOf(whole.bytes, random.nextInt(whole.bytes.length + 1));
       cached.add(new Write(whole.atNanos, whole.position, prefix));
@@ -141,6 +158,9 @@ public final class SimFile {
   void loseCache(double keepChance, RandomGenerator random) {
     for (Write write : cached) {
       boolean synced = write.durableAtNanos != Long.MAX_VALUE;
+      if (write.truncates && (synced || random.nextDouble() < keepChance)) {
+        medium.put(write);
+      }
       int offset = 0;
       while (offset < write.bytes.length) {
         int position = write.position + offset;

@@ -289,4 +289,33 @@ class CleanerTest {
       keyed.save("k" + i + "=" + value);
     }
   }
+
+  @Test
+  void copyTakesThePlaceOfTheSegmentsThatItSupersedesIfTheDiskCannotHoldBoth() {
+    var elsewhere = new StoreRig(2);
+    KeyedLog peer = KeyedLog.create(elsewhere, 1);
+    for (KeyedLog replica : new KeyedLog[] {keyed, peer}) {
+      IntStream.range(0, 600).forEach(i -> replica.save("k" + i + "=" + "v".repeat(1_000)));
+    }
+    peer.save("k0=2");
+    peer.compact(eager(FOR_EVER));
+    elsewhere.runMillis(20_000);
+    rig.runMillis(10_000);
+    rig.disk.setCapacityBytes(rig.disk.usedBytes() + rig.settings.reserveBytes() * 5 / 4);
+
+    keyed.installSnapshotOf(peer);
+    Rebuild rebuild = keyed.rebuild(0);
+    for (int pieces = 0; pieces < 2_000 && !rebuild.isOver(); pieces++) {
+      var piece = new ArrayList<Rebuild.Piece>();
+      peer.log().readPiece(rebuild.nextOffset(), 3_000, piece::add);
+      elsewhere.runUntil(() -> !piece.isEmpty());
+      boolean[] written = {false};
+      rebuild.add(piece.getFirst(), () -> written[0] = true);
+      rig.runUntil(() -> written[0]);
+      rig.runMillis(5);
+    }
+
+    assertThat(rebuild.succeeded()).isTrue();
+    assertThat(keyed.read()).isEqualTo(peer.read());
+  }
 }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -135,6 +136,42 @@ class RealFilesTest {
       }
       run.shutDown();
     }
+  }
+
+  @Test
+  void startGoesOnInTheLastSegmentUnlessItHasBeenSetAside() throws Exception {
+    try (Run run = new Run()) {
+      run.driver.onShard(() -> run.store.create(1, 1));
+      saveOneMore(run);
+    }
+    Path segment = folder.resolve("stream1-0.segment");
+    long firstBytes = Files.size(segment);
+    Files.write(segment, new byte[100_000], StandardOpenOption.APPEND);
+    try (Run run = new Run()) {
+      saveOneMore(run);
+    }
+    assertThat(Files.size(segment)).isStrictlyBetween(firstBytes, 100_000L);
+
+    Files.writeString(segment, "given up", StandardOpenOption.APPEND);
+    Path setAside = Files.createLink(folder.resolve("stream1-0.set-aside-1-from-2"), segment);
+    byte[] before = Files.readAllBytes(setAside);
+    try (Run run = new Run()) {
+      saveOneMore(run);
+    }
+    assertThat(setAside).hasBinaryContent(before);
+    assertThat(folder.resolve("stream1-1.segment")).exists();
+  }
+
+  private static void saveOneMore(Run run) throws InterruptedException {
+    StoredLog log = run.store.logs().iterator().next();
+    run.driver.onShard(
+        () -> {
+          log.attach(new StatelessOwner(log, new ArrayList<>()));
+          log.append(entry(1, log.lastIndex() + 1));
+          log.commit(log.lastIndex());
+        });
+    run.sync();
+    run.shutDown();
   }
 
   @Test
