@@ -9,6 +9,8 @@ package dev.keelson.partition;
  * @param retentionBytes how much is kept; -1 for no limit, as always unless it deletes
  * @param deleteRetentionMillis how long compaction keeps a tombstone ({@code delete.retention.ms})
  * @param minDirtyRatio ({@code min.cleanable.dirty.ratio})
+ * @param usesReserve whether full disks go on taking its messages. That is for a topic which
+ *     Keelson itself trims, and so keeps small: the consumer groups'.
  */
 public record CleanupPolicy(
     boolean deletes,
@@ -20,10 +22,11 @@ public record CleanupPolicy(
     long maxCompactionLagMillis,
     double minDirtyRatio,
     long segmentMillis,
-    long segmentBytes) {
+    long segmentBytes,
+    boolean usesReserve) {
 
   /** Nothing goes unless the partition's owner trims it. */
   public static final CleanupPolicy KEEP_ALL =
       new CleanupPolicy(
-          false, false, -1, -1, 0, 0, Long.MAX_VALUE, 1, Long.MAX_VALUE, Long.MAX_VALUE);
+          false, false, -1, -1, 0, 0, Long.MAX_VALUE, 1, Long.MAX_VALUE, Long.MAX_VALUE, false);
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.Command.DeleteTopics;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -119,5 +120,22 @@ class CommittedOffsetsTest {
   private void passTime(Duration duration) {
     rig.skip(duration);
     rig.cluster.runFor(seconds(125));
+  }
+
+  @Test
+  void firstGroupFormsAndCommitsWhileEveryDiskIsFull() {
+    Simulation cluster = Simulation.ofNodes(3);
+    for (SimNode node : cluster.nodes()) {
+      node.disk().setCapacityBytes(node.disk().usedBytes() + (1 << 20));
+    }
+    cluster.runFor(seconds(2));
+    assertThat(cluster.nodes()).allMatch(node -> node.store().isFull());
+    var full = new GroupCluster(cluster);
+    ScriptedConsumer reader = full.consumer();
+
+    full.form(reader);
+
+    assertThat(full.await(reader.commit(7))).isEqualTo(Errors.NONE);
+    assertThat(full.await(reader.fetch(0))).isEqualTo(7);
   }
 }

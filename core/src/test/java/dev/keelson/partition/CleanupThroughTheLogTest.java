@@ -4,6 +4,7 @@ import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
@@ -30,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No replica deletes by its own clock or its own copy of the settings. */
 class CleanupThroughTheLogTest {
@@ -110,6 +113,30 @@ class CleanupThroughTheLogTest {
     alter(set(RETENTION_MS, 1_000));
 
     awaitRoomAndSave();
+  }
+
+  /** With tombstones, all that supersedes the follower's values lies beyond the end of its log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullFollowerFreesWhatCompactionHasDeleted(boolean byTombstones) {
+    createCompacted();
+    alter(set(MIN_COMPACTION_LAG_MS, 1_000_000));
+    SimNode full = cluster.node(6);
+    full.disk().setCapacityBytes(full.disk().usedBytes() + (3 << 20));
+    int values = 0;
+    while (!full.store().isFull()) {
+      save(keyed(byTombstones ? values : 0) + "x".repeat(4_000));
+      values++;
+    }
+    cluster.runFor(seconds(1));
+    for (int key = 0; key <= (byTombstones ? values : 0); key++) {
+      save(keyed(key));
+    }
+
+    alter(set(MIN_COMPACTION_LAG_MS, 0));
+    cluster.runFor(seconds(35)); // A leader leaves alone for 30 s what a follower lacks.
+
+    cluster.await("room", () -> !full.store().isFull());
   }
 
   @Test

@@ -14,7 +14,10 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that fill. The store's reserve here is a little over 2 MiB. */
 class FullDiskTest {
@@ -95,6 +98,58 @@ class FullDiskTest {
     assertThat(cluster.readAll("bulk")).hasSize(saved);
     fillUp(); // A start frees the spare log files.
     assertThat(publish("bulk")).isRefused(Outcome.Reason.DISK_FULL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullFollowerKeepsItsRoomToStartWhenACommitWaitsForIt(boolean isFarBehind) {
+    SimNode full = cluster.followersOf("bulk").getFirst();
+    SimNode other = cluster.followersOf("bulk").getLast();
+    full.disk().setCapacityBytes(CAPACITY_BYTES);
+    var producer = cluster.producer("bulk").sendSteadily(200, 2_000);
+    cluster.await("a full disk", () -> fitnessOf(full) == Fitness.FULL);
+    cluster.runFor(isFarBehind ? seconds(15) : 0);
+
+    other.disk().setSyncNanos(millis(500));
+    cluster.runFor(seconds(30));
+    producer.stop();
+
+    assertThat(full.isRunning()).isTrue();
+    assertThat(full.store().freeBytes()).isGreaterThan(1 << 20);
+    full.restart();
+    assertThat(full.isRunning()).isTrue();
+  }
+
+  @Test
+  void fullFollowerFreesWhatWasTrimmedWithoutIt() {
+    SimNode full = fillOneFollower();
+
+    cluster.trimBefore(cluster.partitionOf("bulk"), cluster.readAll("bulk").size());
+
+    cluster.await("room", () -> !full.store().isFull());
+  }
+
+  @Test
+  void fullFollowerFreesWhatRetentionBySizeHasDeleted() {
+    var bulk = requireNonNull(cluster.metadata().topic("bulk"));
+    cluster.submit(new Command.AlterSettings(bulk.id(), null, CAPACITY_BYTES, null));
+    SimNode full = fillOneFollower();
+
+    cluster.producer("bulk").sendSteadily(200, 2_000);
+
+    cluster.await("room", () -> !full.store().isFull());
+  }
+
+  private SimNode fillOneFollower() {
+    SimNode full = cluster.followersOf("bulk").getFirst();
+    full.disk().setCapacityBytes(CAPACITY_BYTES);
+    while (fitnessOf(full) != Fitness.FULL) {
+      publish("bulk");
+    }
+    IntStream.range(0, 500).forEach(_ -> publish("bulk"));
+    cluster.runFor(seconds(10));
+    assertThat(full.store().isFull()).isTrue();
+    return full;
   }
 
   /** Returns how many messages that took. */

@@ -198,7 +198,8 @@ public final class TopicSettings {
         number(MAX_COMPACTION_LAG_MS),
         (double) value(MIN_CLEANABLE_DIRTY_RATIO),
         number(SEGMENT_MS),
-        number(SEGMENT_BYTES));
+        number(SEGMENT_BYTES),
+        internal && retentionMillis() < 0);
   }
 
   private RecordRules deriveRecordRules() {

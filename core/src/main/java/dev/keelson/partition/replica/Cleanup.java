@@ -8,6 +8,7 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -186,7 +187,7 @@ public final class Cleanup {
         propose(new PartitionCommand.Purge(due.purgeBelow()));
       }
     } else if (!raft.isLeader() && replica.leaderNode() >= 0) {
-      dropBefore(due.startOffset()); // The leader runs a release that leaves this to each replica.
+      allow(due.startOffset(), 0); // The leader runs a release that leaves this to each replica.
     }
   }
 
@@ -194,9 +195,12 @@ public final class Cleanup {
     proposedIndex = replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
   }
 
-  private void dropBefore(long offset) {
-    var start = new CleanupOffsets(Math.min(offset, replica.state().endOffset()), 0, 0);
-    replica.log().allow(replica.log().allowed().max(start));
+  /** Allows more than this replica's own log says, as far as that log has committed. */
+  private void allow(long startOffset, long compactBelow) {
+    long endOffset = replica.state().endOffset();
+    var more =
+        new CleanupOffsets(Math.min(startOffset, endOffset), Math.min(compactBelow, endOffset), 0);
+    replica.log().allow(replica.log().allowed().max(more));
   }
 
   private void report(int leader) {
@@ -208,15 +212,22 @@ public final class Cleanup {
     boolean isOverdue = earlierDue.exceeds(replica.log().allowed());
     CleanupOffsets due = due();
     earlierDue = new CleanupOffsets(due.startOffset(), 0, due.purgeBelow());
-    if (isOverdue) {
+    if (isOverdue
+        || (isDiskFull(node.links.self())
+            && replica.log().startOffset() < replica.log().endOffset())) {
       // This copy's size counts for nothing: it may not have been compacted as far as the leader's.
-      CleanupReport report = reportOf(replica.log().expiredOffset(), due.purgeBelow());
+      CleanupReport report = reportOf(replica.log().expiredOffset(), due.purgeBelow(), 0);
       if (!report.equals(lastReport) || nowNanos >= repeatAtNanos) {
         lastReport = report;
         repeatAtNanos = nowNanos + REPEAT_AFTER_NANOS;
         send(leader, report);
       }
     }
+  }
+
+  private boolean isDiskFull(int nodeId) {
+    DiskReport disk = node.links.diskOf(nodeId);
+    return disk != null && disk.fitness() == DiskReport.Fitness.FULL;
   }
 
   /**
@@ -231,25 +242,30 @@ public final class Cleanup {
     if (replica.raft().isLeader()) {
       reports.put(from, report);
       CleanupOffsets committed = replica.state().cleanup();
-      send(from, reportOf(committed.startOffset(), committed.purgeBelow()));
+      boolean tellsOfCompaction =
+          isDiskFull(from)
+              && node.links.wireVersionWith(from) >= CleanupReport.COMPACT_WIRE_VERSION;
+      long compactBelow = tellsOfCompaction ? committed.compactBelow() : 0;
+      send(from, reportOf(committed.startOffset(), committed.purgeBelow(), compactBelow));
     } else if (from == replica.leaderNode()) {
-      dropBefore(report.startOffset());
+      allow(report.startOffset(), report.compactBelow());
     }
   }
 
-  private CleanupReport reportOf(long startOffset, long purgeBelow) {
+  private CleanupReport reportOf(long startOffset, long purgeBelow, long compactBelow) {
     return new CleanupReport(
         replica.partitionId(),
         term,
         policy().retentionMillis(),
         policy().deleteRetentionMillis(),
         startOffset,
-        purgeBelow);
+        purgeBelow,
+        compactBelow);
   }
 
   private void send(int to, CleanupReport report) {
     if (node.links.isUp(to)) {
-      report.encode(node.links.rpc().compose(to, Service.CLEANUP, CleanupReport.ENCODED_BYTES));
+      report.encode(node.links.rpc().compose(to, Service.CLEANUP, report.encodedBytes()));
     }
   }
 }

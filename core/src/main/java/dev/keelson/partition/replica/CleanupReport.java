@@ -5,11 +5,13 @@ import java.nio.ByteBuffer;
 
 /**
  * What a follower tells its leader when its copy has something to delete that the log does not yet
- * allow. The leader answers in the same form, with the offsets that are committed.
+ * allow, or its disk is full. The leader answers in the same form, with the offsets that are
+ * committed.
  *
  * @param term it counts only between a leader and a follower of this Raft term
  * @param retentionMillis the setting by which the sender found {@code startOffset}
  * @param deleteRetentionMillis the setting by which the sender found {@code purgeBelow}
+ * @param compactBelow only in an answer, and sent only if it is above 0
  */
 public record CleanupReport(
     long partitionId,
@@ -17,11 +19,17 @@ public record CleanupReport(
     long retentionMillis,
     long deleteRetentionMillis,
     long startOffset,
-    long purgeBelow) {
-  static final int ENCODED_BYTES = 6 * Long.BYTES;
-
+    long purgeBelow,
+    long compactBelow) {
   /** The first wire version that has this message. Earlier leaders propose no retention either. */
   static final int WIRE_VERSION = 2;
+
+  /** The first wire version that has {@code compactBelow}. */
+  static final int COMPACT_WIRE_VERSION = 3;
+
+  int encodedBytes() {
+    return (compactBelow > 0 ? 7 : 6) * Long.BYTES;
+  }
 
   boolean goesBy(CleanupPolicy policy) {
     return retentionMillis == policy.retentionMillis()
@@ -31,6 +39,9 @@ public record CleanupReport(
   void encode(ByteBuffer out) {
     out.putLong(partitionId).putLong(term).putLong(retentionMillis).putLong(deleteRetentionMillis);
     out.putLong(startOffset).putLong(purgeBelow);
+    if (compactBelow > 0) {
+      out.putLong(compactBelow);
+    }
   }
 
   public static CleanupReport decode(ByteBuffer in) {
@@ -40,6 +51,7 @@ public record CleanupReport(
         in.getLong(),
         in.getLong(),
         RaftCodec.natural(in),
-        RaftCodec.natural(in));
+        RaftCodec.natural(in),
+        in.hasRemaining() ? RaftCodec.natural(in) : 0);
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.partition.replica;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.LoopLinks;
@@ -58,15 +59,21 @@ public final class QuorumHealth {
   }
 
   /**
-   * Whether every majority within reach includes a full disk. The controller's partition is never
-   * out of space: deleting a stream frees space, and that takes a write to it.
+   * Whether a partition goes on when disks are full. Deleting a stream takes a write to the
+   * controller's partition, and a consumer that would drain one must first join its group.
    */
+  public static boolean usesReserve(Replica replica) {
+    Assignment assignment = replica.assignment();
+    return replica.isController() || (assignment != null && assignment.policy().usesReserve());
+  }
+
+  /** Whether publishes must be refused, as every majority within reach includes a full disk. */
   public boolean isOutOfSpace(Replica replica) {
     LongPredicate hasSpace =
         member ->
             !isFull(nodeOf(member))
                 && (member == replica.raft().self() || replica.isReachable(member));
-    return !replica.isController() && !replica.raft().membership().isMajority(hasSpace);
+    return !usesReserve(replica) && !replica.raft().membership().isMajority(hasSpace);
   }
 
   private boolean isFull(int node) {

@@ -4,6 +4,7 @@ import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
@@ -123,6 +124,7 @@ final class Replicator {
 
   private final Consumer<NodeEvent> events;
   private final int peer;
+  private final QuorumHealth quorum;
   private final CatchUpThrottle throttle;
   private final CoalescedTask drain;
   private final CoalescedTask lookForCredit;
@@ -133,6 +135,7 @@ final class Replicator {
   private long bytesSinceAckAsked;
   private int reads;
   private @Nullable Fitness peerFitness;
+  private long peerBytesForMessages = DiskReport.NO_LIMIT;
 
   /** The credit that this drain leaves to the other shards. */
   private long othersCreditBytes;
@@ -152,6 +155,7 @@ final class Replicator {
 
     this.events = events;
     this.peer = peer;
+    quorum = new QuorumHealth(links);
     shards = loop.loops().shards().size();
     throttle = new CatchUpThrottle(loop, shards);
     window = new CatchUpWindow(shards);
@@ -198,6 +202,7 @@ final class Replicator {
   private void drain() {
     DiskReport disk = links.diskOf(peer);
     peerFitness = disk == null ? null : disk.fitness();
+    peerBytesForMessages = disk == null ? DiskReport.NO_LIMIT : disk.bytesForMessages();
     long creditBytes = Math.max(0, links.rpc().creditBytes(peer));
     othersCreditBytes = creditBytes - Math.ceilDiv(creditBytes, shards);
     // Live entries could take all the credit for ever, so a waiting commit gets one turn first.
@@ -281,7 +286,7 @@ final class Replicator {
     } else if (!cursor.keepsUp()) {
       cursor.wasBehind = true;
       cursor.queue = Queue.CATCH_UP;
-      mayHaveUrgent |= cursor.isUrgent();
+      mayHaveUrgent |= cursor.isUrgent() && peerHasRoomFor(cursor);
       behind.addLast(cursor);
     } else {
       cursor.queue = Queue.LIVE;
@@ -289,9 +294,27 @@ final class Replicator {
     }
   }
 
-  /** A full disk keeps some space in reserve, for what cannot commit without it. */
   private boolean mayBeSent(FollowerCursor cursor) {
-    return creditBytes() > 0 && (peerFitness != Fitness.FULL || cursor.isUrgent());
+    return creditBytes() > 0 && peerHasRoomFor(cursor);
+  }
+
+  /**
+   * A full disk takes what may free space: entries with no messages, and a snapshot. It takes
+   * messages only if a commit waits for them, and only if all that it lacks will fit. The last
+   * messages that a partition took before it began to refuse them always do, or nothing could be
+   * committed after them, not even a deletion.
+   */
+  private boolean peerHasRoomFor(FollowerCursor cursor) {
+    Replica replica = cursor.replica;
+    if (peerFitness != Fitness.FULL && peerBytesForMessages == DiskReport.NO_LIMIT) {
+      return true;
+    } else if (QuorumHealth.usesReserve(replica)) {
+      return cursor.isUrgent();
+    }
+    long next = cursor.follower.nextIndex();
+    return next <= replica.log().baseIndex()
+        || replica.log().messagesFit(next, cursor.isUrgent() ? peerBytesForMessages : 0)
+        || (cursor.isUrgent() && !cursor.isBehind() && quorum.isOutOfSpace(replica));
   }
 
   /** Returns whether anything was done. */

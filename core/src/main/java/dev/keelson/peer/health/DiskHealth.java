@@ -56,7 +56,9 @@ public final class DiskHealth {
   }
 
   public DiskReport report() {
-    return new DiskReport(typicalNanos, store.oldestPendingWriteNanos(), fitness());
+    long bytesForMessages = store.isFull() ? store.bytesForMessages() : DiskReport.NO_LIMIT;
+    return new DiskReport(
+        typicalNanos, store.oldestPendingWriteNanos(), fitness(), bytesForMessages);
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */

@@ -9,8 +9,13 @@ import dev.keelson.schema.Encoder;
  * @param typicalSyncNanos how long a write has lately waited to be durable, on average
  * @param pendingNanos the age of the oldest write that is still not durable
  * @param fitness whether the node should be given partitions to lead
+ * @param bytesForMessages how much more a full disk can take; {@link #NO_LIMIT} if it is not full,
+ *     or its release does not say
  */
-public record DiskReport(long typicalSyncNanos, long pendingNanos, Fitness fitness) {
+public record DiskReport(
+    long typicalSyncNanos, long pendingNanos, Fitness fitness, long bytesForMessages) {
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
   /** The ordinal is sent. */
   public enum Fitness {
     /** Healthy for long enough to lead the partitions for which it is the preferred leader. */
@@ -34,11 +39,14 @@ public record DiskReport(long typicalSyncNanos, long pendingNanos, Fitness fitne
   private static final Fitness[] FITNESSES = Fitness.values();
 
   public void write(Encoder out) {
-    out.bits(typicalSyncNanos).bits(pendingNanos).constant(fitness).end();
+    out.bits(typicalSyncNanos).bits(pendingNanos).constant(fitness);
+    out.ignorable(1, bytesForMessages, NO_LIMIT, out::number).end();
   }
 
   public static DiskReport read(Decoder in) {
-    return in.end(new DiskReport(in.bits(), in.bits(), in.constant(FITNESSES)));
+    return in.end(
+        new DiskReport(
+            in.bits(), in.bits(), in.constant(FITNESSES), in.tagged(1, in::number, NO_LIMIT)));
   }
 
   /** The best present guess at how long a write would wait. */
