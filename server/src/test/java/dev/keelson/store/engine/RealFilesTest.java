@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -141,7 +142,7 @@ class RealFilesTest {
   @Test
   void startGoesOnInTheLastSegmentUnlessItHasBeenSetAside() throws Exception {
     try (Run run = new Run()) {
-      run.driver.onShard(() -> run.store.create(1, 1));
+      run.store.create(1, 1);
       saveOneMore(run);
     }
     Path segment = folder.resolve("stream1-0.segment");
@@ -162,7 +163,14 @@ class RealFilesTest {
     assertThat(folder.resolve("stream1-1.segment")).exists();
   }
 
-  private static void saveOneMore(Run run) throws InterruptedException {
+  private long segmentBytes() {
+    return Stream.of("stream1-0.segment", "stream1-1.segment")
+        .mapToLong(name -> folder.resolve(name).toFile().length())
+        .sum();
+  }
+
+  private void saveOneMore(Run run) throws InterruptedException {
+    long before = segmentBytes();
     StoredLog log = run.store.logs().iterator().next();
     run.driver.onShard(
         () -> {
@@ -170,7 +178,7 @@ class RealFilesTest {
           log.append(entry(1, log.lastIndex() + 1));
           log.commit(log.lastIndex());
         });
-    run.sync();
+    run.driver.runUntil(() -> segmentBytes() > before);
     run.shutDown();
   }
 
