@@ -206,6 +206,11 @@ public final class WatchedStore implements Store {
   }
 
   @Override
+  public long bytesForMessages() {
+    return store.bytesForMessages();
+  }
+
+  @Override
   public boolean isFull() {
     return store.isFull();
   }

@@ -56,7 +56,9 @@ public final class SimDisk implements Disk {
   private final Map<String, SimFile> visible = folder.visible;
   private LongSupplier syncNanos = () -> Nanos.millis(2);
   private long capacityBytes = 1L << 40;
+  private long capacityFiles = Long.MAX_VALUE;
   private boolean failNextSync;
+  private long readsUntilError = -1;
   private long callsUntilInterrupt = -1;
   private long segmentSyncNanos;
   private long filesMade;
@@ -135,9 +137,24 @@ public final class SimDisk implements Disk {
     failNextSync = true;
   }
 
+  /** After so many more reads, one fails, though the file is sound. -1 means never. */
+  public void failReadAfter(int reads) {
+    readsUntilError = reads;
+  }
+
+  /** Whether the read that {@link #failReadAfter} chose is still to come. */
+  public boolean isReadStillToFail() {
+    return readsUntilError >= 0;
+  }
+
   /** A write that would take the files beyond this size stops there, and fails. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** Creating a file beyond this number fails, as on a file system that is out of inodes. */
+  public void setCapacityFiles(long files) {
+    capacityFiles = files;
   }
 
   public long opensForWriting() {
@@ -310,9 +327,12 @@ public final class SimDisk implements Disk {
   }
 
   @Override
-  public File openOrCreate(String name) {
+  public File openOrCreate(String name) throws IOException {
     opensForWriting++;
     if (!visible.containsKey(name)) {
+      if (visible.size() >= capacityFiles) {
+        throw new IOException("No space left on device");
+      }
       SimFile created = new SimFile(++filesMade);
       folder.change(call(), files -> files.put(name, created));
     }
@@ -398,6 +418,11 @@ public final class SimDisk implements Disk {
   }
 
   @Override
+  public long freeFiles() {
+    return Math.max(0, capacityFiles - visible.size());
+  }
+
+  @Override
   public ByteBuffer allocate(int bytes) {
     return ByteBuffer.allocate(bytes);
   }
@@ -415,8 +440,11 @@ public final class SimDisk implements Disk {
     }
 
     @Override
-    public void read(ByteBuffer into, long position) {
+    public void read(ByteBuffer into, long position) throws IOException {
       call();
+      if (readsUntilError >= 0 && readsUntilError-- == 0) {
+        throw new IOException("Input/output error");
+      }
       file.read(into, position);
     }
 
@@ -440,6 +468,11 @@ public final class SimDisk implements Disk {
     @Override
     public long size() {
       return file.size();
+    }
+
+    @Override
+    public void truncate(long size) {
+      file.truncate(size, call());
     }
 
     @Override
