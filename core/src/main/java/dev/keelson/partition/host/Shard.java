@@ -414,7 +414,7 @@ final class Shard {
       }
       catchUpOnLinks();
       replica.raft().tick();
-      appender.tick(leadership);
+      appender.tick();
       if (replica.raft().isLeader()) {
         appender.setOutOfSpace(anyFull && quorum.isOutOfSpace(replica));
         if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
@@ -648,6 +648,11 @@ final class Shard {
     @Override
     public void onMayTakeMore() {
       produce.drain(replica.partitionId());
+    }
+
+    @Override
+    public @Nullable LeaderHandle leadership() {
+      return leadership;
     }
   }
 }

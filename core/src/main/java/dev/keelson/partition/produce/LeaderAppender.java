@@ -43,6 +43,9 @@ public final class LeaderAppender {
 
     /** Publishes that wait in the {@link ProduceRouter} may be able to move. */
     void onMayTakeMore();
+
+    /** Null unless the replica is serving as the leader. */
+    @Nullable LeaderHandle leadership();
   }
 
   /** An answer that may be given once the entry now at {@code index} has committed. */
@@ -60,6 +63,9 @@ public final class LeaderAppender {
   private final ArrayDeque<PendingProduce> inbox = new ArrayDeque<>(0);
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
   private final List<Parked> parked = new ArrayList<>(0);
+
+  /** Batches that will not be appended, and whose answers wait for a ReadIndex. Oldest first. */
+  private final ArrayDeque<PendingProduce> unconfirmed = new ArrayDeque<>(0);
 
   /** When the first publish arrived that waits in the {@link ProduceRouter} for room here. */
   private long routerWaitsSinceNanos = Long.MAX_VALUE;
@@ -121,6 +127,9 @@ public final class LeaderAppender {
   public void drain() {
     drainInbox();
     listener.onMayTakeMore();
+    if (!unconfirmed.isEmpty()) {
+      confirm();
+    }
   }
 
   private void drainInbox() {
@@ -167,26 +176,36 @@ public final class LeaderAppender {
 
   /**
    * Appends or answers a batch, according to its sequence number. Returns false if earlier batches
-   * are missing and the batch must wait for them. A gap is reported to the client only once a
-   * ReadIndex has {@code confirmed} this leader, since a deposed leader would not know of the
-   * batches in between.
+   * are missing and the batch must wait for them.
+   *
+   * <p>An append is confirmed by its commit. Any other answer is given only once a ReadIndex that
+   * began after the batch arrived has {@code confirmed} this leader. A deposed leader would not know
+   * of later batches, nor that the producer has been forgotten or the stream replaced, after which
+   * the same number stands for a new message.
    */
   private boolean appendOrAnswer(PendingProduce publish, boolean confirmed) {
     long last = replica.log().lastIndex();
-    switch (replica.state().checkSequence(publish.payload())) {
+    SequenceCheck check = replica.state().checkSequence(publish.payload());
+    if (!confirmed && !(check instanceof SequenceCheck.Next)) {
+      if (check instanceof SequenceCheck.Early) {
+        return false;
+      }
+      listener.onActivity();
+      unconfirmed.addLast(publish);
+      confirm();
+      return true;
+    }
+    switch (check) {
       case SequenceCheck.Next _ -> append(publish);
       case SequenceCheck.Repeat repeat when repeat.saved() && replica.mayCommit() ->
           publish.answer(new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Repeat repeat ->
           await(last, publish, new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
-      case SequenceCheck.Early(int expected) when confirmed ->
+      case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
-      case SequenceCheck.Early _ -> {
-        return false;
-      }
     }
     return true;
   }
@@ -254,19 +273,42 @@ public final class LeaderAppender {
   }
 
   /**
-   * Confirms the leadership, and then reports a gap for each batch that has waited too long for its
-   * predecessor.
+   * Begins a ReadIndex for the unconfirmed batches, and for those that have waited too long for
+   * their predecessors. Batches that arrive meanwhile share the next round.
    */
-  private void reportGaps(LeaderHandle leadership, long nowNanos) {
-    List<Parked> overdue = parked.stream().filter(batch -> nowNanos >= batch.untilNanos).toList();
-    if (!overdue.isEmpty()) {
-      awaitingReadIndex = true;
-      leadership.readIndex(
-          confirmed -> {
-            awaitingReadIndex = false;
-            overdue.forEach(batch -> retry(batch, confirmed));
-          });
+  private void confirm() {
+    LeaderHandle leadership = listener.leadership();
+    if (awaitingReadIndex || leadership == null || !knowsAllCommitted()) {
+      return;
     }
+    long nowNanos = loop.nanos();
+    List<Parked> overdue = parked.stream().filter(batch -> nowNanos >= batch.untilNanos).toList();
+    List<PendingProduce> covered = List.copyOf(unconfirmed);
+    if (!overdue.isEmpty() || !covered.isEmpty()) {
+      awaitingReadIndex = true;
+      leadership.readIndex(confirmed -> onReadIndex(confirmed, covered, overdue));
+    }
+  }
+
+  private void onReadIndex(boolean confirmed, List<PendingProduce> covered, List<Parked> overdue) {
+    if (confirmed && knowsAllCommitted()) {
+      for (PendingProduce publish : covered) {
+        // It is no longer the first if it has been sent back, or given up.
+        if (publish.equals(unconfirmed.peekFirst()) && !unconfirmed.removeFirst().isAnswered()) {
+          appendOrAnswer(publish, true);
+        }
+      }
+      overdue.forEach(batch -> retry(batch, true));
+    }
+    awaitingReadIndex = false;
+    if (confirmed && !unconfirmed.isEmpty()) {
+      confirm();
+    }
+  }
+
+  /** Until a leader has committed in its term, its state may lack entries that have committed. */
+  private boolean knowsAllCommitted() {
+    return replica.raft().isAccepting() && replica.raft().isEstablished();
   }
 
   public boolean isWaiting() {
@@ -314,7 +356,11 @@ public final class LeaderAppender {
   }
 
   public boolean isQuiet() {
-    return waiting.isEmpty() && parked.isEmpty() && inbox.isEmpty() && !outOfSpace;
+    return waiting.isEmpty() && holdsNoBatch() && !outOfSpace;
+  }
+
+  private boolean holdsNoBatch() {
+    return unconfirmed.isEmpty() && parked.isEmpty() && inbox.isEmpty();
   }
 
   /** Restarts the wait for a leader: the replica had one for as long as it slept. */
@@ -322,8 +368,7 @@ public final class LeaderAppender {
     leaderKnownAtNanos = loop.nanos();
   }
 
-  /** {@code leadership} is null unless the replica is serving as the leader. */
-  public void tick(@Nullable LeaderHandle leadership) {
+  public void tick() {
     long nowNanos = loop.nanos();
     // A successor that holds the entries will say when they commit, however slow the disks.
     if (replica.raft().isLeader()
@@ -341,8 +386,9 @@ public final class LeaderAppender {
     } else if (nowNanos - leaderKnownAtNanos > ProduceRouter.PATIENCE_FOR_LEADER_NANOS) {
       sendAllBack(-1);
     }
-    if (!parked.isEmpty() && !awaitingReadIndex && leadership != null) {
-      reportGaps(leadership, nowNanos);
+    if (!parked.isEmpty() || !unconfirmed.isEmpty()) {
+      unconfirmed.removeIf(PendingProduce::isAnswered);
+      confirm();
     }
     if (!inbox.isEmpty()) {
       inbox.removeIf(PendingProduce::isAnswered);
@@ -356,9 +402,11 @@ public final class LeaderAppender {
   }
 
   private void sendAllBack(int leader) {
-    if (!parked.isEmpty() || !inbox.isEmpty()) {
-      var all = new ArrayList<>(parked.stream().map(Parked::publish).toList());
+    if (!holdsNoBatch()) {
+      var all = new ArrayList<>(unconfirmed);
+      parked.forEach(batch -> all.add(batch.publish));
       all.addAll(inbox);
+      unconfirmed.clear();
       parked.clear();
       inbox.clear();
       all.forEach(publish -> publish.redirect(leader));
