@@ -6,6 +6,7 @@ import dev.keelson.cluster.member.ClusterMember;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ProducerLimits;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.peer.Address;
@@ -17,7 +18,6 @@ import dev.keelson.raft.Raft;
 import dev.keelson.store.Store;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ public final class Core {
    *
    * @param account the heap from which unanswered publishes borrow their memory
    * @param unansweredBytes the memory for publishes that have been taken and not yet answered
-   * @param maxProducers how many producers all its replicas together may remember
+   * @param producers how many producers all its replicas together may remember
    * @param restartWaitNanos how long a replica waits for absent peers after its volume was mounted
    *     anew
    * @param refusal is given a one-line reason if it turns out that the node must not run
@@ -41,7 +41,7 @@ public final class Core {
       ClusterSettings cluster,
       HeapAccount account,
       long unansweredBytes,
-      LongSupplier maxProducers,
+      ProducerLimits producers,
       long restartWaitNanos,
       Consumer<String> refusal) {}
 
@@ -62,7 +62,7 @@ public final class Core {
     links = new Links(loop, network, store, peerSettings);
     replicas =
         new ReplicaHost(
-            loop, store, links, settings.account, settings.unansweredBytes, settings.maxProducers);
+            loop, store, links, settings.account, settings.unansweredBytes, settings.producers);
     cluster = new ClusterMember(loop, links, replicas, replicas, store, settings.cluster);
   }
 

@@ -47,6 +47,8 @@ public sealed interface Outcome {
     OVERLOADED,
     DISK_FULL,
     /** The producer has since used a higher epoch. */
-    FENCED
+    FENCED,
+    /** The producer is new to the partition, and there is no room to remember it. */
+    TOO_MANY_PRODUCERS
   }
 }

@@ -25,7 +25,13 @@ public interface Partitions {
    * @param batch one valid Kafka record batch (magic 2), from position to limit. It is copied.
    * @param done called once, within half a minute
    */
-  void publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done);
+  void publish(
+      long partitionId, long producerKey, Sender sender, ByteBuffer batch, Consumer<Outcome> done);
+
+  default void publish(
+      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
+    publish(partitionId, producerKey, Sender.NOBODY, batch, done);
+  }
 
   /** The handle of the partition's leader if this node is serving as that, or else null. */
   @Nullable LeaderHandle leadership(long partitionId);

@@ -30,6 +30,12 @@ public interface ReplicaManager {
     /** The nodes that the metadata gives a replica of the partition. */
     List<Integer> replicasOf(long partitionId);
 
+    /** The id of the first partition of this partition's stream, or its own if that is unknown. */
+    long streamOf(long partitionId);
+
+    /** Whether the cluster is known to be at feature level 3. */
+    boolean hasSafeguards();
+
     /**
      * Whether the cluster believes the node to be running, whether or not this one can reach it.
      */
@@ -140,6 +146,9 @@ public interface ReplicaManager {
 
   /** How many producers its replicas remember, together, as last counted. */
   long producers();
+
+  /** The memory that they take, counted in idle producers. */
+  long producerWeight();
 
   void onEvent(Consumer<NodeEvent> listener);
 }

@@ -195,6 +195,9 @@ public interface StoredLog extends Log {
    */
   CleanupOffsets due();
 
+  /** The store's {@link dev.keelson.loop.ServiceClock}, which carries on across restarts. */
+  long serviceMillis();
+
   /** The offset below which this copy's segments are older than the retention, or 0. */
   long expiredOffset();
 

@@ -270,6 +270,9 @@ public class PeerFuzzTest extends PortFuzzing {
         frame(true, Service.FIND_BY_TIME, ByteBuffer.allocate(16).putLong(partitionId).putLong(1)));
     frames.add(frame(true, Service.CATCH_UP_ACK, ByteBuffer.allocate(0)));
     frames.add(frame(false, Service.EVICT_PRODUCERS, ByteBuffer.allocate(4)));
+    frames.add(frame(false, Service.PRODUCER_ROOM, ByteBuffer.allocate(24).putInt(8, 1)));
+    frames.add(
+        frame(false, Service.FORGOTTEN_PRODUCERS, ByteBuffer.allocate(32).putLong(0, partitionId)));
     frames.add(frame(false, Service.CLEANUP, ByteBuffer.allocate(48).putLong(0, partitionId)));
     for (long group :
         requireNonNull(to.core.cluster().metadata().topic(Groups.TOPIC)).partitionIds()) {

@@ -3,6 +3,8 @@ package dev.keelson.sim;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.core.Core;
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.ProducerLimits;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.schema.Release;
@@ -27,6 +29,7 @@ public final class Setup {
   public IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;
   long maxProducers = Long.MAX_VALUE;
+  public long keepProducersNanos = Nanos.millis(ProducerLimits.KEPT_MILLIS);
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
   public long restartWaitNanos = RestartWait.DEFAULT_NANOS;
   IntFunction<Release> releaseOf = _ -> Release.ofThisBuild("simulated");
@@ -87,6 +90,26 @@ public final class Setup {
   public Setup maxProducers(long count) {
     maxProducers = count;
     return this;
+  }
+
+  /** How long a producer must be idle before it may be forgotten. By default, a day. */
+  public Setup keepProducersNanos(long nanos) {
+    keepProducersNanos = nanos;
+    return this;
+  }
+
+  private ProducerLimits producerLimits() {
+    return new ProducerLimits() {
+      @Override
+      public long maxProducers() {
+        return maxProducers;
+      }
+
+      @Override
+      public long keptMillis() {
+        return Nanos.toMillis(keepProducersNanos);
+      }
+    };
   }
 
   /** How many replicas each node can run, given its id. By default, any number. */
@@ -164,7 +187,7 @@ public final class Setup {
         cluster,
         HeapAccount.unlimited(),
         unansweredBytes,
-        () -> maxProducers,
+        producerLimits(),
         restartWaitNanos,
         exit);
   }

@@ -45,6 +45,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--recoveries", description = "Lose majorities instead, and recover from that.")
   boolean recoveries;
 
+  @Option(names = "--crowds", description = "Have more producers than there is room for instead.")
+  boolean crowds;
+
   private final LongSummaryStatistics simulatedNanos = new LongSummaryStatistics();
   private Liveness.Tally probes = Liveness.Tally.NONE;
   private long faults;
@@ -63,6 +66,10 @@ public final class Simulate implements Callable<Integer> {
   }
 
   private SeededRun.Summary run(long seed, @Nullable Consumer<String> trace) {
+    if (crowds) {
+      Simulation simulation = new CrowdedRun(seed, trace).run().simulation;
+      return SeededRun.Summary.of(simulation, 0, Liveness.Tally.NONE, false);
+    }
     return recoveries
         ? SeededRun.Summary.of(new RecoveryRun(seed, trace).run(), 0, Liveness.Tally.NONE, false)
         : SeededRun.run(seed, trace);
@@ -154,7 +161,7 @@ public final class Simulate implements Callable<Integer> {
         failure instanceof Invariant.Violation ? failure.getMessage() : failure.toString();
     System.out.printf(
         "FAILED, replay with bin/simulate%s --seed %d: %s%n",
-        recoveries ? " --recoveries" : "",
+        crowds ? " --crowds" : recoveries ? " --recoveries" : "",
         seed,
         String.valueOf(what).strip().lines().findFirst().orElse(""));
   }

@@ -96,7 +96,7 @@ final class Listeners {
         () ->
             heap.update(
                 core.replicaCount(),
-                core.replicaManager().producers(),
+                core.replicaManager().producerWeight(),
                 groups.stateBytes() + store.heapBytes()));
     GroupApis.register(kafka, loop, groups, core.cluster());
 
@@ -173,7 +173,7 @@ final class Listeners {
     metrics.buffer("fullest_peer_link", core.peers()::longestQueueBytes, Peers.MAX_QUEUED_BYTES);
     metrics.gauge(
         "producer_memory_used_ratio",
-        "How much of the memory for recognizing producers' retries is in use. At 1, the least recent are forgotten.",
+        "How much of the memory for recognizing producers' retries is in use. From 0.67, new producers may be refused.",
         () -> (double) core.replicaManager().producers() / heap.maxProducers());
     metrics.gauge(
         "log_queue_used_ratio",

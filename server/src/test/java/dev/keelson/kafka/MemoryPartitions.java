@@ -4,6 +4,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.Sender;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
@@ -20,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Partitions in a list, which save at once unless the test takes over. */
 final class MemoryPartitions implements Partitions {
   /** A publish whose outcome the test decides. */
-  record Publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {}
+  record Publish(
+      long partitionId,
+      long producerKey,
+      Sender sender,
+      ByteBuffer batch,
+      Consumer<Outcome> done) {}
 
   final List<Publish> publishes = new ArrayList<>();
   boolean savesAtOnce = true;
@@ -42,8 +48,8 @@ final class MemoryPartitions implements Partitions {
 
   @Override
   public void publish(
-      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
-    publishes.add(new Publish(partitionId, producerKey, RecordBatches.copy(batch), done));
+      long partitionId, long producerKey, Sender sender, ByteBuffer batch, Consumer<Outcome> done) {
+    publishes.add(new Publish(partitionId, producerKey, sender, RecordBatches.copy(batch), done));
     LeaderHandle leadership = leadership(partitionId);
     if (savesAtOnce && leadership != null) {
       leadership.append(batch, done);

@@ -4,12 +4,18 @@ import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
 import static org.apache.kafka.common.protocol.Errors.NOT_ENOUGH_REPLICAS;
+import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+import static org.apache.kafka.common.protocol.Errors.UNKNOWN_PRODUCER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.kafka.produce.RetryDetector;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ProducerLimits;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
@@ -25,18 +31,25 @@ import org.junit.jupiter.api.Test;
 /** A client that is told of a gap raises its epoch, so it is told only of one that will stay. */
 class SequenceErrorsTest {
   private static final Outcome GAP = new Outcome.OutOfSequence(3);
+  private static final Outcome UNKNOWN = new Outcome.OutOfSequence(0);
   private static final Outcome FENCED = new Outcome.Refused(Outcome.Reason.FENCED);
 
   private final TestKafkaListener node = new TestKafkaListener();
   private final TestKafkaListener.Wire java = node.connect();
   private final TestKafkaListener.Wire other = node.connect();
+  private final MemoryPartitions.Led leadership = node.lead("scans");
+  private int leaderEpoch = 5;
+  private long ageMillis;
 
   @BeforeEach
   void connect() {
-    node.lead("scans");
     node.memoryPartitions.savesAtOnce = false;
     var hello = new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java");
     java.ask(3, hello, ApiVersionsResponseData.class);
+    other.ask(
+        3, hello.duplicate().setClientSoftwareName("librdkafka"), ApiVersionsResponseData.class);
+    int level = Feature.SAFEGUARDS.level();
+    node.cluster.apply(new Change.FeatureLevel(level, level, 0));
   }
 
   @Test
@@ -63,8 +76,51 @@ class SequenceErrorsTest {
   }
 
   @Test
-  void otherClientsAreToldAtOnceOfAGapThatNoFailureExplains() {
+  void otherClientsTooMayHaveSentTheMissingBatchThroughAnotherNode() {
+    assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
     assertThat(answer(other, 0, 4, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void batchBehindOneThatASickNodeTurnedAwayIsNeverToldOfAGap() {
+    for (int round = 0; round < 3; round++) {
+      turnAway(3);
+      assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+  }
+
+  @Test
+  void unknownProducerThatHasGoneBackToItsBatchMayStartThere() {
+    for (TestKafkaListener.Wire client : List.of(other, java)) {
+      assertThat(answer(client, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+      assertThat(answer(client, 0, 5, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+      answer(client, 0, 4, new Outcome.Saved(0));
+    }
+
+    assertThat(node.memoryPartitions.publishes)
+        .map(publish -> publish.sender().startsAnywhere())
+        .containsExactly(false, false, true, false, false, false);
+  }
+
+  @Test
+  void batchThatIsOldEnoughToHaveBeenForgottenIsLeftToTheClientEachTime() {
+    ageMillis = ProducerLimits.KEPT_MILLIS;
+    for (int epoch = 0; epoch < 3; epoch++) {
+      assertThat(answer(other, epoch, 1, UNKNOWN)).isEqualTo(UNKNOWN_PRODUCER_ID);
+      answer(other, epoch + 1, 0, new Outcome.Saved(0));
+    }
+    answer(other, 3, 1, new Outcome.Unknown());
+    answer(other, 3, 1, UNKNOWN);
+
+    assertThat(answer(other, 3, 1, UNKNOWN)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(node.memoryPartitions.publishes).noneMatch(one -> one.sender().startsAnywhere());
+  }
+
+  @Test
+  void producerThatThereIsNoRoomForIsAskedToRetry() {
+    var refused = new Outcome.Refused(Outcome.Reason.TOO_MANY_PRODUCERS);
+
+    assertThat(answer(other, 0, 0, refused)).isEqualTo(NOT_ENOUGH_REPLICAS);
   }
 
   @Test
@@ -106,11 +162,24 @@ class SequenceErrorsTest {
     return isResent;
   }
 
-  private Errors answer(TestKafkaListener.Wire client, int epoch, int sequence, Outcome outcome) {
+  private void turnAway(int sequence) {
+    node.memoryPartitions.sick = true;
+    leadership.end();
+    node.cluster.announce(leadership.partitionId(), new LeaderAndEpoch(2, ++leaderEpoch));
+    send(other, 0, sequence);
+    assertThat(errorOf(other.answer(ProduceResponseData.class))).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+    node.memoryPartitions.sick = false;
+  }
+
+  private void send(TestKafkaListener.Wire client, int epoch, int sequence) {
+    var record = new SimpleRecord(node.loop.wallMillis() - ageMillis, new byte[1]);
     var records =
-        MemoryRecords.withIdempotentRecords(
-            Compression.NONE, 7, (short) epoch, sequence, new SimpleRecord(1_000, new byte[1]));
+        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) epoch, sequence, record);
     client.send(12, produce("scans", records.buffer()));
+  }
+
+  private Errors answer(TestKafkaListener.Wire client, int epoch, int sequence, Outcome outcome) {
+    send(client, epoch, sequence);
     node.memoryPartitions.publishes.getLast().done().accept(outcome);
     return errorOf(client.answer(ProduceResponseData.class));
   }

@@ -6,9 +6,11 @@ import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.schema.Feature;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +67,17 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   public List<Integer> replicasOf(long partitionId) {
     Placement placement = cluster.metadata().placement(partitionId);
     return placement == null ? List.of() : placement.replicas();
+  }
+
+  @Override
+  public long streamOf(long partitionId) {
+    Topic topic = cluster.metadata().topicOf(partitionId);
+    return topic == null ? partitionId : topic.partitionId(0);
+  }
+
+  @Override
+  public boolean hasSafeguards() {
+    return cluster.metadata().isOn(Feature.SAFEGUARDS);
   }
 
   @Override

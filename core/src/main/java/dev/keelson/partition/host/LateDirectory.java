@@ -26,6 +26,16 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public long streamOf(long partitionId) {
+    return real == null ? partitionId : real.streamOf(partitionId);
+  }
+
+  @Override
+  public boolean hasSafeguards() {
+    return real != null && real.hasSafeguards();
+  }
+
+  @Override
   public boolean isUp(int node) {
     return real != null && real.isUp(node);
   }

@@ -10,15 +10,17 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ProducerLimits;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaRecovery;
+import dev.keelson.partition.Sender;
 import dev.keelson.partition.fetch.ColdReadThrottle;
 import dev.keelson.partition.fetch.FetchRouter;
 import dev.keelson.partition.produce.ProduceBudget;
-import dev.keelson.partition.produce.ProducerEviction;
+import dev.keelson.partition.produce.ProducerRoom;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replication.CatchUpAcks;
 import dev.keelson.partition.state.Payload;
@@ -39,7 +41,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +60,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   // These belong to the control loop.
   private final ColdReadThrottle coldReads;
-  private final ProducerEviction eviction;
+  private final ProducerRoom producerRoom;
   private final List<Consumer<NodeEvent>> eventListeners = new ArrayList<>();
   private final List<Consumer<LeaderHandle>> leadershipListeners = new ArrayList<>();
   private final List<Runnable> cutOffListeners = new ArrayList<>();
@@ -74,7 +75,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       Links links,
       HeapAccount account,
       long unansweredBudgetBytes,
-      LongSupplier maxProducers) {
+      ProducerLimits producerLimits) {
     this.control = control;
     this.links = links;
     loops = control.loops();
@@ -89,12 +90,14 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     coldReads = new ColdReadThrottle(control, this::publishedBytes);
     new CatchUpAcks(control, links.rpc());
     var wantedLinks = new WantedLinks(control, links);
+    producerRoom = new ProducerRoom(control, links, producerLimits);
     var shared =
         new Shard.Shared(
             store,
             directory,
             leaderships,
             coldReads,
+            producerRoom,
             this::isCutOff,
             (before, after) -> control.execute(() -> wantedLinks.replace(before, after)),
             event -> control.execute(() -> eventListeners.forEach(each -> each.accept(event))),
@@ -105,10 +108,8 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
         loops.shards().stream()
             .map(loop -> new Shard(loop, links.of(loop), budgets.of(loop), shared))
             .toList();
-    eviction =
-        new ProducerEviction(
-            control, links, shards.stream().map(Shard::producers).toList(), maxProducers);
     store.logs().forEach(log -> shardOf(log.id()).recover(log));
+    producerRoom.start(shards.stream().map(Shard::producers).toList());
     links.of(control).onTick(this::tick);
   }
 
@@ -132,7 +133,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   private void tick() {
     hearPeers();
-    eviction.tick();
+    producerRoom.tick();
     coldReads.notePublishes();
     reportIfCutOff();
   }
@@ -163,8 +164,8 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   @Override
   public void publish(
-      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
-    ByteBuffer payload = Payload.of(producerKey, batch);
+      long partitionId, long producerKey, Sender sender, ByteBuffer batch, Consumer<Outcome> done) {
+    ByteBuffer payload = Payload.of(producerKey, sender, batch);
     Loop caller = loops.current();
     ShardLoop owner = loops.shardOf(partitionId);
     ProduceBudget budget = budgets.of(caller);
@@ -356,7 +357,12 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   @Override
   public long producers() {
-    return eviction.lastCounted();
+    return producerRoom.count();
+  }
+
+  @Override
+  public long producerWeight() {
+    return producerRoom.weight();
   }
 
   public int replicaCount() {

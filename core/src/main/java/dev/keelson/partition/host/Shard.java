@@ -17,6 +17,7 @@ import dev.keelson.partition.leadership.Reconfiguration;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProduceService;
+import dev.keelson.partition.produce.ProducerRoom;
 import dev.keelson.partition.produce.RememberedProducers;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.CleanupReport;
@@ -64,6 +65,7 @@ final class Shard {
       Directory directory,
       Leaderships leaderships,
       ColdReadThrottle coldReads,
+      ProducerRoom producerRoom,
       BooleanSupplier isCutOff,
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
@@ -98,7 +100,7 @@ final class Shard {
   private final QuorumHealth quorum;
   private final ProduceBudget budget;
   private final ProduceService produce;
-  private final RememberedProducers producers = new RememberedProducers(replicas);
+  private final RememberedProducers producers;
   private final Replication replication;
   private final LeaderBalancer balancer;
   private final DamageRepair repairs;
@@ -126,6 +128,9 @@ final class Shard {
     active = new ActiveReplicas<>(all, loop.loops().shards().size());
     quorum = new QuorumHealth(links);
     produce = new ProduceService(loop, links, node.directory, budget, this::appenderOf);
+    producers =
+        new RememberedProducers(
+            loop, links, node.directory, node.producerRoom, replicas, this::replica);
     replication = new Replication(loop, node.store, links, node.events);
     balancer = new LeaderBalancer(loop, links, node.directory, node.events);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
@@ -370,7 +375,7 @@ final class Shard {
 
     Hosted(StoredLog log, boolean isNew) {
       replica = new Replica(loop, links, node.directory, log, isNew, this);
-      appender = new LeaderAppender(loop, node.store, links.self(), replica, this);
+      appender = new LeaderAppender(loop, node.store, links.self(), replica, producers, this);
       cleanup = new Cleanup(forCleanup, replica);
       followers = replication.followersOf(replica);
       known = node.leaderships.add(log.id());

@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Reason;
+import dev.keelson.partition.Sender;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
@@ -58,6 +59,7 @@ public final class LeaderAppender {
   private final Store store;
   private final int self;
   private final Replica replica;
+  private final RememberedProducers producers;
   private final Listener listener;
   private final TrafficCounters traffic = new TrafficCounters();
   private final ArrayDeque<PendingProduce> inbox = new ArrayDeque<>(0);
@@ -75,11 +77,23 @@ public final class LeaderAppender {
   private boolean awaitingReadIndex;
   private boolean outOfSpace;
 
-  public LeaderAppender(Loop loop, Store store, int self, Replica replica, Listener listener) {
+  /** The last {@link PartitionCommand.ProducersOf} that this replica appended, and its term. */
+  private int declaredUser;
+
+  private long declaredInTerm = -1;
+
+  public LeaderAppender(
+      Loop loop,
+      Store store,
+      int self,
+      Replica replica,
+      RememberedProducers producers,
+      Listener listener) {
     this.loop = loop;
     this.store = store;
     this.self = self;
     this.replica = replica;
+    this.producers = producers;
     this.listener = listener;
     leaderKnownAtNanos = loop.nanos();
   }
@@ -179,13 +193,16 @@ public final class LeaderAppender {
    * are missing and the batch must wait for them.
    *
    * <p>An append is confirmed by its commit. Any other answer is given only once a ReadIndex that
-   * began after the batch arrived has {@code confirmed} this leader. A deposed leader would not know
-   * of later batches, nor that the producer has been forgotten or the stream replaced, after which
-   * the same number stands for a new message.
+   * began after the batch arrived has {@code confirmed} this leader. A deposed leader would not
+   * know of later batches, nor that the producer has been forgotten or the stream replaced, after
+   * which the same number stands for a new message.
    */
   private boolean appendOrAnswer(PendingProduce publish, boolean confirmed) {
     long last = replica.log().lastIndex();
     SequenceCheck check = replica.state().checkSequence(publish.payload());
+    if (check instanceof SequenceCheck.Early && mayBeginHere(publish.payload())) {
+      check = SequenceCheck.NEXT;
+    }
     if (!confirmed && !(check instanceof SequenceCheck.Next)) {
       if (check instanceof SequenceCheck.Early) {
         return false;
@@ -210,12 +227,43 @@ public final class LeaderAppender {
     return true;
   }
 
+  private boolean mayBeginHere(ByteBuffer payload) {
+    return senderOf(payload).startsAnywhere() && replica.state().isOfNewProducer(payload);
+  }
+
+  private Sender senderOf(ByteBuffer payload) {
+    return producers.mayDeclare() ? Payload.sender(payload) : Sender.NOBODY;
+  }
+
+  /** Takes room for a new producer, and has the log say whose it is. False if there is none. */
+  private boolean admit(Sender sender) {
+    if (!producers.admit(replica, sender.user())) {
+      return false;
+    }
+    long term = replica.raft().term();
+    boolean isDue =
+        declaredInTerm == term
+            ? declaredUser != sender.user()
+            : !sender.equals(Sender.NOBODY) || replica.state().mustDeclareProducers();
+    if (isDue && producers.mayDeclare()) {
+      declaredInTerm = term;
+      declaredUser = sender.user();
+      var command = new PartitionCommand.ProducersOf(declaredUser);
+      replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
+    }
+    return true;
+  }
+
   private void append(PendingProduce publish) {
     if (outOfSpace) {
       publish.refuse(Reason.DISK_FULL);
       return;
     }
     ByteBuffer payload = publish.payload();
+    if (replica.state().isOfNewProducer(payload) && !admit(senderOf(payload))) {
+      publish.refuse(Reason.TOO_MANY_PRODUCERS);
+      return;
+    }
     long offset = replica.log().endOffset();
     if (offset != replica.state().logEndOffset()) {
       throw new AssertionError("broken invariant: the log and the state agree on offsets");

@@ -133,6 +133,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       membership = Membership.decode(in);
       state = PartitionState.decode(snapshot.index(), in);
     }
+    state.resumeAt(log.serviceMillis(), true);
     raft = new Raft(member(), links.bootTerm(), membership, log, this, this);
     log.replay(
         entry -> {
@@ -499,6 +500,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
               .compose(nodeOf(to), Service.RAFT, ENVELOPE_BYTES + RaftCodec.encodedBytes(message));
       RaftCodec.encode(
           message, out.putLong(partitionId).putInt((int) raft.self()).putInt((int) to));
+      if (message instanceof Message.AppendEntries append && append.probe()) {
+        ForgottenProducers.tell(links, this, to);
+      }
     }
   }
 
@@ -533,6 +537,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     ByteBuffer in = install.state().duplicate();
     var base = new StoredLog.Base(install.baseIndex(), install.baseTerm(), in.getLong());
     state = PartitionState.decode(install.stateIndex(), in);
+    state.resumeAt(log.serviceMillis(), false);
     log.reset(base, in.hasRemaining() ? in.getLong() : base.offset(), snapshot());
     log.allow(state.cleanup());
     listener.onEntriesLost(0);
@@ -557,6 +562,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public void committed(long index) {
     CleanupOffsets before = state.cleanup();
+    state.setTime(log.serviceMillis());
     state.commit(index);
     if (state.cleanup().exceeds(before)) {
       log.allow(state.cleanup());

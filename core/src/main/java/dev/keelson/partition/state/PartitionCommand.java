@@ -1,5 +1,6 @@
 package dev.keelson.partition.state;
 
+import dev.keelson.partition.Sender;
 import java.nio.ByteBuffer;
 
 /** A change to a partition's state that adds no messages: the payload of a command entry. */
@@ -18,6 +19,12 @@ public sealed interface PartitionCommand {
   /** Forgets all of the partition's producers but the {@code kept} most recent. */
   record ForgetProducers(int kept) implements PartitionCommand {}
 
+  /**
+   * The producers that are new from here on are those of {@link Sender#user}. From the first such
+   * entry on, producers are forgotten only by command, and one may begin at any sequence number.
+   */
+  record ProducersOf(int user) implements PartitionCommand {}
+
   default ByteBuffer encode() {
     var out = ByteBuffer.allocate(ENCODED_BYTES);
     return switch (this) {
@@ -25,6 +32,7 @@ public sealed interface PartitionCommand {
       case ForgetProducers(int kept) -> out.put((byte) 1).putLong(kept).flip();
       case Compact(long offset) -> out.put((byte) 2).putLong(offset).flip();
       case Purge(long offset) -> out.put((byte) 3).putLong(offset).flip();
+      case ProducersOf(int user) -> out.put((byte) 4).putLong(user).flip();
     };
   }
 
@@ -39,6 +47,7 @@ public sealed interface PartitionCommand {
       case 1 -> new ForgetProducers(Math.clamp(argument, 0, Integer.MAX_VALUE));
       case 2 -> new Compact(argument);
       case 3 -> new Purge(argument);
+      case 4 -> new ProducersOf(Math.clamp(argument, 0, Sender.MAX_USER));
       default -> throw new IllegalArgumentException("a command is of an unknown kind");
     };
   }

@@ -13,8 +13,8 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * new leader can check a retry against entries that have not committed yet.
  */
 public final class PartitionState {
-  private static final long OLDEST_RECOGNIZED = 1 << 30;
-
   /**
    * Stands where an encoded state has its start offset, and says that the offsets of compaction
    * come first. They are left out while they are 0, so that feature level 1 can read the state.
@@ -59,24 +57,14 @@ public final class PartitionState {
 
   private record Forgot(long index, int kept) implements Summary {}
 
-  /** The sequence number is as on the wire, where it wraps, until the batch is {@link #widened}. */
-  private record Published(
-      long index, long offset, int records, int bytes, long key, short epoch, long sequence)
-      implements Summary {
-    long nextSequence() {
-      return sequence + records;
-    }
+  private record Declared(long index, int user) implements Summary {}
 
-    /**
-     * Gives the batch its 64-bit sequence number. {@code next} is the producer's next sequence
-     * number before this batch.
-     */
-    Published widened(long next) {
-      return next == sequence || next < 0 || (next & SEQUENCE_MASK) != sequence
-          ? this
-          : new Published(index, offset, records, bytes, key, epoch, next);
-    }
-  }
+  private record Published(
+      long index, long offset, int records, int bytes, long key, short epoch, int sequence)
+      implements Summary {}
+
+  /** Where a producer stands after its newest uncommitted batch, which is at {@code index}. */
+  private record Ahead(long index, Producer producer, boolean isNew) {}
 
   private final LeaderEpochs epochs = new LeaderEpochs();
   private final ProducerStates producers = new ProducerStates();
@@ -89,7 +77,8 @@ public final class PartitionState {
   private final ArrayDeque<Summary> indexed = new ArrayDeque<>(0);
 
   private final ArrayDeque<Summary> unindexed = new ArrayDeque<>(1);
-  private @Nullable Long2ObjectHashMap<Published> newestByProducer;
+  private @Nullable Map<Long, Ahead> newestByProducer;
+  private int newProducers;
   private long appliedIndex;
   private CleanupOffsets cleanup = CleanupOffsets.NONE;
   private long endOffset;
@@ -133,8 +122,79 @@ public final class PartitionState {
     return uncommittedBytes;
   }
 
+  /** How many producers a partition may have: see {@link PartitionCommand.ProducersOf}. */
+  public static int maxProducers(boolean isDeclared) {
+    return isDeclared ? ProducerStates.MAX_PRODUCERS : ProducerStates.MAX_UNDECLARED;
+  }
+
+  /** On a leader this includes those whose first batches have yet to commit. */
   public int producerCount() {
-    return producers.count();
+    return producers.count() + newProducers;
+  }
+
+  /** The memory that they take, counted in idle producers. */
+  public int producerWeight() {
+    return producers.weight() + newProducers;
+  }
+
+  /** Those that have yet to commit are taken for this user's. */
+  public int producersOf(int user) {
+    return producers.countOf(user) + newProducers;
+  }
+
+  /** See {@link ProducerStates#forEachUser}. */
+  public int forEachProducersUser(IntConsumer visitor) {
+    return producers.forEachUser(visitor);
+  }
+
+  /** Whether the log must say whose even the next producer of nobody is. */
+  public boolean mustDeclareProducers() {
+    return producers.isOfNamedUsers() || producerCount() >= ProducerStates.REMEMBERED;
+  }
+
+  /** See {@link ProducerStates#forgottenBelow}. */
+  public long producersForgottenBelow() {
+    return producers.forgottenBelow();
+  }
+
+  /** Forgets now what entries that have committed elsewhere will forget. */
+  public void forgetBelow(long offset) {
+    producers.forgetBelow(offset);
+  }
+
+  /** Producers age by the store's clock. */
+  public void setTime(long serviceMillis) {
+    producers.setTime(serviceMillis);
+  }
+
+  /** See {@link ProducerStates#resumeAt}. */
+  public void resumeAt(long serviceMillis, boolean isOwn) {
+    producers.resumeAt(serviceMillis, isOwn);
+  }
+
+  /** Lets snapshots have the producers' ages, which takes feature level 3. */
+  public void encodeAges() {
+    producers.encodeAges();
+  }
+
+  /** See {@link ProducerStates#dropEarlierBatches}. */
+  public void dropEarlierBatches(int idleSeconds) {
+    producers.dropEarlierBatches(idleSeconds);
+  }
+
+  public boolean mayHaveIdleProducers(long idleMillis) {
+    return producers.mayHaveIdle(idleMillis);
+  }
+
+  /** The next entry that would forget those who have been idle for so long, or null if none has. */
+  public @Nullable PartitionCommand forgetIdle(long idleMillis) {
+    indexUncommitted();
+    long below = producers.idleBelow(idleMillis);
+    int kept = producers.countFrom(below);
+    for (long key : newestByProducer().keySet()) {
+      kept += producers.hasWrittenFrom(key, below) ? 0 : 1;
+    }
+    return kept < producerCount() ? new PartitionCommand.ForgetProducers(kept) : null;
   }
 
   /** See {@link ProducerStates#lastOffsets}. */
@@ -172,6 +232,7 @@ public final class PartitionState {
       case PartitionCommand.Purge(long offset) ->
           new Allowed(index, new CleanupOffsets(0, 0, Math.min(offset, logEndOffset)));
       case PartitionCommand.ForgetProducers(int kept) -> new Forgot(index, kept);
+      case PartitionCommand.ProducersOf(int user) -> new Declared(index, user);
     };
   }
 
@@ -184,7 +245,7 @@ public final class PartitionState {
         payload.remaining(),
         Payload.producerKey(payload),
         Payload.producerEpoch(payload),
-        Payload.sequence(payload));
+        Payload.sequence(payload) & SEQUENCE_MASK);
   }
 
   private void add(Summary summary) {
@@ -196,7 +257,7 @@ public final class PartitionState {
       }
       case EpochStarted opened -> logEpoch = opened.epoch;
       case Forgot forgot -> forgettingIndex = forgot.index;
-      case Allowed _ -> {}
+      case Allowed _, Declared _ -> {}
     }
   }
 
@@ -209,6 +270,7 @@ public final class PartitionState {
     indexed.clear();
     unindexed.clear();
     newestByProducer = null;
+    newProducers = 0;
     logEndOffset = endOffset;
     uncommittedBytes = 0;
     forgettingIndex = 0;
@@ -267,6 +329,7 @@ public final class PartitionState {
         case Published batch -> apply(batch);
         case EpochStarted opened -> epochs.add(opened.epoch);
         case Forgot forgot -> producers.keepNewest(forgot.kept);
+        case Declared declared -> producers.declare(declared.user);
         case Allowed allowed -> cleanup = cleanup.max(allowed.offsets);
       }
     }
@@ -276,18 +339,31 @@ public final class PartitionState {
     endOffset += batch.records;
     uncommittedBytes -= batch.bytes;
     if (batch.key != Partitions.NO_PRODUCER) {
-      int sequence = (int) (batch.sequence & SEQUENCE_MASK);
-      producers.record(batch.key, batch.epoch, sequence, batch.records, batch.offset);
-      Published newest = newestUncommitted(batch.key);
+      producers.record(batch.key, batch.epoch, batch.sequence, batch.records, batch.offset);
+      Ahead newest = newestUncommitted(batch.key);
       if (newest != null && newest.index == batch.index) {
         newestByProducer().remove(batch.key);
+      } else if (newest != null && newest.isNew) {
+        newestByProducer().put(batch.key, new Ahead(newest.index, newest.producer, false));
       }
+      newProducers -= newest != null && newest.isNew ? 1 : 0;
     }
+  }
+
+  /** Whether the batch has a producer, and neither the state nor the log has another of its. */
+  public boolean isOfNewProducer(ByteBuffer payload) {
+    long key = Payload.producerKey(payload);
+    if (key == Partitions.NO_PRODUCER) {
+      return false;
+    }
+    indexUncommitted();
+    return inLog(key) == null;
   }
 
   /**
    * A producer, and each of its epochs, must start at 0 and leave no gap. That is what makes every
-   * lower sequence number a known duplicate, however old.
+   * lower sequence number a known duplicate, however old. If a leader lets a producer begin
+   * elsewhere, the numbers before its beginning count as ahead.
    */
   public SequenceCheck checkSequence(ByteBuffer payload) {
     long key = Payload.producerKey(payload);
@@ -296,79 +372,75 @@ public final class PartitionState {
     }
     indexUncommitted();
     short epoch = Payload.producerEpoch(payload);
-    long next = nextSequence(key, epoch);
-    if (next < 0) {
+    int sequence = Payload.sequence(payload) & SEQUENCE_MASK;
+    Producer producer = inLog(key);
+    if (producer == null || epoch > producer.epoch()) {
+      return sequence == 0 ? SequenceCheck.NEXT : new SequenceCheck.Early(0);
+    } else if (epoch < producer.epoch()) {
       return new SequenceCheck.Fenced();
     }
-    int expected = (int) (next & SEQUENCE_MASK);
-    int behind = (expected - Payload.sequence(payload)) & SEQUENCE_MASK;
+    int behind = producer.behind(sequence);
     if (behind == 0) {
       return SequenceCheck.NEXT;
-    } else if (behind > Math.min(next, OLDEST_RECOGNIZED)) {
-      return new SequenceCheck.Early(expected);
+    } else if (behind > producer.known()) {
+      return new SequenceCheck.Early(producer.next());
     } else if (behind < Payload.records(payload)) {
-      return new SequenceCheck.Overlap(expected);
+      return new SequenceCheck.Overlap(producer.next());
     }
-    return repeat(key, epoch, next - behind, Payload.records(payload));
+    return repeat(key, epoch, sequence, Payload.records(payload));
   }
 
   private void indexUncommitted() {
     while (!unindexed.isEmpty()) {
       Summary summary = unindexed.removeFirst();
       if (summary instanceof Published batch && batch.key != Partitions.NO_PRODUCER) {
-        Published widened = batch.widened(nextSequence(batch.key, batch.epoch));
-        newestByProducer().put(batch.key, widened);
-        summary = widened;
+        Ahead newest = newestUncommitted(batch.key);
+        Producer before = newest == null ? producers.get(batch.key) : newest.producer;
+        Producer after = Producer.after(before, batch.epoch, batch.sequence, batch.records);
+        boolean isNew = newest == null ? before == null : newest.isNew;
+        newestByProducer().put(batch.key, new Ahead(batch.index, after, isNew));
+        newProducers += before == null ? 1 : 0;
       }
       indexed.addLast(summary);
     }
   }
 
-  private @Nullable Published newestUncommitted(long key) {
+  private @Nullable Ahead newestUncommitted(long key) {
     return newestByProducer == null ? null : newestByProducer.get(key);
   }
 
-  private Long2ObjectHashMap<Published> newestByProducer() {
+  private Map<Long, Ahead> newestByProducer() {
     if (newestByProducer == null) {
-      newestByProducer = new Long2ObjectHashMap<>();
+      newestByProducer = new HashMap<>(2);
     }
     return newestByProducer;
   }
 
-  /** The producer's next sequence number in that epoch, or -1 if it has gone on to a later one. */
-  private long nextSequence(long key, short epoch) {
-    Published newest = newestUncommitted(key);
-    if (newest != null) {
-      return epoch == newest.epoch ? newest.nextSequence() : epoch > newest.epoch ? 0 : -1;
-    }
-    Producer known = producers.get(key);
-    return known == null || epoch > known.epoch
-        ? 0
-        : epoch == known.epoch ? known.nextSequence : -1;
+  /** Where the producer stands at the end of the log. */
+  private @Nullable Producer inLog(long key) {
+    Ahead newest = newestUncommitted(key);
+    return newest == null ? producers.get(key) : newest.producer;
   }
 
-  private SequenceCheck repeat(long key, short epoch, long sequence, int records) {
-    Producer known = producers.get(key);
-    boolean begunSaved = known != null && known.epoch == epoch && sequence < known.nextSequence;
-    long offset = known != null && begunSaved ? known.offsetOf(sequence) : -1;
-    if (known != null && begunSaved && sequence + records <= known.nextSequence) {
-      return new SequenceCheck.Repeat(offset, true);
+  private SequenceCheck repeat(long key, short epoch, int sequence, int records) {
+    Producer saved = producers.get(key);
+    int behind = saved == null || saved.epoch() != epoch ? 0 : saved.behind(sequence);
+    if (saved != null && behind > 0 && behind <= saved.known()) {
+      return new SequenceCheck.Repeat(producers.offsetOf(key, sequence), behind >= records);
     }
-    Published first = uncommittedHolding(key, epoch, sequence);
-    return new SequenceCheck.Repeat(
-        first == null ? offset : first.offset + sequence - first.sequence, false);
+    return new SequenceCheck.Repeat(uncommittedOffsetOf(key, epoch, sequence), false);
   }
 
-  private @Nullable Published uncommittedHolding(long key, short epoch, long sequence) {
+  private long uncommittedOffsetOf(long key, short epoch, int sequence) {
     for (Summary summary : indexed.reversed()) {
-      if (summary instanceof Published batch
-          && batch.key == key
-          && batch.epoch == epoch
-          && batch.sequence <= sequence) {
-        return batch;
+      if (summary instanceof Published batch && batch.key == key && batch.epoch == epoch) {
+        int within = (sequence - batch.sequence) & SEQUENCE_MASK;
+        if (within < batch.records) {
+          return batch.offset + within;
+        }
       }
     }
-    return null;
+    return -1;
   }
 
   public int encodedBytes() {

@@ -1,99 +1,224 @@
 package dev.keelson.partition.state;
 
+import dev.keelson.partition.Sender;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition remembers of each producer, as of its committed entries. It travels in
  * snapshots, so it outlives failover, restart and retention.
+ *
+ * <p>Most producers are idle, so each is one row of a flat array. Clients choose the keys, so rows
+ * are found by binary search, which no choice of keys can slow. A producer's age, and the offsets
+ * of its batches before the last, are this replica's own affair. All else follows from the log.
  */
 final class ProducerStates {
-  /**
-   * A producer may be forgotten once this many others have written to the partition since it last
-   * did, or sooner if a node is short of memory: see {@link ProducerEviction}.
-   */
+  /** Until its first {@link PartitionCommand.ProducersOf}, a log keeps only about this many. */
   static final int REMEMBERED = 50_000;
+
+  /** More than this many make such a log forget all but {@link #REMEMBERED}. */
+  static final int MAX_UNDECLARED = REMEMBERED + REMEMBERED / 16;
+
+  /** The rows of this many fit in {@link #MAX_ENCODED_BYTES}. */
+  static final int MAX_PRODUCERS = 200_000;
 
   static final int SEQUENCE_MASK = Integer.MAX_VALUE;
 
-  private static final int FORGOTTEN_AT_ONCE = REMEMBERED / 16;
+  /** How far behind the next sequence number a retry can be told from a number that is ahead. */
+  static final int OLDEST_RECOGNIZED = 1 << 30;
+
+  /** A snapshot travels whole, so it is kept to the size of the largest batch. */
+  private static final int MAX_ENCODED_BYTES = 8 << 20;
 
   /**
    * A client has five batches in flight, and a few more while it changes from one node to another.
    */
   private static final int BATCHES_REMEMBERED = 8;
 
+  /** Stands where feature levels 1 and 2 have the number of producers. */
+  private static final int ROWS_FOLLOW = -1;
+
+  private static final int UNDECLARED = -1;
+
+  // The columns of a row. The last batch's records and offset are side by side, as in `earlier`.
+  private static final int KEY = 0;
+  private static final int NEXT = 2;
+  private static final int KNOWN = 3;
+  private static final int EPOCH_AND_USER = 4;
+  private static final int SECONDS = 5;
+  private static final int RECORDS = 6;
+  private static final int OFFSET = 7;
+  private static final int ROW_INTS = 9;
+  private static final int BATCH_INTS = 3;
+
+  private static final int[] NONE = {};
+
   /**
-   * One producer. Its sequence numbers are counted in 64 bits here; on the wire they wrap at 2^31.
+   * Where a producer stands.
+   *
+   * @param next its next sequence number, which wraps at 2^31
+   * @param known how many of the numbers just before that are saved, up to {@link
+   *     #OLDEST_RECOGNIZED}
    */
-  static final class Producer {
-    short epoch;
-    long nextSequence;
-
-    /** The first sequence number and the offset of each recent batch, the newest first. */
-    private long[] batches = new long[0];
-
-    /** The offset of a sequence number below the next, or -1 if it is no longer known. */
-    long offsetOf(long sequence) {
-      for (int i = 0; i < batches.length; i += 2) {
-        if (sequence >= batches[i]) {
-          return batches[i + 1] + sequence - batches[i];
-        }
-      }
-      return -1;
+  record Producer(short epoch, int next, int known) {
+    /** Where it stands after a batch. A batch that does not follow on is a new beginning. */
+    static Producer after(@Nullable Producer before, short epoch, int sequence, int records) {
+      long known = before != null && before.isAt(epoch, sequence) ? before.known : 0;
+      return new Producer(
+          epoch,
+          (sequence + records) & SEQUENCE_MASK,
+          (int) Math.min(known + records, OLDEST_RECOGNIZED));
     }
 
-    private long lastOffset() {
-      return batches[1];
+    boolean isAt(short someEpoch, int sequence) {
+      return epoch == someEpoch && next == sequence;
     }
 
-    private void add(long sequence, long offset) {
-      if (batches.length < 2 * BATCHES_REMEMBERED) {
-        batches = Arrays.copyOf(batches, batches.length + 2);
-      }
-      System.arraycopy(batches, 0, batches, 2, batches.length - 2);
-      batches[0] = sequence;
-      batches[1] = offset;
+    /** How far the sequence number is behind the next. */
+    int behind(int sequence) {
+      return (next - sequence) & SEQUENCE_MASK;
     }
   }
 
   record BatchStart(short epoch, int sequence) {}
 
-  /** Null until there is a producer: an empty map is a tenth of what an idle replica takes up. */
-  private @Nullable Long2ObjectHashMap<Producer> byKey;
+  private int count;
+  private int[] rows = NONE;
+
+  /** The numbers of the rows, in the order of their keys. */
+  private int[] byKey = NONE;
+
+  /** For each row, the records and the offset of each batch before the last, the newest first. */
+  private int @Nullable [] @Nullable [] earlier;
+
+  private int rowsWithEarlier;
+  private int earlierInts;
+
+  /** Whose the new producers are: see {@link PartitionCommand.ProducersOf}. */
+  private int user = UNDECLARED;
+
+  /** Null until a leader asks, which it does only when the partition is nearly full. */
+  private @Nullable Int2IntHashMap countByUser;
+
+  private long forgottenBelow;
+  private boolean encodesAges;
+  private int nowSeconds;
+
+  /** No producer last wrote before this. */
+  private int oldestSeconds = Integer.MIN_VALUE;
+
+  int count() {
+    return count;
+  }
+
+  /** The memory that it takes, counted in idle producers. */
+  int weight() {
+    return count + 2 * rowsWithEarlier;
+  }
+
+  /** The log forgets every producer whose last batch is below this offset. */
+  long forgottenBelow() {
+    return forgottenBelow;
+  }
+
+  void setTime(long serviceMillis) {
+    nowSeconds = (int) (serviceMillis / 1000);
+  }
+
+  void declare(int newUser) {
+    user = newUser;
+    encodesAges = true;
+  }
+
+  boolean isOfNamedUsers() {
+    return user > 0;
+  }
+
+  void encodeAges() {
+    encodesAges = true;
+  }
 
   @Nullable Producer get(long key) {
-    return byKey == null ? null : byKey.get(key);
+    int place = placeOf(key);
+    return place < 0 ? null : producerAt(byKey[place]);
   }
 
-  private void put(long key, Producer producer) {
-    if (byKey == null) {
-      byKey = new Long2ObjectHashMap<>();
+  private Producer producerAt(int row) {
+    return new Producer((short) cell(row, EPOCH_AND_USER), cell(row, NEXT), cell(row, KNOWN));
+  }
+
+  /** The offset of a known producer's saved message, or -1 if that is no longer known. */
+  long offsetOf(long key, int sequence) {
+    int row = byKey[placeOf(key)];
+    long behind = producerAt(row).behind(sequence) - (long) cell(row, RECORDS);
+    if (behind <= 0) {
+      return lastOffset(row) - behind;
     }
-    byKey.put(key, producer);
+    int[] batches = earlierOf(row);
+    for (int i = 0; i < batches.length; i += BATCH_INTS) {
+      behind -= batches[i];
+      if (behind <= 0) {
+        return longAt(batches, i + 1) - behind;
+      }
+    }
+    return -1;
   }
 
-  /** For a known producer this stores no reference, which would be work for the collector. */
   void record(long key, short epoch, int sequence, int records, long offset) {
-    Producer producer = get(key);
-    if (producer == null
-        || producer.epoch != epoch
-        || (producer.nextSequence & SEQUENCE_MASK) != sequence) {
-      producer = new Producer();
-      producer.epoch = epoch;
-      producer.nextSequence = sequence;
-      put(key, producer);
+    int place = placeOf(key);
+    int row = place < 0 ? addRow(key, -place - 1) : byKey[place];
+    Producer before = place < 0 ? null : producerAt(row);
+    if (before != null && before.isAt(epoch, sequence)) {
+      keepLastBatch(row);
+    } else {
+      setEarlier(row, NONE);
+      // Only a log that has been declared lets a producer begin at any number but 0.
+      before = user == UNDECLARED ? new Producer(epoch, sequence, sequence) : null;
     }
-    producer.add(producer.nextSequence, offset);
-    producer.nextSequence += records;
-    if (count() > REMEMBERED + FORGOTTEN_AT_ONCE) {
+    set(row, Producer.after(before, epoch, sequence, records), records, offset);
+    rows[row * ROW_INTS + SECONDS] = nowSeconds;
+    if (user == UNDECLARED && count > MAX_UNDECLARED) {
       keepNewest(REMEMBERED);
+    } else if (earlierInts > 0 && rowBytes() > MAX_ENCODED_BYTES) {
+      dropEarlierBatches(-1);
+    }
+  }
+
+  private void set(int row, Producer producer, int records, long offset) {
+    int at = row * ROW_INTS;
+    rows[at + NEXT] = producer.next;
+    rows[at + KNOWN] = producer.known;
+    rows[at + EPOCH_AND_USER] = userAt(row) << 16 | Short.toUnsignedInt(producer.epoch);
+    rows[at + RECORDS] = records;
+    putLong(rows, at + OFFSET, offset);
+  }
+
+  /** For a busy producer this stores no reference, which would be work for the collector. */
+  private void keepLastBatch(int row) {
+    int[] batches = earlierOf(row);
+    if (batches.length < (BATCHES_REMEMBERED - 1) * BATCH_INTS) {
+      batches = Arrays.copyOf(batches, batches.length + BATCH_INTS);
+      setEarlier(row, batches);
+    }
+    System.arraycopy(batches, 0, batches, BATCH_INTS, batches.length - BATCH_INTS);
+    System.arraycopy(rows, row * ROW_INTS + RECORDS, batches, 0, BATCH_INTS);
+  }
+
+  /** Keeps only the last offset of those who last wrote over {@code idleSeconds} ago. */
+  void dropEarlierBatches(int idleSeconds) {
+    for (int row = 0; row < count && rowsWithEarlier > 0; row++) {
+      if (idleSeconds < 0 || (long) nowSeconds - cell(row, SECONDS) > idleSeconds) {
+        setEarlier(row, NONE);
+      }
     }
   }
 
@@ -103,44 +228,98 @@ final class ProducerStates {
    * not known.
    */
   void rewind(long offset, Map<Long, BatchStart> firstTakenBack) {
-    Long2ObjectHashMap<Producer> all = byKey == null ? new Long2ObjectHashMap<>() : byKey;
-    byKey = null;
-    all.forEachLong(
-        (key, producer) -> {
-          while (producer.batches.length > 0 && producer.lastOffset() >= offset) {
-            producer.nextSequence = producer.batches[0];
-            producer.batches = Arrays.copyOfRange(producer.batches, 2, producer.batches.length);
-          }
-          BatchStart first = firstTakenBack.get(key);
-          if (producer.batches.length == 0 && first != null && first.sequence > 0) {
-            producer.epoch = first.epoch;
-            producer.nextSequence = first.sequence;
-            producer.add(first.sequence, offset - 1); // An empty batch, which only gives an age.
-          }
-          if (producer.batches.length > 0) {
-            put(key, producer);
-          }
-        });
+    retain(row -> rewind(row, offset, firstTakenBack.get(keyAt(row))));
+    forgottenBelow = Math.min(forgottenBelow, offset);
   }
 
-  int count() {
-    return byKey == null ? 0 : byKey.size();
+  private boolean rewind(int row, long offset, @Nullable BatchStart first) {
+    while (lastOffset(row) >= offset) {
+      Producer now = producerAt(row);
+      int[] batches = earlierOf(row);
+      if (batches.length > 0) {
+        int records = cell(row, RECORDS);
+        int next = (now.next - records) & SEQUENCE_MASK;
+        var before = new Producer(now.epoch, next, Math.max(0, now.known - records));
+        set(row, before, batches[0], longAt(batches, 1));
+        setEarlier(row, Arrays.copyOfRange(batches, BATCH_INTS, batches.length));
+      } else if (first == null) {
+        return false;
+      } else {
+        int known =
+            first.epoch == now.epoch
+                ? now.known - now.behind(first.sequence)
+                : Math.min(first.sequence, OLDEST_RECOGNIZED);
+        // An empty batch, which only gives the producer its place in the order of last writes.
+        set(row, new Producer(first.epoch, first.sequence, known), 0, offset - 1);
+        return known > 0;
+      }
+    }
+    return true;
   }
 
   /** Offsets order the producers' last writes, and in the same way on every replica. */
   void keepNewest(int kept) {
-    if (byKey != null && count() > Math.max(0, kept)) {
-      long[] offsets = byKey.values().stream().mapToLong(Producer::lastOffset).sorted().toArray();
-      long newestForgotten = offsets[offsets.length - 1 - Math.max(0, kept)];
-      var all = byKey;
-      byKey = null;
-      all.forEachLong(
-          (key, producer) -> {
-            if (producer.lastOffset() > newestForgotten) {
-              put(key, producer);
-            }
-          });
+    if (count > kept) {
+      long[] offsets = IntStream.range(0, count).mapToLong(this::lastOffset).sorted().toArray();
+      forgetBelow(offsets[count - 1 - kept] + 1);
     }
+  }
+
+  void forgetBelow(long offset) {
+    forgottenBelow = Math.max(forgottenBelow, offset);
+    if (countFrom(offset) < count) {
+      retain(row -> lastOffset(row) >= offset);
+    }
+  }
+
+  /** False until the oldest is well over that age, so that many are forgotten at once. */
+  boolean mayHaveIdle(long idleMillis) {
+    long idleSeconds = Math.ceilDiv(idleMillis, 1000);
+    return oldestSeconds < nowSeconds - idleSeconds - idleSeconds / 24;
+  }
+
+  /** The offset below which every producer's last batch is over {@code idleMillis} old. */
+  long idleBelow(long idleMillis) {
+    long idleSeconds = Math.ceilDiv(idleMillis, 1000);
+    long below = Long.MAX_VALUE;
+    oldestSeconds = nowSeconds;
+    for (int row = 0; row < count; row++) {
+      oldestSeconds = Math.min(oldestSeconds, cell(row, SECONDS));
+      if (cell(row, SECONDS) >= nowSeconds - idleSeconds) {
+        below = Math.min(below, lastOffset(row));
+      }
+    }
+    return mayHaveIdle(idleMillis) ? below : 0;
+  }
+
+  int countFrom(long offset) {
+    return (int) IntStream.range(0, count).filter(row -> lastOffset(row) >= offset).count();
+  }
+
+  boolean hasWrittenFrom(long key, long offset) {
+    int place = placeOf(key);
+    return place >= 0 && lastOffset(byKey[place]) >= offset;
+  }
+
+  /** Gives the user of each producer, unless it is nobody's. Returns how many it gave. */
+  int forEachUser(IntConsumer visitor) {
+    int named = 0;
+    for (int row = 0; row < count && user != UNDECLARED; row++) {
+      if (userAt(row) != 0) {
+        visitor.accept(userAt(row));
+        named++;
+      }
+    }
+    return named;
+  }
+
+  int countOf(int someUser) {
+    if (countByUser == null) {
+      var counts = new Int2IntHashMap(0);
+      forEachUser(each -> counts.put(each, counts.get(each) + 1));
+      countByUser = counts;
+    }
+    return countByUser.get(someUser);
   }
 
   /**
@@ -148,51 +327,239 @@ final class ProducerStates {
    */
   List<Long> lastOffsets(int most) {
     var latest = new PriorityQueue<Long>();
-    if (byKey != null) {
-      for (Producer producer : byKey.values()) {
-        if (latest.size() < most || producer.lastOffset() > latest.element()) {
-          latest.add(producer.lastOffset());
-        }
-        if (latest.size() > most) {
-          latest.remove();
-        }
+    for (int row = 0; row < count; row++) {
+      if (latest.size() < most || lastOffset(row) > latest.element()) {
+        latest.add(lastOffset(row));
+      }
+      if (latest.size() > most) {
+        latest.remove();
       }
     }
     return latest.stream().sorted(Comparator.reverseOrder()).toList();
   }
 
+  /** The key's place in {@link #byKey}, or -1 minus the place where it would go. */
+  private int placeOf(long key) {
+    int low = 0;
+    int high = count - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      long found = keyAt(byKey[middle]);
+      if (found == key) {
+        return middle;
+      } else if (found < key) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -low - 1;
+  }
+
+  private int addRow(long key, int place) {
+    if (count == byKey.length) {
+      resize(count + count / 4 + 1);
+    }
+    System.arraycopy(byKey, place, byKey, place + 1, count - place);
+    byKey[place] = count;
+    putLong(rows, count * ROW_INTS + KEY, key);
+    rows[count * ROW_INTS + EPOCH_AND_USER] = Math.max(user, 0) << 16;
+    if (countByUser != null && user > 0) {
+      countByUser.put(user, countByUser.get(user) + 1);
+    }
+    return count++;
+  }
+
+  private void resize(int capacity) {
+    rows = Arrays.copyOf(rows, capacity * ROW_INTS);
+    byKey = Arrays.copyOf(byKey, capacity);
+    earlier = earlier == null ? null : Arrays.copyOf(earlier, capacity);
+  }
+
+  /** Keeps the rows that pass, and gives back the memory of the others. */
+  private void retain(IntPredicate keep) {
+    int[] moved = new int[count];
+    int kept = 0;
+    for (int row = 0; row < count; row++) {
+      moved[row] = keep.test(row) ? kept++ : -1;
+      int[] batches = earlierOf(row);
+      setEarlier(row, NONE);
+      if (moved[row] >= 0) {
+        System.arraycopy(rows, row * ROW_INTS, rows, moved[row] * ROW_INTS, ROW_INTS);
+        setEarlier(moved[row], batches);
+      }
+    }
+    int place = 0;
+    for (int i = 0; i < count; i++) {
+      if (moved[byKey[i]] >= 0) {
+        byKey[place++] = moved[byKey[i]];
+      }
+    }
+    count = kept;
+    countByUser = null;
+    resize(kept);
+  }
+
+  private int[] earlierOf(int row) {
+    int[] batches = earlier == null ? null : earlier[row];
+    return batches == null ? NONE : batches;
+  }
+
+  private void setEarlier(int row, int[] batches) {
+    int before = earlierOf(row).length;
+    if (before + batches.length > 0) {
+      if (earlier == null) {
+        earlier = new int[byKey.length][];
+      }
+      earlier[row] = batches;
+      rowsWithEarlier += Integer.signum(batches.length) - Integer.signum(before);
+      earlierInts += batches.length - before;
+    }
+  }
+
+  private int cell(int row, int column) {
+    return rows[row * ROW_INTS + column];
+  }
+
+  private int userAt(int row) {
+    return cell(row, EPOCH_AND_USER) >>> 16;
+  }
+
+  private long keyAt(int row) {
+    return longAt(rows, row * ROW_INTS + KEY);
+  }
+
+  private long lastOffset(int row) {
+    return longAt(rows, row * ROW_INTS + OFFSET);
+  }
+
+  private static long longAt(int[] ints, int at) {
+    return (long) ints[at] << 32 | Integer.toUnsignedLong(ints[at + 1]);
+  }
+
+  private static void putLong(int[] ints, int at, long value) {
+    ints[at] = (int) (value >> 32);
+    ints[at + 1] = (int) value;
+  }
+
+  private boolean encodesRows() {
+    return user != UNDECLARED || (encodesAges && count > 0);
+  }
+
+  private int rowBytes() {
+    return 24 + count * (4 * ROW_INTS + 1) + 4 * earlierInts;
+  }
+
   int encodedBytes() {
-    return byKey == null
-        ? 4
-        : 4 + byKey.values().stream().mapToInt(p -> 19 + 8 * p.batches.length).sum();
+    return encodesRows() ? rowBytes() : 4 + 35 * count + 16 * (earlierInts / BATCH_INTS);
   }
 
   void encode(ByteBuffer out) {
-    out.putInt(count());
-    if (byKey == null) {
+    if (!encodesRows()) {
+      encodeAtLevel1(out);
       return;
     }
-    byKey.forEachLong(
-        (key, producer) -> {
-          out.putLong(key).putShort(producer.epoch).putLong(producer.nextSequence);
-          out.put((byte) (producer.batches.length / 2));
-          for (long value : producer.batches) {
-            out.putLong(value);
-          }
-        });
+    out.putInt(ROWS_FOLLOW).putInt(user).putLong(forgottenBelow).putInt(nowSeconds).putInt(count);
+    for (int place = 0; place < count; place++) {
+      for (int column = 0; column < ROW_INTS; column++) {
+        out.putInt(cell(byKey[place], column));
+      }
+      int[] batches = earlierOf(byKey[place]);
+      out.put((byte) (batches.length / BATCH_INTS));
+      for (int value : batches) {
+        out.putInt(value);
+      }
+    }
+  }
+
+  /** That format counts sequence numbers in 64 bits, and has each batch's first. */
+  private void encodeAtLevel1(ByteBuffer out) {
+    out.putInt(count);
+    for (int place = 0; place < count; place++) {
+      int row = byKey[place];
+      Producer producer = producerAt(row);
+      int[] batches = earlierOf(row);
+      long sequence = producer.next + (producer.known > producer.next ? 1L << 31 : 0);
+      out.putLong(keyAt(row)).putShort(producer.epoch).putLong(sequence);
+      out.put((byte) (1 + batches.length / BATCH_INTS));
+      sequence -= cell(row, RECORDS);
+      out.putLong(sequence).putLong(lastOffset(row));
+      for (int i = 0; i < batches.length; i += BATCH_INTS) {
+        sequence -= batches[i];
+        out.putLong(sequence).putLong(longAt(batches, i + 1));
+      }
+    }
   }
 
   void decode(ByteBuffer in) {
-    for (int count = in.getInt(); count > 0; count--) {
-      var producer = new Producer();
-      put(in.getLong(), producer);
-      producer.epoch = in.getShort();
-      producer.nextSequence = in.getLong();
-      producer.batches = new long[2 * in.get()];
-      if (producer.batches.length == 0) {
-        throw new IllegalArgumentException("a producer has no batch");
+    int first = in.getInt();
+    if (first != ROWS_FOLLOW) {
+      decodeFromLevel1(first, in);
+      return;
+    }
+    encodesAges = true;
+    user = Math.clamp(in.getInt(), UNDECLARED, Sender.MAX_USER);
+    forgottenBelow = in.getLong();
+    nowSeconds = in.getInt();
+    int total = in.getInt();
+    require(total >= 0 && total <= in.remaining() / (4 * ROW_INTS), "too many producers");
+    resize(total);
+    for (; count < total; count++) {
+      byKey[count] = count;
+      for (int column = 0; column < ROW_INTS; column++) {
+        rows[count * ROW_INTS + column] = in.getInt();
       }
-      Arrays.setAll(producer.batches, _ -> in.getLong());
+      require(count == 0 || keyAt(count - 1) < keyAt(count), "producers are out of order");
+      int batchCount = in.get();
+      require(batchCount >= 0 && batchCount < BATCHES_REMEMBERED, "too many batches");
+      int[] batches = batchCount == 0 ? NONE : new int[batchCount * BATCH_INTS];
+      Arrays.setAll(batches, _ -> in.getInt());
+      setEarlier(count, batches);
+    }
+  }
+
+  private void decodeFromLevel1(int total, ByteBuffer in) {
+    for (int i = 0; i < total; i++) {
+      long key = in.getLong();
+      int place = placeOf(key);
+      require(place < 0, "a producer comes twice");
+      int row = addRow(key, -place - 1);
+      short epoch = in.getShort();
+      long next = in.getLong();
+      int batchCount = in.get();
+      require(batchCount > 0, "a producer has no batch");
+      var producer =
+          new Producer(epoch, (int) next & SEQUENCE_MASK, Math.clamp(next, 0, OLDEST_RECOGNIZED));
+      int[] batches = new int[batchCount * BATCH_INTS];
+      for (int at = 0; at < batches.length; at += BATCH_INTS) {
+        long sequence = in.getLong();
+        batches[at] = (int) (next - sequence);
+        putLong(batches, at + 1, in.getLong());
+        next = sequence;
+      }
+      set(row, producer, batches[0], longAt(batches, 1));
+      int end = Math.min(batchCount, BATCHES_REMEMBERED) * BATCH_INTS;
+      setEarlier(row, Arrays.copyOfRange(batches, BATCH_INTS, end));
+      forgottenBelow = i == 0 ? lastOffset(row) : Math.min(forgottenBelow, lastOffset(row));
+    }
+  }
+
+  /**
+   * Sets the time after decoding. Ages carry over from the clock of the encoding node, unless that
+   * {@code isOwn}. A format that has no ages makes every producer young.
+   */
+  void resumeAt(long serviceMillis, boolean isOwn) {
+    int encodedSeconds = nowSeconds;
+    setTime(serviceMillis);
+    for (int row = 0; row < count && !(isOwn && encodesAges); row++) {
+      // The two clocks' seconds begin at different instants, and an age must never be rounded up.
+      rows[row * ROW_INTS + SECONDS] += nowSeconds - encodedSeconds + 1;
+    }
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
     }
   }
 }

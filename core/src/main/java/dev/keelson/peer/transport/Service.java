@@ -25,7 +25,9 @@ public enum Service {
   LOAD,
   PING,
   RETAINED_DATA(0),
-  CLEANUP(0);
+  CLEANUP(0),
+  PRODUCER_ROOM,
+  FORGOTTEN_PRODUCERS(0);
 
   private final int partitionIdAt;
 

@@ -387,6 +387,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public long serviceMillis() {
+    return contents.serviceMillis();
+  }
+
+  @Override
   public CleanupOffsets due() {
     long startOffset = retention.dueOffset(state, contents.serviceMillis());
     return compaction == null || lacksRetainedData || state.isRebuilding()

@@ -3,14 +3,19 @@ package dev.keelson.partition.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.Headers;
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.raft.Entry;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.agrona.collections.Hashing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Cases that take too many messages or producers for a simulation, or that no simulated client
@@ -81,6 +86,101 @@ class PartitionStateTest {
     assertThat(state.checkSequence(batch(1, 0, 0, 1))).isEqualTo(new SequenceCheck.Repeat(0, true));
     assertThat(state.checkSequence(batch(2, 0, 1, 1))).isEqualTo(new SequenceCheck.Early(0));
     assertThat(state.producerCount()).isGreaterThanOrEqualTo(ProducerStates.REMEMBERED);
+  }
+
+  @Test
+  void declaredLogForgetsNobodyByItselfAndItsSnapshotStaysSmall() {
+    append(Entry.Kind.COMMAND, 0, new PartitionCommand.ProducersOf(3).encode());
+    for (int producer = 1; producer <= ProducerStates.MAX_PRODUCERS; producer++) {
+      save(batch(producer, 0, 0, 1));
+      save(batch(producer, 0, 1, 1));
+    }
+
+    PartitionState copy = copyOf(state);
+
+    assertThat(state.encodedBytes()).isLessThan(Partitions.MAX_BATCH_BYTES + 1024);
+    assertThat(copy.producersOf(3)).isEqualTo(ProducerStates.MAX_PRODUCERS);
+    assertThat(copy.checkSequence(batch(1, 0, 1, 1))).isEqualTo(new SequenceCheck.Repeat(1, true));
+  }
+
+  /** Such keys all fall into one corner of a hash table that has no secret. */
+  @Test
+  void chosenKeysCostNoMoreThanOthers() {
+    long[] chosen =
+        LongStream.iterate(1, key -> key + 1)
+            .filter(key -> Hashing.hash(key, (1 << 17) - 1) < 1_024)
+            .limit(40_000)
+            .toArray();
+    long[] ordinary = LongStream.rangeClosed(1, chosen.length).toArray();
+
+    long ordinaryNanos = cpuNanosToRemember(ordinary);
+
+    assertThat(cpuNanosToRemember(chosen)).isLessThan(10 * ordinaryNanos + 200_000_000);
+  }
+
+  private static long cpuNanosToRemember(long[] keys) {
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    var fresh = new PartitionState();
+    for (int i = 0; i < keys.length; i++) {
+      ByteBuffer payload = batch(keys[i], 0, 0, 1);
+      assertThat(fresh.checkSequence(payload)).isEqualTo(SequenceCheck.NEXT);
+      fresh.appended(new Entry(i + 1, 1, Entry.Kind.DATA, 1, 0, payload));
+    }
+    fresh.commit(keys.length);
+    assertThat(copyOf(fresh).producerCount()).isEqualTo(keys.length);
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eitherFormatKeepsTheOffsetsOfEightBatchesAcrossAWrap(boolean hasAges) {
+    save(batch(1, 2, 0, Integer.MAX_VALUE - 9));
+    for (int i = -10; i < 10; i += 2) {
+      save(batch(1, 2, i & Integer.MAX_VALUE, 2));
+    }
+    if (hasAges) {
+      state.encodeAges();
+    }
+
+    PartitionState copy = copyOf(copyOf(state));
+
+    for (int i = -10; i < 10; i++) {
+      assertThat(copy.checkSequence(batch(1, 2, i & Integer.MAX_VALUE, 1)))
+          .isEqualTo(new SequenceCheck.Repeat(i < -6 ? -1 : (1L << 31) + i, true));
+    }
+    assertThat(copy.checkSequence(batch(1, 2, 10, 1))).isEqualTo(SequenceCheck.NEXT);
+  }
+
+  @Test
+  void agesCarryOverToANodeWithAnotherClock() {
+    state.encodeAges();
+    state.setTime(1_000_000);
+    save(batch(1, 0, 0, 1));
+    state.setTime(1_050_000);
+    save(batch(2, 0, 0, 1));
+    PartitionState copy = copyOf(state);
+    copy.resumeAt(9_000_000, false);
+    assertThat(copy.forgetIdle(60_000)).isNull();
+
+    copy.setTime(9_020_000);
+
+    assertThat(copy.forgetIdle(60_000)).isEqualTo(new PartitionCommand.ForgetProducers(1));
+  }
+
+  @Test
+  void idleProducerWithABatchThatHasYetToCommitIsKept() {
+    save(batch(1, 0, 0, 1));
+    save(batch(2, 0, 0, 1));
+    append(batch(1, 0, 1, 1));
+    state.setTime(100_000);
+
+    assertThat(state.forgetIdle(60_000)).isEqualTo(new PartitionCommand.ForgetProducers(1));
+  }
+
+  private static PartitionState copyOf(PartitionState original) {
+    var out = original.encode(ByteBuffer.allocate(original.encodedBytes()));
+    assertThat(out.hasRemaining()).isFalse();
+    return PartitionState.decode(original.appliedIndex(), out.flip());
   }
 
   @Test

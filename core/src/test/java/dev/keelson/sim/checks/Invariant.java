@@ -40,6 +40,8 @@ public enum Invariant {
   SEQUENCE_ADVICE_IS_TRUE,
   NO_DUPLICATE,
   PRODUCER_ORDER,
+  /** No producer is forgotten before it has been idle for the stated time. */
+  RECENT_PRODUCER_IS_KEPT,
   /**
    * Publishes through one node keep their order, unless the node has answered one of them with an
    * unknown outcome.

@@ -21,7 +21,11 @@ import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.sim.network.SimNetwork;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,11 @@ public final class ResponseChecker {
 
   /** The sequence number that each producer must store next. */
   private final Map<Long, Sequence> next = new HashMap<>();
+
+  private final ForgettingChecker forgetting = new ForgettingChecker();
+
+  /** The producers that began at a number other than 0. */
+  private final Set<Long> begunElsewhere = new HashSet<>();
 
   private final Map<Long, Publish> lastSavedVia = new HashMap<>();
   private final Map<Integer, Long> newestSavedSentNanos = new HashMap<>();
@@ -75,15 +84,23 @@ public final class ResponseChecker {
     if (publish.sequence != null) {
       highestEpochSent.merge(publish.sequence.producer(), publish.sequence.epoch(), Math::max);
       publish.savedBefore = savedInEpoch(publish.sequence);
+      publish.wasForgotten = forgetting.isForgotten(publish.sequence.producer());
     }
   }
 
   void committed(WrittenEntry entry) {
+    if (entry.keptProducers >= 0) {
+      forgetting.forgetAllBut(entry.keptProducers, entry);
+    }
     Publish publish = entry.publish;
     if (publish == null) {
       return;
     }
     Sequence sequence = publish.sequence;
+    if (sequence != null) {
+      noteBeginning(publish, sequence);
+      forgetting.wrote(sequence.producer(), entry);
+    }
     if (publish.storedAt >= 0 || (sequence != null && stored.containsKey(sequence))) {
       throw NO_DUPLICATE.broken("%s of %s was stored before".formatted(entry, partition));
     }
@@ -104,6 +121,26 @@ public final class ResponseChecker {
       next.put(
           sequence.producer(),
           new Sequence(sequence.producer(), sequence.epoch(), sequence.first() + publish.records));
+    }
+  }
+
+  /** A producer that the partition does not know begins at 0, or wherever its sender allows. */
+  private void noteBeginning(Publish publish, Sequence sequence) {
+    long producer = sequence.producer();
+    if (forgetting.isForgotten(producer) && sequence.first() != savedInEpoch(sequence)) {
+      for (Sequence old : List.copyOf(stored.keySet())) {
+        if (old.producer() == producer) {
+          forgetting.isOver(Objects.requireNonNull(stored.remove(old)));
+        }
+      }
+      next.remove(producer);
+    }
+    if (publish.storedAt >= 0 && forgetting.wasStoredAndForgotten(publish)) {
+      publish.storedAt = -1;
+    }
+    if (!next.containsKey(producer) && publish.sender.startsAnywhere()) {
+      next.put(producer, sequence);
+      begunElsewhere.add(producer);
     }
   }
 
@@ -156,7 +193,7 @@ public final class ResponseChecker {
       requireCallOrder(publish);
     }
     Sequence sequence = publish.sequence;
-    Publish original = sequence == null ? publish : stored.get(sequence);
+    Publish original = sequence == null || publish.storedAt >= 0 ? publish : stored.get(sequence);
     long storedAt = original == null ? -1 : original.storedAt;
     if (original != null && publish.isSaved()) {
       newestSavedSentNanos.merge(node.id(), original.sentNanos(), Math::max);
@@ -169,7 +206,7 @@ public final class ResponseChecker {
           case Outcome.Saved(long offset, _) ->
               storedAt >= 0 && offset == storedAt ? null : SAVED_MEANS_COMMITTED;
           case Outcome.Duplicate(long offset, _) ->
-              sequence != null && storedAt >= 0 && (offset == storedAt || offset == -1)
+              sequence != null && isTrueDuplicate(publish, storedAt, offset)
                   ? null
                   : DUPLICATE_MEANS_STORED;
           case Outcome.OutOfSequence(int expected) ->
@@ -197,12 +234,29 @@ public final class ResponseChecker {
     }
   }
 
+  /** Once a producer is forgotten, its numbers may stand for new messages. */
+  private boolean isTrueDuplicate(Publish publish, long storedAt, long offset) {
+    return (storedAt >= 0
+            && (offset == storedAt || offset == -1)
+            && !forgetting.wasUnknownThroughout(publish))
+        || forgetting.repeatsEarlier(publish, offset);
+  }
+
   /**
    * The sequence number that a refusal says is expected must have been the right one at some
    * instant between the request and its answer.
    */
   private boolean isTrueAdvice(Publish publish, Sequence sequence, int expected) {
-    return expected < sequence.first()
+    if (forgetting.wasForgottenDuring(publish)) {
+      return true;
+    }
+    // A partition does not vouch for what came before the producer's first batch that it knows of.
+    Publish original = stored.get(sequence);
+    boolean isBeforeBeginning =
+        original == null
+            ? begunElsewhere.contains(sequence.producer())
+            : forgetting.isOld(original);
+    return (expected < sequence.first() || isBeforeBeginning)
         && expected >= publish.savedBefore
         && (expected <= savedInEpoch(sequence) || isSuperseded(sequence));
   }

@@ -397,6 +397,11 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
+  public long serviceMillis() {
+    return log.serviceMillis();
+  }
+
+  @Override
   public CleanupOffsets due() {
     return log.due();
   }

@@ -30,6 +30,9 @@ public final class WrittenEntry {
   /** Where the partition starts, once this entry has committed. */
   final long startOffset;
 
+  /** How many producers it keeps, if it forgets the others; or else -1. */
+  int keptProducers = -1;
+
   /** The simulated time at which its leader wrote it. */
   long writtenNanos;
 
@@ -94,6 +97,11 @@ public final class WrittenEntry {
                 && PartitionCommand.decode(entry.payload()) instanceof PartitionCommand.Trim trim
             ? Math.clamp(trim.offset(), previous.startOffset, endOffset)
             : previous.startOffset;
+    if (kind == Entry.Kind.COMMAND
+        && PartitionCommand.decode(entry.payload())
+            instanceof PartitionCommand.ForgetProducers(int kept)) {
+      keptProducers = kept;
+    }
     checksum = checksum(entry.payload().duplicate());
     membership =
         kind == Entry.Kind.MEMBERSHIP

@@ -4,6 +4,7 @@ import dev.keelson.core.Core;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.Sender;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.PartitionHistory;
@@ -37,6 +38,11 @@ public final class Publish {
   /** How many of its producer's records were committed, in its epoch, when it was sent. */
   public int savedBefore;
 
+  /** Whether its producer stood forgotten when it was sent. */
+  public boolean wasForgotten;
+
+  public Sender sender = Sender.NOBODY;
+
   /** The id of the process to which the publish was sent. */
   public long via;
 
@@ -44,7 +50,7 @@ public final class Publish {
   public @Nullable Publish appendedAfter;
 
   public final long id;
-  private final Simulation simulation;
+  public final Simulation simulation;
   private final long sentNanos;
   private @Nullable Consumer<Outcome> listener;
   private @Nullable Outcome outcome;
@@ -106,7 +112,7 @@ public final class Publish {
           if (redirects.test(core)) {
             reply.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
           } else {
-            core.partitions().publish(partition.partitionId, producerKey, batch, reply);
+            core.partitions().publish(partition.partitionId, producerKey, sender, batch, reply);
           }
         });
   }

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.Sender;
+import dev.keelson.quota.Quotas;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -17,8 +19,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  *
  * @param sequence that of the first message; each of the others takes the next
  */
-public record HttpProducer(long key, int sequence) {
-  private static final HttpProducer NAMELESS = new HttpProducer(Partitions.NO_PRODUCER, 0);
+public record HttpProducer(long key, Sender sender, int sequence) {
+  private static final HttpProducer NAMELESS =
+      new HttpProducer(Partitions.NO_PRODUCER, Sender.NOBODY, 0);
   private static final int MAX_ID_CHARS = 128;
 
   static HttpProducer of(String user, Request request) {
@@ -34,7 +37,9 @@ public record HttpProducer(long key, int sequence) {
       throw Problem.badRequest("A Producer-Id has 1 to " + MAX_ID_CHARS + " characters.");
     }
     return new HttpProducer(
-        keyOf(user, id), (int) Request.number("Sequence", sequence, 0, Integer.MAX_VALUE));
+        keyOf(user, id),
+        user.equals(Quotas.ANONYMOUS) ? Sender.NOBODY : new Sender(Sender.userOf(user), false),
+        (int) Request.number("Sequence", sequence, 0, Integer.MAX_VALUE));
   }
 
   /** Stored in every replica's table of producers, so it must never change. */

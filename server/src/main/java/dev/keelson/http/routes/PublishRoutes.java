@@ -16,6 +16,7 @@ import dev.keelson.metrics.PublishListener;
 import dev.keelson.metrics.PublishReports;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ProducerLimits;
 import dev.keelson.record.Recompression;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.RecordRules;
@@ -106,7 +107,7 @@ public final class PublishRoutes {
       TopicLookup.refuseInternal(topic);
       this.exchange = exchange;
       this.topic = topic;
-      this.partitionId = topics.partitionOf(topic, exchange.request());
+      this.partitionId = topics.partitionToPublishTo(topic, exchange.request());
       this.producer = HttpProducer.of(exchange.user(), exchange.request());
       this.form = form;
       this.batchForm = batchForm;
@@ -197,6 +198,7 @@ public final class PublishRoutes {
       partitions.publish(
           partitionId,
           producer.key(),
+          producer.sender(),
           packed.batch(),
           outcome -> {
             long tookNanos = loop.nanos() - startNanos;
@@ -241,8 +243,11 @@ public final class PublishRoutes {
       } else {
         throw new Problem(
                 Problem.Kind.SEQUENCE_GAP,
-                "Not stored: Sequence is %d, but the next is %d. Send again from there."
-                    .formatted(producer.sequence(), expected))
+                expected == 0
+                    ? "Not stored: the partition knows no message of this Producer-Id, so the next Sequence is 0."
+                        + " If you first sent this message over a day ago, it may have been stored then."
+                    : "Not stored: Sequence is %d, but the next is %d. Send again from there."
+                        .formatted(producer.sequence(), expected))
             .with("expected", expected);
       }
     }
@@ -270,6 +275,7 @@ public final class PublishRoutes {
           new Problem(
               Problem.Kind.DISK_FULL,
               "Not stored: the partition's disks are full. Shorten retention, or add a node.");
+      case TOO_MANY_PRODUCERS -> Problem.unavailable("Not stored: " + ProducerLimits.NO_ROOM);
       case FENCED ->
           new Problem(Problem.Kind.CONFLICT, "Not stored: another producer has this Producer-Id.");
     };

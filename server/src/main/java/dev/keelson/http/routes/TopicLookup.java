@@ -72,9 +72,19 @@ public final class TopicLookup {
   }
 
   /**
-   * The id of the partition that the request names. The server never picks among several: sequence
-   * numbers count within a partition, so a choice that changed when partitions were added would
-   * store a retry twice.
+   * As {@link #partitionOf}, but none means the first, however many there are. Sequence numbers
+   * count within a partition, so a choice that changed when partitions were added would store a
+   * retry twice.
+   */
+  long partitionToPublishTo(Topic topic, Request request) {
+    return request.parameter("partition") == null
+        ? topic.partitionId(0)
+        : partitionOf(topic, request);
+  }
+
+  /**
+   * The id of the partition that the request names. A reader must say which of several it means, or
+   * it would take one partition for the whole stream.
    */
   long partitionOf(Topic topic, Request request) {
     int last = topic.partitions() - 1;

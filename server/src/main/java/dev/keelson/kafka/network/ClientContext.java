@@ -17,6 +17,7 @@ public final class ClientContext {
   private final String host;
   private volatile String user = ANONYMOUS;
   private volatile boolean java;
+  private volatile boolean named;
   private @Nullable Runnable onClose;
 
   public ClientContext(Channel channel) {
@@ -76,7 +77,13 @@ public final class ClientContext {
     return java;
   }
 
+  /** Whether it has said what software it is, as every current library does. */
+  public boolean isNamed() {
+    return named;
+  }
+
   void introduce(String softwareName) {
+    named = !softwareName.isEmpty();
     java = softwareName.equals("apache-kafka-java");
   }
 }

@@ -17,11 +17,13 @@ import dev.keelson.metrics.PublishListener;
 import dev.keelson.metrics.PublishReports;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ProducerLimits;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.RecordRules;
 import dev.keelson.record.RecordScan;
 import dev.keelson.record.Refusal;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -288,6 +290,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       private int messages;
       private long position;
       private boolean isResent;
+      private boolean mayStart;
 
       Part(TopicProduceData named, PartitionProduceData partition) {
         this.topicName = named.name();
@@ -391,6 +394,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           case RecordScan.Sound _ when refusing || shouldGoElsewhere(batch) -> {
             refuse(Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER));
             addLeaderHint(partitionId, answer);
+            producer.turnedAway(
+                partitionId, RetryDetector.position(batch.producerEpoch(), batch.baseSequence()));
           }
           case RecordScan.Sound sound -> {
             Refusal refusal = settings().recordRules().admit(batch, sound, wallMillis);
@@ -403,8 +408,12 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             isResent = producer.arrived(partitionId, position);
             open++;
             call.publishedTo(partitionId);
+            mayStart =
+                producer.mayStartAnywhere(wallMillis.getAsLong() - sound.maxTimeMillis())
+                    && routing.metadata().isOn(Feature.SAFEGUARDS);
+            long key = producer.keyOf(batch.producerId(), sha256);
             partitions.publish(
-                partitionId, producer.keyOf(batch.producerId(), sha256), bytes, this);
+                partitionId, key, producer.sender(isResent && mayStart), bytes, this);
             bytes = NO_BYTES;
           }
         }
@@ -436,7 +445,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
       @Override
       public void accept(Outcome outcome) {
-        Errors error = producer.errorFor(outcome, partitionId, position, isResent, loop.nanos());
+        Errors error =
+            producer.errorFor(outcome, partitionId, position, isResent, mayStart, loop.nanos());
         failed |= error != Errors.NONE;
         call.published(outcome instanceof Outcome.Refused);
         answer.setErrorCode(error.code());
@@ -449,6 +459,9 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         } else if (error == Errors.KAFKA_STORAGE_ERROR) {
           answer.setErrorMessage(
               "The partition's disks are full. Shorten retention, or add a node.");
+        } else if (outcome instanceof Outcome.Refused(Outcome.Reason reason)
+            && reason == Outcome.Reason.TOO_MANY_PRODUCERS) {
+          answer.setErrorMessage("Not stored: " + ProducerLimits.NO_ROOM);
         }
         long tookNanos = loop.nanos() - startNanos;
         call.publishTook(tookNanos);

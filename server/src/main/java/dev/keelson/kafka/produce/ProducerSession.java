@@ -5,12 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ProducerLimits;
+import dev.keelson.partition.Sender;
 import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.function.Supplier;
+import org.agrona.collections.LongHashSet;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /** A client as a producer: whose sequence numbers it uses, and which errors it understands. */
 public final class ProducerSession {
@@ -24,7 +28,10 @@ public final class ProducerSession {
   private long id = RecordBatch.NO_PRODUCER_ID;
   private String user = ClientContext.ANONYMOUS;
   private long key;
-  private boolean everFailed;
+  private Sender sender = Sender.NOBODY;
+
+  /** The partitions whose last answer was an error, so that the client may be retrying there. */
+  private @Nullable LongHashSet failing;
 
   public ProducerSession(ClientContext client) {
     this.client = client;
@@ -49,8 +56,34 @@ public final class ProducerSession {
       sha256.update("kafka\0".getBytes(UTF_8));
       sha256.update(ByteBuffer.allocate(Long.BYTES).putLong(0, producerId));
       key = ByteBuffer.wrap(sha256.digest(user.getBytes(UTF_8))).getLong() >>> 1;
+      sender =
+          user.equals(ClientContext.ANONYMOUS)
+              ? Sender.NOBODY
+              : new Sender(Sender.userOf(user), false);
     }
     return key;
+  }
+
+  /** The sender of the batch for which {@link #keyOf} was last called. */
+  Sender sender(boolean startsAnywhere) {
+    return startsAnywhere ? new Sender(sender.user(), true) : sender;
+  }
+
+  /**
+   * Whether a partition that does not know the producer may take this batch as its first, once the
+   * client has gone back to it. Kafka does so, and librdkafka survives no other answer to a batch
+   * that it has retried. The Java client raises its epoch instead, and one that gives no name is
+   * not relied on to go back to its oldest batch. An old batch is left out, since it could be a
+   * retry of one that was saved before its producer was forgotten.
+   */
+  boolean mayStartAnywhere(long ageMillis) {
+    return client.isNamed() && !client.isJava() && ageMillis < ProducerLimits.KEPT_MILLIS / 2;
+  }
+
+  /** The batch was refused before it reached its partition. The client may send it again. */
+  void turnedAway(long partitionId, long position) {
+    noteFailure(partitionId);
+    retries.arrived(partitionId, position);
   }
 
   /**
@@ -67,20 +100,29 @@ public final class ProducerSession {
     return retries.arrived(partitionId, position);
   }
 
+  /** {@code mayStart} as {@link #mayStartAnywhere} says, if the cluster's feature level allows. */
   Errors errorFor(
-      Outcome outcome, long partitionId, long position, boolean isResent, long nowNanos) {
+      Outcome outcome,
+      long partitionId,
+      long position,
+      boolean isResent,
+      boolean mayStart,
+      long nowNanos) {
     Errors error =
         switch (outcome) {
           case Outcome.Saved _ -> Errors.NONE;
           case Outcome.Duplicate(long offset, _) ->
               offset < 0 ? Errors.DUPLICATE_SEQUENCE_NUMBER : Errors.NONE;
-          case Outcome.OutOfSequence(int expected) ->
-              outOfSequence(expected, partitionId, position, isResent, nowNanos);
+          // librdkafka then starts again from 0, but only if it knows the batch to be no retry.
+          case Outcome.OutOfSequence(int expected)
+              when expected == 0 && !mayStart && !client.isJava() && !isFailing(partitionId) ->
+              Errors.UNKNOWN_PRODUCER_ID;
+          case Outcome.OutOfSequence _ -> outOfSequence(partitionId, position, isResent, nowNanos);
           case Outcome.Unknown _ -> maybeSaved();
           case Outcome.Refused(Outcome.Reason reason) ->
               switch (reason) {
                 case NO_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
-                case OVERLOADED -> TRY_AGAIN;
+                case OVERLOADED, TOO_MANY_PRODUCERS -> TRY_AGAIN;
                 case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
                 // The Java client raises its epoch without waiting for the batches on their way.
                 // It has renumbered them, but would fail one that was told of its old epoch.
@@ -89,24 +131,37 @@ public final class ProducerSession {
         };
     if (error == Errors.NONE) {
       retries.saved(partitionId);
-    } else {
-      everFailed = true;
+    }
+    if (error != Errors.NONE && error != Errors.DUPLICATE_SEQUENCE_NUMBER) {
+      noteFailure(partitionId);
+    } else if (failing != null) {
+      failing.remove(partitionId);
     }
     return error;
+  }
+
+  private void noteFailure(long partitionId) {
+    if (failing == null) {
+      failing = new LongHashSet();
+    }
+    if (!isFailing(partitionId)) {
+      failing.add(partitionId);
+    }
+  }
+
+  /** A table that is full stands for every partition. */
+  private boolean isFailing(long partitionId) {
+    return failing != null
+        && (failing.size() == RetryDetector.MAX_PARTITIONS || failing.contains(partitionId));
   }
 
   /**
    * A client that is told of a gap raises its epoch and renumbers its batches, after which the
    * partition cannot recognize a duplicate of them. So it is not told while the missing batch may
-   * yet be saved: the Java client may have sent it through another node, and any client retries one
-   * that has failed.
+   * yet be saved: the client may have sent it through another node, or may retry it.
    */
-  private Errors outOfSequence(
-      int expected, long partitionId, long position, boolean isResent, long nowNanos) {
-    if (!client.isJava() && !everFailed) {
-      // A partition that expects 0 has forgotten the producer. librdkafka survives only this error.
-      return expected == 0 ? Errors.UNKNOWN_PRODUCER_ID : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
-    } else if (isResent) {
+  private Errors outOfSequence(long partitionId, long position, boolean isResent, long nowNanos) {
+    if (isResent) {
       return Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
     }
     retries.foundGap(partitionId, position, nowNanos);

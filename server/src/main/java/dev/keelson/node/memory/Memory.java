@@ -11,9 +11,11 @@ public record Memory(long totalBytes) {
   public static final long MIN_BYTES = 256L << 20;
 
   private static final int REPLICAS_PER_MIB = 80;
-  private static final long MIN_PRODUCERS = 5_000;
+  private static final long MIN_PRODUCERS = 20_000;
   public static final long REPLICA_BYTES = 3_250;
-  public static final long PRODUCER_BYTES = 400;
+
+  /** An idle producer: its row, the spare rows of its table, and its copy in a snapshot. */
+  public static final long PRODUCER_BYTES = 100;
 
   /**
    * The heap that no budget counts: 21 MiB for an idle node, and 27 MiB for large messages in

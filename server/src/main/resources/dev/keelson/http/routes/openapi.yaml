@@ -766,7 +766,7 @@ components:
     partition:
       name: partition
       in: query
-      description: Required if the stream has more than one partition.
+      description: A publish that names none goes to partition 0. A read must name one if the stream has several.
       schema: {type: integer, minimum: 0}
     producerId:
       name: Producer-Id

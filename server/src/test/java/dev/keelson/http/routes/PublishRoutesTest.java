@@ -142,10 +142,38 @@ class PublishRoutesTest {
   }
 
   @Test
-  void aPartitionMustBeNamedIfThereAreSeveral() {
+  void aDeviceThatNamesNoPartitionKeepsToTheFirstWhenMoreAreAdded() {
+    scan(device, 0, "a");
+    assertThat(device.call("PUT /v1/streams/scans/partitions", "{\"partitions\":2}").status())
+        .isEqualTo(204);
+
+    assertThat(scan(device, 0, "a").body()).isEqualTo("{\"offset\":0,\"duplicate\":true}");
+    assertThat(scan(device, 1, "b").status()).isEqualTo(200);
+    assertThat(device.call(ONE, "c").status()).isEqualTo(200);
+    assertThat(device.get("/v1/streams/scans/messages?partition=0").values())
+        .containsExactly("a", "b", "c");
+    assertThat(device.get("/v1/streams/scans/messages?partition=1&wait=0").values()).isEmpty();
+  }
+
+  @Test
+  void aNewDeviceIsToldToTryAgainWhenThereIsNoRoomForIt() {
+    var small = Simulation.setup(3).maxProducers(1).start().withStream("scans");
+    SimHttpClient client = new SimHttp(small).connect(small.followersOf("scans").getFirst());
+    assertThat(scan(client, 0, "a").status()).isEqualTo(200);
+    small.runFor(Nanos.seconds(1));
+
+    var refused = client.call(ONE, "b", "Producer-Id: another", "Sequence: 0");
+
+    assertThat(refused.status()).isEqualTo(503);
+    assertThat(refused.body()).contains("no room to remember another producer");
+    assertThat(scan(client, 1, "c").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aReaderMustNameAPartitionIfThereAreSeveral() {
     device.call("PUT /v1/streams/trucks", "{\"partitions\":3}");
 
-    assertThat(device.call("POST /v1/streams/trucks/messages", "a").status()).isEqualTo(400);
+    assertThat(device.get("/v1/streams/trucks/messages?wait=0").status()).isEqualTo(400);
     assertThat(device.call("POST /v1/streams/trucks/messages?partition=3", "a").status())
         .isEqualTo(400);
     device.call("POST /v1/streams/trucks/messages?partition=2", "a");

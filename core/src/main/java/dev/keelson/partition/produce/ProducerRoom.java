@@ -1,0 +1,263 @@
+package dev.keelson.partition.produce;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.ProducerLimits;
+import dev.keelson.partition.produce.RememberedProducers.Census;
+import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
+import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.Service;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds the producers that all of a node's replicas remember together. A replica can neither
+ * refuse an entry nor forget by itself: a producer that one leader has told to start again at 0
+ * would have its new messages taken for duplicates by the next. So each node tells its peers what
+ * it has no room for, and a leader refuses a new producer that any of the replicas has no room for.
+ *
+ * <p>It belongs to the control loop. The methods that are not public are for the shards.
+ */
+public final class ProducerRoom implements Peers.Listener {
+  /** The first wire version that has reports of room, and the refusal for lack of it. */
+  static final int WIRE_VERSION = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerRoom.class);
+
+  private static final long BETWEEN_WARNINGS_NANOS = Nanos.seconds(600);
+  private static final long BETWEEN_REVIEWS_NANOS = Nanos.millis(200);
+
+  /** An earlier release that is short of room says so at each of its reviews. */
+  private static final long EVICTION_HOLDS_NANOS = Nanos.seconds(1);
+
+  /** Between two reviews a node gives away this part of the free room, since its peers do too. */
+  private static final int PARTS = 8;
+
+  /** How many more producers this node may give to a peer that cannot say when it is full. */
+  private record Absence(AtomicLong allowance, long sinceNanos) {}
+
+  private final Loop loop;
+  private final Links links;
+  private final ProducerLimits limits;
+  private final List<RememberedProducers> shards = new ArrayList<>();
+
+  /** By node, this one included. A node that has ample room has none. */
+  private final Map<Integer, RoomReport> reports = new ConcurrentHashMap<>();
+
+  private final Map<Integer, Absence> absences = new ConcurrentHashMap<>();
+  private final AtomicLong allowance = new AtomicLong();
+  private volatile long capacity;
+  private volatile long free;
+  private volatile int askedToKeep = Integer.MAX_VALUE;
+
+  private long askedUntilNanos;
+  private long reviewedCount;
+  private boolean reviewing;
+  private long reviewAfterNanos;
+  private long warnAfterNanos;
+
+  public ProducerRoom(Loop loop, Links links, ProducerLimits limits) {
+    this.loop = loop;
+    this.links = links;
+    this.limits = limits;
+    capacity = capacityNow();
+    free = capacity;
+    links.addListener(this);
+    links.rpc().receive(Service.PRODUCER_ROOM, RoomReport::decode, this::note);
+    links.rpc().receive(Service.EVICT_PRODUCERS, ByteBuffer::getInt, this::onAskedToEvict);
+  }
+
+  /** Takes the shards' parts, in order, before any loop runs. */
+  public void start(List<RememberedProducers> parts) {
+    shards.addAll(parts);
+    parts.forEach(RememberedProducers::count);
+    renew(count());
+  }
+
+  /** How many producers are remembered, as last counted. Any loop may ask. */
+  public long count() {
+    return shards.stream().mapToLong(RememberedProducers::lastCount).sum();
+  }
+
+  /** The memory that they take, counted in idle producers. Any loop may ask. */
+  public long weight() {
+    return shards.stream().mapToLong(RememberedProducers::lastWeight).sum();
+  }
+
+  private long capacityNow() {
+    return Math.min(limits.maxProducers(), Integer.MAX_VALUE);
+  }
+
+  public void tick() {
+    long nowNanos = loop.nanos();
+    if (askedToKeep < Integer.MAX_VALUE && nowNanos >= askedUntilNanos) {
+      askedToKeep = Integer.MAX_VALUE;
+    }
+    absences.forEach(
+        (peer, absence) -> {
+          // By now the partitions may have forgotten all that the peer was last known to hold.
+          if (Nanos.toMillis(nowNanos - absence.sinceNanos) > limits.keptMillis()) {
+            forget(peer);
+          }
+        });
+    if (reviewing) {
+      return;
+    }
+    if (allowance.get() < Math.ceilDiv(free, 2 * PARTS)) {
+      review();
+    } else if (nowNanos >= reviewAfterNanos) {
+      reviewAfterNanos = nowNanos + BETWEEN_REVIEWS_NANOS;
+      long count = count();
+      if (count <= capacityNow() / 2 && !isShort(links.self())) {
+        renew(count);
+      } else if (count != reviewedCount || capacity != capacityNow()) {
+        review();
+      }
+    }
+  }
+
+  private void renew(long count) {
+    capacity = capacityNow();
+    free = Math.max(0, capacity - count);
+    long part = Math.ceilDiv(free, PARTS);
+    allowance.updateAndGet(left -> reviewing || left == 0 ? part : Math.min(left, part));
+  }
+
+  private void review() {
+    reviewing = true;
+    loop.loops()
+        .<Census>askShards(
+            (shard, reply) -> reply.accept(shards.get(shard.index()).census()), this::conclude);
+  }
+
+  private void conclude(List<Census> parts) {
+    var byUser = new HashMap<Long, Long>();
+    var byStream = new HashMap<Long, Long>();
+    for (Census part : parts) {
+      part.byUser().forEach((user, count) -> byUser.merge(user, count, Long::sum));
+      part.byStream().forEach((stream, count) -> byStream.merge(stream, count, Long::sum));
+    }
+    reviewedCount = parts.stream().mapToLong(Census::count).sum();
+    renew(reviewedCount);
+    reviewing = false;
+    RoomReport report =
+        reviewedCount > capacity / 2 ? RoomReport.of(free, byUser, byStream) : RoomReport.AMPLE;
+    if (!report.equals(reportOf(links.self()))) {
+      note(links.self(), report);
+      links.up().forEach(this::tell);
+      warnIfRefusing(report);
+    }
+  }
+
+  private void warnIfRefusing(RoomReport report) {
+    boolean refuses = report.free() == 0 || report.users().size() + report.streams().size() > 0;
+    if (refuses && loop.nanos() >= warnAfterNanos) {
+      warnAfterNanos = loop.nanos() + BETWEEN_WARNINGS_NANOS;
+      LOG.warn(
+          "this node can remember {} producers, and has room for {} more. New producers are refused"
+              + " to the users and streams that have their share. Raise --memory, or add nodes.",
+          capacity,
+          report.free());
+    }
+  }
+
+  private void tell(int peer) {
+    if (links.wireVersionWith(peer) >= WIRE_VERSION) {
+      links.rpc().send(peer, Service.PRODUCER_ROOM, reportOf(links.self()).encode());
+    }
+  }
+
+  private void note(int node, RoomReport report) {
+    if (report.isShort()) {
+      reports.put(node, report);
+    } else {
+      reports.remove(node);
+    }
+  }
+
+  /** Its partitions stop growing instead. */
+  private void onAskedToEvict(int node, int kept) {
+    askedToKeep = Math.min(askedToKeep, kept);
+    askedUntilNanos = loop.nanos() + EVICTION_HOLDS_NANOS;
+  }
+
+  @Override
+  public void up(int peer) {
+    forget(peer);
+    if (isShort(links.self())) {
+      tell(peer);
+    }
+  }
+
+  @Override
+  public void down(int peer) {
+    // Its last report stands while it is away.
+  }
+
+  private void forget(int peer) {
+    reports.remove(peer);
+    absences.remove(peer);
+  }
+
+  private RoomReport reportOf(int node) {
+    return reports.getOrDefault(node, RoomReport.AMPLE);
+  }
+
+  long keptMillis() {
+    return limits.keptMillis();
+  }
+
+  boolean isShort(int node) {
+    return reports.containsKey(node);
+  }
+
+  boolean isAnyShort() {
+    return !reports.isEmpty();
+  }
+
+  boolean isOverweight() {
+    return weight() > capacity;
+  }
+
+  /**
+   * Takes room for one new producer of a partition that has {@code count} already, on the nodes of
+   * its replicas. Returns false if one of them has none.
+   */
+  boolean take(LoopLinks caller, long nowNanos, int[] nodes, int user, long stream, int count) {
+    if (count >= askedToKeep || allowance.get() == 0) {
+      return false;
+    }
+    for (int node : nodes) {
+      if (reportOf(node).refuses(user, stream)) {
+        return false;
+      }
+    }
+    for (int node : nodes) {
+      if (node != caller.self() && !caller.isUp(node)) {
+        Absence absence = absences.computeIfAbsent(node, _ -> absenceOf(node, caller, nowNanos));
+        if (!takeOne(absence.allowance)) {
+          return false;
+        }
+      }
+    }
+    return takeOne(allowance);
+  }
+
+  /** The nodes that are up share what the absent one had free, or else what this one has. */
+  private Absence absenceOf(int node, LoopLinks caller, long nowNanos) {
+    long room = isShort(node) ? reportOf(node).free() : free;
+    return new Absence(new AtomicLong(room / Math.max(1, caller.up().size())), nowNanos);
+  }
+
+  private static boolean takeOne(AtomicLong allowance) {
+    return allowance.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
+  }
+}

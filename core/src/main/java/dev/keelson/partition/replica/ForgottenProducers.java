@@ -1,0 +1,44 @@
+package dev.keelson.partition.replica;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.peer.node.LoopLinks;
+import dev.keelson.peer.transport.Service;
+import java.nio.ByteBuffer;
+
+/**
+ * A leader's word to a follower that may be far behind: committed entries forget every producer
+ * whose last batch is below {@code offset}. A node catches up on all its partitions in step, so
+ * without this it could hold at once producers that the others held at different times.
+ *
+ * @param member the follower's member id, which a recovery changes along with the log
+ */
+public record ForgottenProducers(long partitionId, long term, long member, long offset) {
+  /** The first wire version that has this message. */
+  private static final int WIRE_VERSION = 3;
+
+  /** Goes right behind a probe, which makes the sender known as the leader. */
+  static void tell(LoopLinks links, Replica leader, long follower) {
+    long offset = leader.state().producersForgottenBelow();
+    if (offset > 0 && links.wireVersionWith(nodeOf(follower)) >= WIRE_VERSION) {
+      ByteBuffer out =
+          links.rpc().compose(nodeOf(follower), Service.FORGOTTEN_PRODUCERS, 4 * Long.BYTES);
+      out.putLong(leader.partitionId()).putLong(leader.raft().term());
+      out.putLong(follower).putLong(offset);
+    }
+  }
+
+  public static ForgottenProducers decode(ByteBuffer in) {
+    return new ForgottenProducers(in.getLong(), in.getLong(), in.getLong(), RaftCodec.natural(in));
+  }
+
+  /** Whether the replica follows the log that this is true of, and has yet to learn it there. */
+  public boolean isNewsTo(Replica replica) {
+    return !replica.isDeleted()
+        && !replica.isFenced()
+        && replica.member() == member
+        && replica.raft().term() == term
+        && (replica.state().producersForgottenBelow() < offset
+            || replica.state().endOffset() < offset);
+  }
+}

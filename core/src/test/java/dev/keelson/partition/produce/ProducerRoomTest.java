@@ -1,0 +1,213 @@
+package dev.keelson.partition.produce;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Sender;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.Publish.Sequence;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Nodes with room for 100 producers in all. */
+class ProducerRoomTest {
+  private static final Outcome NO_ROOM = new Outcome.Refused(Outcome.Reason.TOO_MANY_PRODUCERS);
+  private static final long KEPT_NANOS = seconds(60);
+
+  private Simulation cluster = start(3, KEPT_NANOS).withStreams("s", 3);
+
+  private static Simulation start(int nodes, long keptNanos) {
+    return Simulation.setup(nodes).maxProducers(100).keepProducersNanos(keptNanos).start();
+  }
+
+  @Test
+  void newProducersAreRefusedAndEveryRetryIsKnown() {
+    int admitted = fill("s0", 0);
+    fill("s1", 0);
+    fill("s2", 0);
+    cluster.nodes().forEach(SimNode::cutPower);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+
+    assertThat(send("s0", 0, 999, 0)).isEqualTo(NO_ROOM);
+    for (int producer = 1; producer <= admitted; producer++) {
+      assertThat(send("s0", 0, producer, 0)).isEqualTo(new Outcome.Duplicate(producer - 1));
+    }
+    assertThat(send("s0", 0, 1, 1)).isEqualTo(new Outcome.Saved(admitted));
+    assertThat(cluster.nodes()).allMatch(node -> rememberedOn(node, 3) <= 100);
+  }
+
+  @Test
+  void oneStreamMayUseMostOfTheRoomButLeavesSomeForTheNext() {
+    assertThat(fill("s0", 0)).isBetween(66, 75);
+    assertThat(fill("s1", 0)).isGreaterThan(15);
+  }
+
+  @Test
+  void userWithManyStreamsLeavesRoomForAnotherUser() {
+    int taken = fill("s0", 7) + fill("s1", 7) + fill("s2", 7);
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.runFor(seconds(5));
+
+    assertThat(taken).isBetween(66, 75);
+    assertThat(send("s2", 7, 999, 0)).isEqualTo(NO_ROOM);
+    assertThat(fill("s2", 8)).isGreaterThan(15);
+  }
+
+  @Test
+  void userLeavesRoomForAnotherUserOfTheSameStream() {
+    assertThat(fill("s0", 7)).isBetween(66, 75);
+    assertThat(fill("s0", 8)).isGreaterThan(10);
+    assertThat(fill("s1", 9)).isGreaterThan(3);
+  }
+
+  /** No one else has all its partitions, so no one else's room stands for its own. */
+  @Test
+  void nodeThatIsAwayIsNotGivenMoreThanItCanRemember() {
+    int streams = 30;
+    cluster = start(9, seconds(600)).withStreams("s", streams);
+    SimNode absent = cluster.node(9);
+    List<String> names =
+        IntStream.range(0, streams)
+            .mapToObj(i -> "s" + i)
+            .filter(name -> cluster.replicasOf(name).contains(absent))
+            .toList();
+    absent.crash();
+    cluster.runFor(seconds(2));
+
+    int admitted = names.stream().mapToInt(name -> fill(name, 0)).sum();
+
+    assertThat(admitted).isBetween(20, 115);
+  }
+
+  @Test
+  void idleProducerIsKeptForAsLongAsThereIsRoom() {
+    send("s0", 0, 1, 0);
+    cluster.runFor(2 * KEPT_NANOS);
+
+    assertThat(send("s0", 0, 1, 0)).isEqualTo(new Outcome.Duplicate(0));
+  }
+
+  @Test
+  void roomComesBackFromIdleProducersOnlyAndRestartsDoNotMakeThemYoung() {
+    int admitted = fill("s0", 0);
+    cluster.runFor(KEPT_NANOS * 2 / 3);
+    assertThat(send("s0", 0, 2, 1)).isEqualTo(new Outcome.Saved(admitted));
+    cluster.runFor(seconds(2));
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.runFor(KEPT_NANOS * 2 / 3);
+
+    assertThat(cluster.nodes()).allMatch(node -> rememberedOn(node, 3) == 1);
+    assertThat(send("s0", 0, 2, 0)).isEqualTo(new Outcome.Duplicate(1));
+    assertThat(send("s0", 0, 999, 0)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void followerThatIsShortOfRoomTellsTheLeader() {
+    cluster = start(2, KEPT_NANOS).withStream("shared");
+    cluster.withStream("a", 1).withStream("b", 1).withStream("c", 1);
+    SimNode follower = cluster.followersOf("shared").getFirst();
+    String own =
+        List.of("a", "b", "c").stream()
+            .filter(name -> follower.equals(cluster.leaderOf(name)))
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(fill(own, 0) + fill("shared", 0)).isBetween(85, 100);
+  }
+
+  @Test
+  void olderOffsetsGiveWayToProducers() {
+    for (int sequence = 0; sequence < 3; sequence++) {
+      for (int producer = 1; producer <= 45; producer++) {
+        assertThat(send("s0", 0, producer, sequence)).isInstanceOf(Outcome.Saved.class);
+      }
+    }
+    cluster.runFor(seconds(2));
+
+    assertThat(cluster.nodes())
+        .allMatch(node -> node.core().replicaManager().producerWeight() <= 100);
+    assertThat(send("s0", 0, 1, 0)).isEqualTo(new Outcome.Duplicate(-1));
+    assertThat(send("s0", 0, 1, 2)).isEqualTo(new Outcome.Duplicate(90));
+  }
+
+  /** Each stream was full at another time, and the node replays them all in step. */
+  @Test
+  void nodeThatCatchesUpDoesNotHoldAtOnceWhatCameAndWent() {
+    int streams = 8;
+    cluster = start(3, seconds(5)).withStreams("s", streams);
+    SimNode absent = cluster.node(3);
+    absent.crash();
+    cluster.runFor(seconds(1));
+    for (int i = 0; i < streams; i++) {
+      assertThat(fill("s" + i, 0)).isGreaterThan(50);
+      // The entry that forgets them comes long after them in the log.
+      for (int count = 0; count < 250; count++) {
+        cluster.publish(cluster.leaderOf("s" + i), "s" + i, "x".repeat(2_000));
+        cluster.runFor(millis(1));
+      }
+      cluster.runFor(seconds(8));
+    }
+
+    absent.disk().setSyncNanos(millis(300));
+    absent.start();
+    cluster.runFor(seconds(1));
+    long overNanos = 0;
+    while (!IntStream.range(0, streams).allMatch(i -> isLevel(absent, "s" + i))) {
+      cluster.runFor(millis(10));
+      overNanos += rememberedOn(absent, streams) > 100 ? millis(10) : 0;
+      assertThat(overNanos).as("the time over its bound").isLessThan(millis(700));
+    }
+
+    assertThat(rememberedOn(absent, streams)).isEqualTo(rememberedOn(cluster.node(1), streams));
+  }
+
+  private boolean isLevel(SimNode node, String name) {
+    long partitionId = cluster.partitionOf(name);
+    return requireNonNull(node.log(partitionId)).commitIndex()
+        == requireNonNull(cluster.leaderOf(name).log(partitionId)).commitIndex();
+  }
+
+  /** Sends a message from each of the user's producers until one is refused for good. */
+  private int fill(String name, int user) {
+    int admitted = 0;
+    for (int refusals = 0; refusals < 3 && admitted < 200; ) {
+      if (send(name, user, user * 1_000L + admitted + 1, 0).equals(NO_ROOM)) {
+        refusals++;
+        cluster.runFor(millis(300));
+      } else {
+        refusals = 0;
+        admitted++;
+      }
+    }
+    return admitted;
+  }
+
+  private Outcome send(String name, int user, long producer, int sequence) {
+    var publish =
+        new Publish(cluster, cluster.partitionOf(name), new Sequence(producer, 0, sequence), 1);
+    publish.sender = new Sender(user, false);
+    publish.send(cluster.leaderOf(name), List.of(new byte[1]));
+    cluster.await("an answer", publish::isAnswered);
+    cluster.runFor(millis(15));
+    return requireNonNull(publish.outcome());
+  }
+
+  private int rememberedOn(SimNode node, int streams) {
+    return IntStream.range(0, streams)
+        .map(i -> remembered(node, cluster.partitionOf("s" + i)))
+        .sum();
+  }
+
+  static int remembered(SimNode node, long partitionId) {
+    var replicas = (ReplicaHost) node.core().replicaManager();
+    return requireNonNull(replicas.replica(partitionId)).state().producerCount();
+  }
+}

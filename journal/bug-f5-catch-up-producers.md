@@ -1,0 +1,18 @@
+# F5: A node that catches up runs out of heap
+
+**How it showed.** While a node was down, 5,000 producers wrote to each of 1,000 partitions in turn. The node then died at every start, even
+with an empty folder, holding 16 times the producers that it had room for.
+
+**Cause.** The bound is for a node at one moment, but entries in each log enforce it. Catch-up replays all logs in step, so peaks that were
+far apart in time add up.
+
+**Fix.** Producers now [come and go a day apart](bug-w1-forgotten-producers.md) at the fastest, but a log holds many days, and older logs hold the
+old churn. So behind each probe a leader sends the offset below which its committed entries have forgotten producers (`ForgottenProducers`).
+A follower that is short of room forgets those five times a second, ahead of the entries. It ends in the same state, and cannot lead before it has them.
+
+While a node is away it cannot say that it is full, so its peers share out the room that it last had.
+
+**Test.** `ProducerRoomTest.nodeThatCatchesUpDoesNotHoldAtOnceWhatCameAndWent` and `nodeThatIsAwayIsNotGivenMoreThanItCanRemember`.
+
+**Cost.** One small message with wire version 3. A node can still be over its bound by what it replays in a fraction of a second, and replicas that
+are moved to it bring their producers along whatever its room. It then refuses new producers.

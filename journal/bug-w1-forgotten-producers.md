@@ -1,0 +1,27 @@
+# W1: A retry is stored twice once its producer is forgotten
+
+**How it showed.** With no fault. 30,000 devices wrote to ten streams each on three default nodes, and all 30,000 retries were stored again.
+Any user could bring that about in another user's stream, in seconds.
+
+**Cause.** A partition kept 50,000 producers, and a node 167,000 at 400 bytes each. Beyond that the least recent went, however recent.
+
+**Fix.** A producer is forgotten only after a day of service time without a write, and only if room is short. Otherwise new producers are refused.
+
+- A producer is a row of 36 bytes. With spare rows and its copy in a snapshot 100 bytes are allowed, so a default node has room for 671,000.
+  The offsets of the seven batches before the last are a replica's own, and it drops them when memory is short. That changes no verdict.
+- A node that is over half full tells its peers which users and streams have their share (`RoomReport`). A leader refuses a new producer if any replica's
+  node would. Between two counts a node admits an eighth of its free room, so a burst cannot outrun the reports.
+- A share is two thirds of what the others leave. A fixed share would leave most of the room unused, and a share by partition can be multiplied by making partitions.
+- The key hides the user, so the log says whose the new producers are (`ProducersOf`), and shares outlive restarts. The first such entry also ends the
+  old limit of 50,000, at the same index on every replica.
+- Ages are each replica's own, by its store's clock. Only the leader acts on them, with the `ForgetProducers` entry.
+
+Keeping idle producers on disk would lift the limit, but the first publish of each would then wait for a disk. It was not built.
+
+**Test.** `ProducerRoomTest`, `PartitionStateTest`, and `bin/simulate --crowds` with the invariant `RECENT_PRODUCER_IS_KEPT`.
+
+**Cost.** Clients that keep taking new producer IDs are refused after 447,000 a day for each user or stream of a default node, or 200,000 for
+a partition (133,000 for one user). A node that was full when it went away stays so for its partitions until it returns, is replaced, or a day has passed.
+Level 3 has a new entry and a new layout of producers in snapshots, and wire version 3 a new message and a new refusal.
+
+**What remains.** Once a producer is forgotten, a retry of its sequence number 0 looks like a new producer's first message.
