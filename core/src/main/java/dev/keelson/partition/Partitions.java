@@ -26,11 +26,15 @@ public interface Partitions {
    * @param done called once, within half a minute
    */
   void publish(
-      long partitionId, long producerKey, Sender sender, ByteBuffer batch, Consumer<Outcome> done);
+      long partitionId,
+      long producerKey,
+      BatchSender sender,
+      ByteBuffer batch,
+      Consumer<Outcome> done);
 
   default void publish(
       long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
-    publish(partitionId, producerKey, Sender.NOBODY, batch, done);
+    publish(partitionId, producerKey, BatchSender.NOBODY, batch, done);
   }
 
   /** The handle of the partition's leader if this node is serving as that, or else null. */

@@ -1,10 +1,10 @@
 package dev.keelson.kafka;
 
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
-import dev.keelson.partition.Sender;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
@@ -24,7 +24,7 @@ final class MemoryPartitions implements Partitions {
   record Publish(
       long partitionId,
       long producerKey,
-      Sender sender,
+      BatchSender sender,
       ByteBuffer batch,
       Consumer<Outcome> done) {}
 
@@ -48,7 +48,11 @@ final class MemoryPartitions implements Partitions {
 
   @Override
   public void publish(
-      long partitionId, long producerKey, Sender sender, ByteBuffer batch, Consumer<Outcome> done) {
+      long partitionId,
+      long producerKey,
+      BatchSender sender,
+      ByteBuffer batch,
+      Consumer<Outcome> done) {
     publishes.add(new Publish(partitionId, producerKey, sender, RecordBatches.copy(batch), done));
     LeaderHandle leadership = leadership(partitionId);
     if (savesAtOnce && leadership != null) {

@@ -6,6 +6,7 @@ import dev.keelson.loop.Loops;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.partition.Assignment;
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.Outcome;
@@ -16,7 +17,6 @@ import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaRecovery;
-import dev.keelson.partition.Sender;
 import dev.keelson.partition.fetch.ColdReadThrottle;
 import dev.keelson.partition.fetch.FetchRouter;
 import dev.keelson.partition.produce.ProduceBudget;
@@ -164,7 +164,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   @Override
   public void publish(
-      long partitionId, long producerKey, Sender sender, ByteBuffer batch, Consumer<Outcome> done) {
+      long partitionId,
+      long producerKey,
+      BatchSender sender,
+      ByteBuffer batch,
+      Consumer<Outcome> done) {
     ByteBuffer payload = Payload.of(producerKey, sender, batch);
     Loop caller = loops.current();
     ShardLoop owner = loops.shardOf(partitionId);

@@ -2,10 +2,10 @@ package dev.keelson.partition.produce;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Reason;
-import dev.keelson.partition.Sender;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
@@ -231,12 +231,12 @@ public final class LeaderAppender {
     return senderOf(payload).startsAnywhere() && replica.state().isOfNewProducer(payload);
   }
 
-  private Sender senderOf(ByteBuffer payload) {
-    return producers.mayDeclare() ? Payload.sender(payload) : Sender.NOBODY;
+  private BatchSender senderOf(ByteBuffer payload) {
+    return producers.mayDeclare() ? Payload.sender(payload) : BatchSender.NOBODY;
   }
 
   /** Takes room for a new producer, and has the log say whose it is. False if there is none. */
-  private boolean admit(Sender sender) {
+  private boolean admit(BatchSender sender) {
     if (!producers.admit(replica, sender.user())) {
       return false;
     }
@@ -244,7 +244,7 @@ public final class LeaderAppender {
     boolean isDue =
         declaredInTerm == term
             ? declaredUser != sender.user()
-            : !sender.equals(Sender.NOBODY) || replica.state().mustDeclareProducers();
+            : !sender.equals(BatchSender.NOBODY) || replica.state().mustDeclareProducers();
     if (isDue && producers.mayDeclare()) {
       declaredInTerm = term;
       declaredUser = sender.user();

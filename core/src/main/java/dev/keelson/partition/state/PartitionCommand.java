@@ -1,6 +1,6 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.partition.Sender;
+import dev.keelson.partition.BatchSender;
 import java.nio.ByteBuffer;
 
 /** A change to a partition's state that adds no messages: the payload of a command entry. */
@@ -20,8 +20,9 @@ public sealed interface PartitionCommand {
   record ForgetProducers(int kept) implements PartitionCommand {}
 
   /**
-   * The producers that are new from here on are those of {@link Sender#user}. From the first such
-   * entry on, producers are forgotten only by command, and one may begin at any sequence number.
+   * The producers that are new from here on are those of {@link BatchSender#user}. From the first
+   * such entry on, producers are forgotten only by command, and one may begin at any sequence
+   * number.
    */
   record ProducersOf(int user) implements PartitionCommand {}
 
@@ -47,7 +48,7 @@ public sealed interface PartitionCommand {
       case 1 -> new ForgetProducers(Math.clamp(argument, 0, Integer.MAX_VALUE));
       case 2 -> new Compact(argument);
       case 3 -> new Purge(argument);
-      case 4 -> new ProducersOf(Math.clamp(argument, 0, Sender.MAX_USER));
+      case 4 -> new ProducersOf(Math.clamp(argument, 0, BatchSender.MAX_USER));
       default -> throw new IllegalArgumentException("a command is of an unknown kind");
     };
   }

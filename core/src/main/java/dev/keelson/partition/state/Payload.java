@@ -1,6 +1,6 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.partition.Sender;
+import dev.keelson.partition.BatchSender;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -24,16 +24,16 @@ public final class Payload {
   private static final int HEADER_BYTES = BATCH + 61;
 
   private static final int APPEND_TIME_ATTRIBUTE = 0x08;
-  private static final int ANYWHERE = Sender.MAX_USER + 1;
+  private static final int ANYWHERE = BatchSender.MAX_USER + 1;
 
   private Payload() {}
 
   public static ByteBuffer of(long producerKey, ByteBuffer batch) {
-    return of(producerKey, Sender.NOBODY, batch);
+    return of(producerKey, BatchSender.NOBODY, batch);
   }
 
   /** The sender travels to the leader where the leader will stamp the offset. */
-  public static ByteBuffer of(long producerKey, Sender sender, ByteBuffer batch) {
+  public static ByteBuffer of(long producerKey, BatchSender sender, ByteBuffer batch) {
     int length = batch.remaining();
     ByteBuffer payload =
         ByteBuffer.allocate(BATCH + length)
@@ -44,9 +44,9 @@ public final class Payload {
   }
 
   /** Only until the batch is stamped. An earlier release leaves here what the client wrote. */
-  public static Sender sender(ByteBuffer payload) {
+  public static BatchSender sender(ByteBuffer payload) {
     long bits = baseOffset(payload);
-    return new Sender((int) bits & Sender.MAX_USER, (bits & ANYWHERE) != 0);
+    return new BatchSender((int) bits & BatchSender.MAX_USER, (bits & ANYWHERE) != 0);
   }
 
   public static void requireValid(ByteBuffer payload) {

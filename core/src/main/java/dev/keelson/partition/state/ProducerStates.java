@@ -1,6 +1,6 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.partition.Sender;
+import dev.keelson.partition.BatchSender;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -498,7 +498,7 @@ final class ProducerStates {
       return;
     }
     encodesAges = true;
-    user = Math.clamp(in.getInt(), UNDECLARED, Sender.MAX_USER);
+    user = Math.clamp(in.getInt(), UNDECLARED, BatchSender.MAX_USER);
     forgottenBelow = in.getLong();
     nowSeconds = in.getInt();
     int total = in.getInt();

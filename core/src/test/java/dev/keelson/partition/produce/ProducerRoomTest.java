@@ -5,8 +5,8 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.Sender;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -193,7 +193,7 @@ class ProducerRoomTest {
   private Outcome send(String name, int user, long producer, int sequence) {
     var publish =
         new Publish(cluster, cluster.partitionOf(name), new Sequence(producer, 0, sequence), 1);
-    publish.sender = new Sender(user, false);
+    publish.sender = new BatchSender(user, false);
     publish.send(cluster.leaderOf(name), List.of(new byte[1]));
     cluster.await("an answer", publish::isAnswered);
     cluster.runFor(millis(15));

@@ -1,10 +1,10 @@
 package dev.keelson.sim.clients;
 
 import dev.keelson.core.Core;
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.Sender;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.PartitionHistory;
@@ -41,7 +41,7 @@ public final class Publish {
   /** Whether its producer stood forgotten when it was sent. */
   public boolean wasForgotten;
 
-  public Sender sender = Sender.NOBODY;
+  public BatchSender sender = BatchSender.NOBODY;
 
   /** The id of the process to which the publish was sent. */
   public long via;

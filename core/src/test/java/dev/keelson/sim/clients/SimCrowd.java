@@ -3,8 +3,8 @@ package dev.keelson.sim.clients;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.Sender;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish.Sequence;
@@ -82,7 +82,7 @@ public final class SimCrowd {
 
     void send() {
       int attempt = ++attempts;
-      attempt(sequence, new Sender(user, isUnknown))
+      attempt(sequence, new BatchSender(user, isUnknown))
           .whenAnswered(
               outcome -> {
                 if (attempt == attempts) {
@@ -99,7 +99,7 @@ public final class SimCrowd {
           });
     }
 
-    private Publish attempt(int first, Sender sender) {
+    private Publish attempt(int first, BatchSender sender) {
       var publish = new Publish(simulation, partitionId, new Sequence(id, 0, first), 1);
       publish.sender = sender;
       publish.send(
@@ -116,7 +116,7 @@ public final class SimCrowd {
           // Some answers are lost, and the device retries, perhaps much later.
           sequence += dice.chance(0.7) ? 1 : 0;
           if (dice.chance(0.1) && sequence > 0) {
-            attempt(dice.below(sequence), new Sender(user, false));
+            attempt(dice.below(sequence), new BatchSender(user, false));
           }
           if (dice.chance(0.9)) {
             later(dice.scaled(millis(5), 4 * keptNanos), this::send);

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.Sender;
 import dev.keelson.quota.Quotas;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
@@ -19,9 +19,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  *
  * @param sequence that of the first message; each of the others takes the next
  */
-public record HttpProducer(long key, Sender sender, int sequence) {
+public record HttpProducer(long key, BatchSender sender, int sequence) {
   private static final HttpProducer NAMELESS =
-      new HttpProducer(Partitions.NO_PRODUCER, Sender.NOBODY, 0);
+      new HttpProducer(Partitions.NO_PRODUCER, BatchSender.NOBODY, 0);
   private static final int MAX_ID_CHARS = 128;
 
   static HttpProducer of(String user, Request request) {
@@ -38,7 +38,9 @@ public record HttpProducer(long key, Sender sender, int sequence) {
     }
     return new HttpProducer(
         keyOf(user, id),
-        user.equals(Quotas.ANONYMOUS) ? Sender.NOBODY : new Sender(Sender.userOf(user), false),
+        user.equals(Quotas.ANONYMOUS)
+            ? BatchSender.NOBODY
+            : new BatchSender(BatchSender.userOf(user), false),
         (int) Request.number("Sequence", sequence, 0, Integer.MAX_VALUE));
   }
 

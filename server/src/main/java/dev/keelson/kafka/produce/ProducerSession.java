@@ -3,10 +3,10 @@ package dev.keelson.kafka.produce;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerLimits;
-import dev.keelson.partition.Sender;
 import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -28,7 +28,7 @@ public final class ProducerSession {
   private long id = RecordBatch.NO_PRODUCER_ID;
   private String user = ClientContext.ANONYMOUS;
   private long key;
-  private Sender sender = Sender.NOBODY;
+  private BatchSender sender = BatchSender.NOBODY;
 
   /** The partitions whose last answer was an error, so that the client may be retrying there. */
   private @Nullable LongHashSet failing;
@@ -58,15 +58,15 @@ public final class ProducerSession {
       key = ByteBuffer.wrap(sha256.digest(user.getBytes(UTF_8))).getLong() >>> 1;
       sender =
           user.equals(ClientContext.ANONYMOUS)
-              ? Sender.NOBODY
-              : new Sender(Sender.userOf(user), false);
+              ? BatchSender.NOBODY
+              : new BatchSender(BatchSender.userOf(user), false);
     }
     return key;
   }
 
   /** The sender of the batch for which {@link #keyOf} was last called. */
-  Sender sender(boolean startsAnywhere) {
-    return startsAnywhere ? new Sender(sender.user(), true) : sender;
+  BatchSender sender(boolean startsAnywhere) {
+    return startsAnywhere ? new BatchSender(sender.user(), true) : sender;
   }
 
   /**

@@ -11,11 +11,11 @@ import java.util.zip.CRC32C;
  * @param startsAnywhere whether the batch may be taken as the producer's first, whatever its
  *     sequence number. No lower number is ever called a duplicate then.
  */
-public record Sender(int user, boolean startsAnywhere) {
+public record BatchSender(int user, boolean startsAnywhere) {
   public static final int MAX_USER = 0xffff;
 
   /** A client of a cluster where nobody signs in. */
-  public static final Sender NOBODY = new Sender(0, false);
+  public static final BatchSender NOBODY = new BatchSender(0, false);
 
   /** A number from 1 to {@link #MAX_USER}. The few users who have the same one have one share. */
   public static int userOf(String name) {
