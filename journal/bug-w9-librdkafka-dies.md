@@ -11,8 +11,8 @@ another connection, and a batch that a sick node turned away did not count as a 
 If the partition then does not know the producer, it takes the batch as the producer's first, as Kafka does. A partition keeps how many
 numbers before the next it has saved, so it calls no lower number a duplicate.
 
-That is not done for a batch over 12 hours old, which could be the retry of a forgotten one, for a client that gives no name, or below feature
-level 3. Those get `UNKNOWN_PRODUCER_ID`, unless the last answer for that partition was an error.
+That is not done for a client that gives no name, below feature level 3, or for a batch over 12 hours old if the partition has ever forgotten
+a producer, since that could be a retry. Those get `UNKNOWN_PRODUCER_ID`, unless the last answer for that partition was an error.
 
 **Test.** `SequenceErrorsTest`, and `ForgottenProducerTest` for the partition's part.
 

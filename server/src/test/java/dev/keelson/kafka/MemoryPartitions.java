@@ -122,6 +122,7 @@ final class MemoryPartitions implements Partitions {
     final List<Runnable> diskReads = new ArrayList<>();
     boolean onDisk;
     boolean deposed;
+    boolean hasForgottenProducers;
     int looks;
 
     private final long partitionId;
@@ -239,6 +240,11 @@ final class MemoryPartitions implements Partitions {
               .limit(1)
               .toList();
       done.accept(new ReadResult.Batches(found, startOffset, endOffset));
+    }
+
+    @Override
+    public boolean mayHaveForgottenProducers() {
+      return hasForgottenProducers;
     }
 
     @Override

@@ -103,8 +103,18 @@ class SequenceErrorsTest {
   }
 
   @Test
+  void oldBatchMayStartItsProducerInAPartitionThatHasForgottenNobody() {
+    ageMillis = ProducerLimits.KEPT_MILLIS;
+    assertThat(answer(other, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    answer(other, 0, 4, new Outcome.Saved(0));
+
+    assertThat(node.memoryPartitions.publishes.getLast().sender().startsAnywhere()).isTrue();
+  }
+
+  @Test
   void batchThatIsOldEnoughToHaveBeenForgottenIsLeftToTheClientEachTime() {
     ageMillis = ProducerLimits.KEPT_MILLIS;
+    leadership.hasForgottenProducers = true;
     for (int epoch = 0; epoch < 3; epoch++) {
       assertThat(answer(other, epoch, 1, UNKNOWN)).isEqualTo(UNKNOWN_PRODUCER_ID);
       answer(other, epoch + 1, 0, new Outcome.Saved(0));

@@ -15,6 +15,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.metrics.PublishListener;
 import dev.keelson.metrics.PublishReports;
+import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerLimits;
@@ -409,14 +410,24 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             open++;
             call.publishedTo(partitionId);
             mayStart =
-                producer.mayStartAnywhere(wallMillis.getAsLong() - sound.maxTimeMillis())
-                    && routing.metadata().isOn(Feature.SAFEGUARDS);
+                producer.mayStartAnywhere()
+                    && routing.metadata().isOn(Feature.SAFEGUARDS)
+                    && !mayRepeatForgotten(sound);
             long key = producer.keyOf(batch.producerId(), sha256);
             partitions.publish(
                 partitionId, key, producer.sender(isResent && mayStart), bytes, this);
             bytes = NO_BYTES;
           }
         }
+      }
+
+      /** Whether the batch could be the retry of one that was saved, and then forgotten. */
+      private boolean mayRepeatForgotten(RecordScan.Sound batch) {
+        if (batch.maxTimeMillis() > wallMillis.getAsLong() - ProducerLimits.KEPT_MILLIS / 2) {
+          return false;
+        }
+        LeaderHandle leadership = partitions.leadership(partitionId);
+        return leadership == null || leadership.mayHaveForgottenProducers();
       }
 
       /**

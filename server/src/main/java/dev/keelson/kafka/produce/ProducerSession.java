@@ -6,7 +6,6 @@ import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.ProducerLimits;
 import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -73,11 +72,10 @@ public final class ProducerSession {
    * Whether a partition that does not know the producer may take this batch as its first, once the
    * client has gone back to it. Kafka does so, and librdkafka survives no other answer to a batch
    * that it has retried. The Java client raises its epoch instead, and one that gives no name is
-   * not relied on to go back to its oldest batch. An old batch is left out, since it could be a
-   * retry of one that was saved before its producer was forgotten.
+   * not relied on to go back to its oldest batch.
    */
-  boolean mayStartAnywhere(long ageMillis) {
-    return client.isNamed() && !client.isJava() && ageMillis < ProducerLimits.KEPT_MILLIS / 2;
+  boolean mayStartAnywhere() {
+    return client.isNamed() && !client.isJava();
   }
 
   /** The batch was refused before it reached its partition. The client may send it again. */
