@@ -22,6 +22,7 @@ public final class ClientContext {
   private final String host;
   private volatile String user = ANONYMOUS;
   private volatile boolean java;
+  private volatile boolean named;
   private @Nullable Runnable onClose;
 
   /** A request may be held for minutes, and must not keep a closed connection in memory. */
@@ -105,7 +106,13 @@ public final class ClientContext {
     return java;
   }
 
+  /** Whether it has said what software it is, as every current library does. */
+  public boolean isNamed() {
+    return named;
+  }
+
   void introduce(String softwareName) {
+    named = !softwareName.isEmpty();
     java = softwareName.equals("apache-kafka-java");
   }
 }
