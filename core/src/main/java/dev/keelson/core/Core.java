@@ -31,8 +31,8 @@ public final class Core {
    * @param account the heap from which unanswered publishes borrow their memory
    * @param unansweredBytes the memory for publishes that have been taken and not yet answered
    * @param maxProducers how many producers all its replicas together may remember
-   * @param restartWaitNanos how long a replica waits for absent peers after its volume was mounted
-   *     anew
+   * @param restartWaitNanos the longest that a replica waits for absent peers after a start or a
+   *     pause
    * @param refusal is given a one-line reason if it turns out that the node must not run
    */
   public record Settings(

@@ -2,6 +2,7 @@ package dev.keelson.partition;
 
 import dev.keelson.raft.Membership;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * Describes one replica's log, so that a recovery from a lost majority can choose the best
@@ -12,6 +13,7 @@ import java.util.Comparator;
  *     it lacks its retained data
  * @param endOffset the end of its log, committed or not
  * @param savedOffset how far it knows the partition to have been committed
+ * @param awaited the nodes without which it cannot vote, since it has restarted or was paused
  */
 public record LogSummary(
     long partitionId,
@@ -25,7 +27,8 @@ public record LogSummary(
     long endOffset,
     long savedOffset,
     int epoch,
-    Membership membership) {
+    Membership membership,
+    List<Integer> awaited) {
 
   /** Raft's order of logs: the greater one is the more up to date (thesis 3.6.1). */
   public static final Comparator<LogSummary> UP_TO_DATE =

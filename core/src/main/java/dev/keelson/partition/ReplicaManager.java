@@ -35,15 +35,6 @@ public interface ReplicaManager {
      */
     boolean isUp(int node);
 
-    /** Whether the controller is known to have made a version after this process started. */
-    boolean isAfterStart(long version);
-
-    /**
-     * Whether this node has applied all the metadata that the peer had when this process started.
-     * Only for the control loop.
-     */
-    boolean hasCaughtUpWith(int node);
-
     /**
      * Reports that a reassignment is complete: the committed voters are exactly the slots of {@code
      * version}. The partition's leader repeats this about once a second for as long as its

@@ -11,7 +11,8 @@ public interface PeerProgress {
   /**
    * Called for each heartbeat.
    *
+   * @param isInformed false if the node may itself have missed a recovery
    * @param sentAfterNanos by this node's clock, a time before which the heartbeat was not sent
    */
-  void onRecoveryVersion(long version, long sentAfterNanos);
+  void onRecoveryVersion(long version, boolean isInformed, long sentAfterNanos);
 }

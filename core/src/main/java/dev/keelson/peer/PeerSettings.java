@@ -8,7 +8,7 @@ import java.util.function.Consumer;
  * What a node is told about itself and its cluster at start.
  *
  * @param address where other nodes reach this node
- * @param restartWaitNanos how long replicas wait for absent peers after the volume was mounted anew
+ * @param restartWaitNanos the longest that replicas wait for absent peers after a start or a pause
  * @param refusal is given a one-line reason if it turns out that the node must not run
  */
 public record PeerSettings(

@@ -6,7 +6,6 @@ import dev.keelson.raft.Message.PreVoteResponse;
 import dev.keelson.raft.Message.RequestPreVote;
 import dev.keelson.raft.Message.RequestVote;
 import dev.keelson.raft.Message.VoteGranted;
-import java.util.function.LongPredicate;
 
 /**
  * A replica's part in elections: whom it votes for, and when it campaigns. None of it uses a disk.
@@ -16,8 +15,6 @@ final class Election {
   static final long PATIENCE_NANOS = 150_000_000;
 
   private static final long ABSTAIN_NANOS = 1_000_000_000;
-  private static final long AWAIT_ALL_VOTERS_NANOS = ABSTAIN_NANOS / 2;
-  private static final long NOT_YET = Long.MAX_VALUE;
   private static final long FIRST_RETRY_NANOS = 10_000_000;
   private static final int MAX_DOUBLINGS = 6;
 
@@ -25,7 +22,6 @@ final class Election {
   private long votedFor = NOBODY;
   private long refusePreVotesUntilNanos;
   private long abstainUntilNanos;
-  private long awaitAllVotersUntilNanos = NOT_YET;
   private long highestTermSeen;
   private int attempts;
 
@@ -59,27 +55,6 @@ final class Election {
 
   void succeeded() {
     attempts = 0;
-    awaitAllVotersUntilNanos = NOT_YET;
-  }
-
-  /**
-   * Whether a pre-vote is won. After a restart, which shows as a jump in the term, it must for a
-   * while be won from every voter within reach. A zeroed sector in a log's last write looks like a
-   * torn write and is dropped, so a majority may lack a committed entry that only the longest log
-   * still has.
-   */
-  boolean hasWonPreVote(LongPredicate granted) {
-    if (!raft.membership().isMajority(granted)) {
-      return false;
-    }
-    if (nextTerm() == raft.lastTerm() + 1 || raft.log.lastIndex() == 0) {
-      return true;
-    }
-    awaitAllVotersUntilNanos =
-        Math.min(awaitAllVotersUntilNanos, raft.host.nanos() + AWAIT_ALL_VOTERS_NANOS);
-    return raft.host.nanos() >= awaitAllVotersUntilNanos
-        || raft.membership().voters().stream()
-            .allMatch(voter -> granted.test(voter) || !raft.host.isReachable(voter));
   }
 
   /**
@@ -117,7 +92,7 @@ final class Election {
 
   /** Starts a real election, if this replica could win. */
   void campaign() {
-    if (canCampaign()) {
+    if (canCampaign() && raft.host.mayElect(raft.lastTerm(), raft.log.lastIndex())) {
       var role = new Candidate(raft, retryAtNanos() + PATIENCE_NANOS);
       raft.become(role);
       raft.enterTerm(nextTerm(), raft.self());
@@ -130,6 +105,7 @@ final class Election {
   void answer(long from, RequestVote request) {
     if ((votedFor == NOBODY || votedFor == from)
         && raft.host.canVote(raft.self(), request.term())
+        && raft.host.mayElect(request.lastTerm(), request.lastIndex())
         && compareWithOwnLog(request.lastTerm(), request.lastIndex()) >= 0) {
       votedFor = from;
       refusePreVotesUntilNanos = raft.host.nanos() + PATIENCE_NANOS;
@@ -144,12 +120,12 @@ final class Election {
     raft.host.sawTerm(request.term());
     int theirLog = compareWithOwnLog(request.lastTerm(), request.lastIndex());
     boolean free = mayGrantPreVote();
-    boolean prefersItself =
-        theirLog < 0 || (theirLog == 0 && (winsTieWith(from) || awaitsVotersAbove(request.term())));
+    boolean prefersItself = theirLog < 0 || (theirLog == 0 && winsTieWith(from));
     boolean granted =
         free
             && !prefersItself
             && request.term() > raft.term()
+            && raft.host.mayElect(request.lastTerm(), request.lastIndex())
             && raft.host.canVote(raft.self(), request.term());
     raft.host.send(from, new PreVoteResponse(request.term(), granted, raft.term()));
     if (granted) {
@@ -182,16 +158,6 @@ final class Election {
     return raft.role() instanceof PreCandidate asking
         && raft.self() < rival
         && !asking.hasAnswerFrom(rival);
-  }
-
-  /**
-   * Whether this replica has a majority for a higher term, and only waits for the remaining voters.
-   * A rival in the lower term could not be followed by the voters that have restarted.
-   */
-  private boolean awaitsVotersAbove(long rivalTerm) {
-    return awaitAllVotersUntilNanos != NOT_YET
-        && raft.host.nanos() < awaitAllVotersUntilNanos
-        && rivalTerm < nextTerm();
   }
 
   private int compareWithOwnLog(long lastTerm, long lastIndex) {

@@ -17,6 +17,14 @@ public interface Host {
    */
   boolean canVote(long member, long term);
 
+  /**
+   * Whether this replica may vote for a log that ends there, which may be its own. A replica that
+   * may have lost entries cannot judge that by its own log alone.
+   */
+  default boolean mayElect(long lastTerm, long lastIndex) {
+    return true;
+  }
+
   /** The ceiling must be kept well above this term. */
   void sawTerm(long term);
 

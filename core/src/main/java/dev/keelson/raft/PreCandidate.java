@@ -36,7 +36,7 @@ final class PreCandidate implements Role {
 
   void count(long voter) {
     granted.add(voter);
-    if (raft.election.hasWonPreVote(granted::contains)) {
+    if (raft.membership().isMajority(granted::contains)) {
       raft.election.campaign();
     }
   }
@@ -53,8 +53,6 @@ final class PreCandidate implements Role {
   public void tick(long nowNanos) {
     if (nowNanos >= retryAtNanos) {
       raft.election.preVote();
-    } else {
-      count(raft.self());
     }
   }
 }

@@ -95,6 +95,14 @@ public final class Raft {
     host.changed();
   }
 
+  /** Goes on to a term in which this replica may have voted, and have forgotten that. */
+  public void assumeVotedIn(long usedTerm) {
+    if (usedTerm > term) {
+      stepDown();
+      enterTerm(usedTerm, self);
+    }
+  }
+
   /** Holds no election in this term or below. */
   public void campaignAbove(long usedTerm) {
     election.sawTerm(usedTerm);

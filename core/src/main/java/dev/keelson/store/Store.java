@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * sizes. The rest is for the control loop.
  */
 public interface Store {
-  long UNKNOWN_MOUNT = 0;
-
   /**
    * A random number that changes whenever the folder may have lost something that the node had
    * acknowledged. It is drawn for an empty folder, and drawn again, durably, when recovery finds
@@ -32,11 +30,10 @@ public interface Store {
   boolean hasNewIncarnation();
 
   /**
-   * A number that is the same for two starts only if the file system stayed mounted between them
-   * and no older write-ahead log was copied in, so that nothing can have been rolled back. {@link
-   * #UNKNOWN_MOUNT} where the kernel cannot say.
+   * A random number that stays the same from one start to the next only if the later one is clean:
+   * the machine's memory shows that the log has not gone back.
    */
-  long mountId();
+  long continuity();
 
   /** The logs that exist. Only for start-up, since they belong to the shards. */
   Collection<StoredLog> logs();

@@ -15,7 +15,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.Collections;
@@ -23,7 +22,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PlacedByHandTest {
-  private final Simulation cluster = Simulation.setup(6).rebuildAfterNanos(seconds(8)).start();
+  private final Simulation cluster =
+      Simulation.setup(6).rebuildAfterNanos(seconds(8)).restartWaitNanos(seconds(30)).start();
 
   private void createOn(int partitions, List<Integer> nodes) {
     cluster.withTopics(
@@ -157,9 +157,6 @@ class PlacedByHandTest {
     assertThat(reassign(List.of(1, 2, 3, 4, 5, 6))).isEqualTo(Verdict.NOT_ENOUGH_NODES);
   }
 
-  /**
-   * With no link, the restart wait of a partition with several voters would not be counted down.
-   */
   @Test
   void onlyVoterThatRestartsAloneDuringAMoveWaitsNoLongerThanTheRestartWait() {
     createOn(1, List.of(4));
@@ -171,7 +168,7 @@ class PlacedByHandTest {
 
     cluster.node(4).start();
 
-    cluster.runFor(RestartWait.DEFAULT_NANOS - seconds(1));
+    cluster.runFor(seconds(29));
     assertThat(cluster.node(4).leadership(partitionId)).isNull();
     cluster.runFor(seconds(3));
     assertThat(cluster.node(4).leadership(partitionId)).isNotNull();

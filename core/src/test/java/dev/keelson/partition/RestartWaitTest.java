@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
-import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -20,24 +19,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node restarts while the only peer that could know its disk to be old is away. */
 class RestartWaitTest extends OnePartition {
+  private static final long LIMIT_NANOS = seconds(30);
+
   @Test
   void oldDiskThatOnlyAnAbsentPeerHasSeenDoesNotHelpAStaleNodeToWin() {
-    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
-    assertNothingIsLostIfTheLeaderReturnsAfter(RestartWait.DEFAULT_NANOS - seconds(1));
-  }
-
-  @Test
-  void waitCanBeMadeAsLongAsOneLikes() {
-    form(Simulation.setup(3).restartWaitNanos(FOR_EVER_NANOS));
-
     rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(300));
   }
 
   @Test
+  void waitThatIsLimitedLastsAsLongAsTheLimit() {
+    form(Simulation.setup(3).restartWaitNanos(LIMIT_NANOS));
+
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
+    assertNothingIsLostIfTheLeaderReturnsAfter(LIMIT_NANOS - seconds(1));
+  }
+
+  @Test
   void copiedFolderWaitsBeyondTheLimit() {
     rollBackBehindTheStaleNodesBack(SimNode::restartOnCopyOf);
-    assertNothingIsLostIfTheLeaderReturnsAfter(3 * RestartWait.DEFAULT_NANOS);
+    assertNothingIsLostIfTheLeaderReturnsAfter(3 * LIMIT_NANOS);
   }
 
   @Test
@@ -50,17 +51,18 @@ class RestartWaitTest extends OnePartition {
 
   @ParameterizedTest
   @ValueSource(strings = {"", ".wal"})
-  void filesThatArePutBackAroundTheFingerprintCountAsARemount(String suffix) {
+  void filesThatArePutBackAroundTheFingerprintAreBehindTheMark(String suffix) {
+    form(Simulation.setup(3).restartWaitNanos(0));
     rollBackBehindTheStaleNodesBack(
         (node, backup) -> {
           int incarnation = node.store().incarnation();
           node.crash();
           node.tamper(disk -> disk.restoreSome(backup, name -> name.endsWith(suffix)));
           node.start();
-          assertThat(node.store().incarnation()).as("the seal is whole").isEqualTo(incarnation);
+          assertThat(node.store().incarnation()).isNotEqualTo(incarnation);
         });
 
-    assertNothingIsLostIfTheLeaderReturnsAfter(RestartWait.DEFAULT_NANOS - seconds(1));
+    assertNothingIsLostIfTheLeaderReturnsAfter(LIMIT_NANOS - seconds(1));
   }
 
   @Test
@@ -75,7 +77,7 @@ class RestartWaitTest extends OnePartition {
     suspect.restartOnCopyOf(suspects);
     leader.restartOnCopyOf(leaders);
     stale.host().rejoin();
-    cluster.runFor(3 * RestartWait.DEFAULT_NANOS);
+    cluster.runFor(3 * LIMIT_NANOS);
 
     assertThat(leaderNow()).as("no copy that is left has the parcel").isNull();
   }
@@ -95,15 +97,15 @@ class RestartWaitTest extends OnePartition {
 
   /** The log's two threads may both be at work, one of them in the middle of a change of file. */
   @Test
-  void crashAtAnyPointOfABusyLogIsNotTakenForARemount() {
+  void crashAtAnyPointOfABusyLogLeavesTheNextStartClean() {
     cluster.producer("scans").sendSteadily(400, 4_000);
     suspect.disk().setSyncNanos(millis(10));
-    long mountId = suspect.store().mountId();
+    long continuity = suspect.store().continuity();
 
     for (int crash = 0; crash < 40; crash++) {
       cluster.runFor(millis(300 + crash));
       suspect.restart();
-      assertThat(suspect.store().mountId()).isEqualTo(mountId);
+      assertThat(suspect.store().continuity()).isEqualTo(continuity);
     }
   }
 
@@ -168,7 +170,7 @@ class RestartWaitTest extends OnePartition {
   void timeSpentCutOffIsNoPartOfTheWait() {
     rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
     suspect.host().isolate();
-    cluster.runFor(2 * RestartWait.DEFAULT_NANOS);
+    cluster.runFor(2 * LIMIT_NANOS);
     suspect.host().rejoin();
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
   }
@@ -179,7 +181,7 @@ class RestartWaitTest extends OnePartition {
     cluster.runFor(seconds(2));
     suspect.cutPower();
     suspect.start();
-    cluster.runFor(RestartWait.DEFAULT_NANOS - seconds(1));
+    cluster.runFor(LIMIT_NANOS - seconds(1));
 
     assertThat(leaderNow()).isNull();
   }
@@ -222,13 +224,14 @@ class RestartWaitTest extends OnePartition {
   }
 
   @Test
-  void majorityGoesOnAfterTheWaitWhenOneNodeNeverReturnsFromAPowerCut() {
+  void majorityGoesOnAfterALimitedWaitWhenOneNodeNeverReturnsFromAPowerCut() {
+    form(Simulation.setup(3).restartWaitNanos(LIMIT_NANOS));
     cluster.nodes().forEach(SimNode::cutPower);
 
     stale.start();
     suspect.start();
 
-    assertServesWithin(RestartWait.DEFAULT_NANOS + seconds(2));
+    assertServesWithin(LIMIT_NANOS + seconds(2));
   }
 
   @Test
@@ -406,6 +409,7 @@ class RestartWaitTest extends OnePartition {
     form(Simulation.setup(5).restartWaitNanos(FOR_EVER_NANOS));
     cluster.withStream("old", 5).runFor(seconds(2));
     cluster.node(5).cutPower();
+    cluster.node(3).cutPower();
     cluster.node(4).cutPower();
     cluster.node(4).start();
     cluster.runFor(seconds(3));
@@ -416,29 +420,13 @@ class RestartWaitTest extends OnePartition {
     assertThat(cluster.node(4).core().isWaitingAfterRestart(cluster.partitionOf("new"))).isFalse();
   }
 
-  /** The controller's first reply comes too late to show that the new replica has no past. */
-  @Test
-  void newReplicaDoesNotWaitForACrashedNodeThatCouldHaveBeenHeard() {
-    form(Simulation.setup(12).restartWaitNanos(FOR_EVER_NANOS));
-    SimNode rebooted = cluster.node(12);
-    List<SimNode> controllers = cluster.nodes().subList(0, 3);
-    controllers.forEach(rebooted::cutFrom);
-    rebooted.cutPower();
-    rebooted.start();
-    cluster.runFor(seconds(3));
-
-    cluster.nodes().subList(3, 11).forEach(SimNode::crash);
-
-    assertThat(cluster.nodes().subList(3, 11))
-        .allMatch(node -> rebooted.core().peers().restartWait().progress().isOverFor(node.id()));
-  }
-
   /** The node's log may not name the other voters, so it cannot know which nodes it has to hear. */
   @Test
   void replicaThatHasNoAssignmentWaits() {
     Store store = suspect.store();
     suspect.loop().loops().shardOf(1_000).execute(() -> store.create(1_000, Integer.MAX_VALUE));
     cluster.runFor(seconds(2));
+    suspect.host().isolate(); // Or the controller would show that this slot is yet to be given.
 
     suspect.cutPower();
     suspect.start();

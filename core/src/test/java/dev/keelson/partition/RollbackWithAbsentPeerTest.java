@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
-import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -35,7 +34,7 @@ class RollbackWithAbsentPeerTest extends OnePartition {
   @MethodSource("seeds")
   void noFaultOfTheOtherNodesEndsTheWaitEarly(int seed) {
     var random = new SplittableRandom(seed);
-    long waitNanos = seed % 2 == 0 ? FOR_EVER_NANOS : RestartWait.DEFAULT_NANOS;
+    long waitNanos = seed % 2 == 0 ? FOR_EVER_NANOS : seconds(30);
     form(Simulation.setup(3).seed(seed).restartWaitNanos(waitNanos));
     cluster.runFor(seconds(2));
 

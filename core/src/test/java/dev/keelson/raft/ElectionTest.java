@@ -160,7 +160,7 @@ class ElectionTest {
 
   /** Members 1 and 5 reach only each other and member 2, and their ceilings are too low. */
   @Test
-  void memberThatAwaitsVotersInAHighTermDoesNotGiveWayToARivalInALowOne() {
+  void memberThatCampaignsInAHighTermDoesNotGiveWayToARivalInALowOne() {
     var five = new TestGroup(5);
     five.runMillis(500);
     five.member(1).ceiling = five.member(5).ceiling = 100;

@@ -13,6 +13,7 @@ final class TestMember implements Host, Log, StateMachine {
 
   Raft raft;
   long ceiling = Long.MAX_VALUE;
+  long floorIndex;
   boolean frozen;
 
   long confirmedRound;
@@ -147,6 +148,11 @@ final class TestMember implements Host, Log, StateMachine {
   @Override
   public boolean canVote(long member, long term) {
     return isReachable(member) && group.member(member).ceiling >= term;
+  }
+
+  @Override
+  public boolean mayElect(long lastTerm, long lastIndex) {
+    return lastIndex >= floorIndex;
   }
 
   @Override

@@ -95,14 +95,18 @@ class VotingTest {
   }
 
   @Test
-  void eachElectionAfterAJumpInTheTermWaitsAfreshForEveryVoter() {
-    second.hears(3, new StaleTerm(1_000, false));
+  void memberThatMayHaveLostEntriesVotesForNoLogBelowItsFloorNotEvenItsOwn() {
+    second.floorIndex = 2;
+    second.raft.stepDown();
 
-    for (int elections = 0; elections < 2; elections++) {
-      second.raft.election.preVote();
-      assertThat(second.hears(3, new PreVoteResponse(1_001, true, 1))).isEmpty();
-      group.runMillis(1_000);
-    }
+    assertThat(second.hears(3, new RequestPreVote(2, 1, 1)))
+        .containsExactly(new PreVoteResponse(2, false, 1));
+    second.raft.election.preVote();
+    assertThat(second.hears(3, new PreVoteResponse(3, true, 1))).isEmpty();
+    second.raft.election.campaign();
+    assertThat(second.raft.isCandidate()).isFalse();
+    assertThat(second.hears(3, new RequestVote(5, 1, 1))).isEmpty();
+    assertThat(second.hears(1, new RequestVote(5, 2, 1))).containsExactly(new VoteGranted(5));
   }
 
   @Test

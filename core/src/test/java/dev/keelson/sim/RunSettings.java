@@ -64,7 +64,7 @@ public record RunSettings(
         dice.scaled(micros(30), millis(3)),
         dice.chance(0.3) ? 0 : dice.scaled(micros(20), millis(2)),
         dice.chance(0.3) ? dice.scaled(millis(500), seconds(4)) : seconds(600),
-        dice.chance(0.5) ? seconds(1) : RestartWait.DEFAULT_NANOS,
+        dice.chance(0.5) ? seconds(1) : RestartWait.NO_LIMIT,
         faults.isEmpty() ? List.of(FaultKind.POWER_CUT, FaultKind.ISOLATION) : faults,
         Arrays.stream(Moment.values()).filter(_ -> dice.chance(0.3)).toList(),
         dice.scaled(millis(lengthy ? 400 : 60), millis(lengthy ? 3_000 : 1_500)),
@@ -75,6 +75,11 @@ public record RunSettings(
         dice.chance(lengthy ? 0.8 : 0.4),
         faults.contains(FaultKind.COPIED_FOLDER) && dice.chance(0.2),
         dice.chance(0.5) ? 0 : (int) dice.scaled(2, 1_000));
+  }
+
+  /** Whoever limits the restart wait says that no disk goes back while its peers are away. */
+  public boolean disksMayGoBackUnseen() {
+    return restartWaitNanos == RestartWait.NO_LIMIT;
   }
 
   private static StoreSettings drawStore(Dice dice) {

@@ -28,7 +28,7 @@ public final class Setup {
   long unansweredBytes = 1 << 20;
   long maxProducers = Long.MAX_VALUE;
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
-  public long restartWaitNanos = RestartWait.DEFAULT_NANOS;
+  public long restartWaitNanos = RestartWait.NO_LIMIT;
   IntFunction<Release> releaseOf = _ -> Release.ofThisBuild("simulated");
   IntUnaryOperator maxReplicas = _ -> Integer.MAX_VALUE;
   int capacity = 20_000;

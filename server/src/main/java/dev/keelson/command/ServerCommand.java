@@ -126,8 +126,8 @@ public final class ServerCommand implements Callable<Integer> {
       names = "--restart-wait",
       paramLabel = "SECONDS",
       description =
-          "After a reboot or a remount, how long a replica waits for the other replicas of its partition to show that the volume was not rolled back. Default: ${DEFAULT-VALUE}.")
-  int restartWaitSeconds = (int) (RestartWait.DEFAULT_NANOS / Nanos.seconds(1));
+          "The longest that a replica waits, after a reboot, for its partition's absent voters. Once it stops waiting, a volume that was rolled back can lose saved messages. Default: no limit.")
+  @Nullable Integer restartWaitSeconds;
 
   @Option(
       names = "--max-feature-level",
@@ -203,7 +203,8 @@ public final class ServerCommand implements Callable<Integer> {
     require(id >= 1, "nodes are numbered from 1. Give another --id.");
     require(rebuildAfterSeconds > 0, "--rebuild-after must be a second or more.");
     require(capacity >= 0, "--capacity must be 0 or more.");
-    require(restartWaitSeconds >= 0, "--restart-wait must be 0 or more.");
+    require(
+        restartWaitSeconds == null || restartWaitSeconds >= 0, "--restart-wait must be 0 or more.");
     require(
         maxFeatureLevel >= Feature.LEVELS.min(),
         "--max-feature-level must be " + Feature.LEVELS.min() + " or more.");
@@ -237,7 +238,7 @@ public final class ServerCommand implements Callable<Integer> {
             Release.ofThisBuild(Version.current()).limitedTo(maxFeatureLevel)),
         new BrokerSettings(autoCreateTopics, defaultPartitions),
         memory(),
-        Nanos.seconds(restartWaitSeconds),
+        restartWaitSeconds == null ? RestartWait.NO_LIMIT : Nanos.seconds(restartWaitSeconds),
         consumerSessionSeconds * 1000,
         security,
         faults ? new NodeSettings.Faults(Math.round(fsyncDelayMillis * 1e6)) : null);

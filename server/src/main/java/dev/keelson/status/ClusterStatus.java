@@ -175,6 +175,7 @@ public record ClusterStatus(
                 .sorted()
                 .toList(),
             sum(heard, status -> status.waiting().needRecovery()) > 0,
+            heard.values().stream().filter(status -> status.waiting().awaiting() > 0).toList(),
             events);
     return new ClusterStatus(
         diagnosis.health(),

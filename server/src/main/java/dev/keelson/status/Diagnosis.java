@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Works out the cluster's health, and a sentence that gives the reasons, the gravest first. */
 final class Diagnosis {
@@ -45,6 +46,7 @@ final class Diagnosis {
       boolean hasController,
       List<String> divergences,
       boolean majorityIsLost,
+      List<NodeStatus> awaiting,
       List<Event> events) {
     this.nodes = nodes;
     this.events = events;
@@ -55,6 +57,7 @@ final class Diagnosis {
           "most replicas of some partitions are on new, copied or damaged disks, so they stay"
               + " down until you run 'keelson recover'");
     }
+    findAwaitedNodes(awaiting, partitions.leaderless() > 0 || partitions.stuck() > 0);
     if (askedNode.whyOutOfTouch() != null && findings.isEmpty()) {
       String why = askedNode.whyOutOfTouch().replace("This node", "node " + askedNode.node());
       find(Health.UNKNOWN, why.substring(0, why.length() - 1));
@@ -117,6 +120,28 @@ final class Diagnosis {
 
   String reason() {
     return String.join("; ", findings);
+  }
+
+  private void findAwaitedNodes(List<NodeStatus> awaiting, boolean partitionsAreDown) {
+    List<Integer> absent =
+        awaiting.stream()
+            .flatMap(status -> status.waiting().awaitedNodes().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    if (!absent.isEmpty()) {
+      int replicas = awaiting.stream().mapToInt(status -> status.waiting().awaiting()).sum();
+      find(
+          partitionsAreDown ? Health.UNAVAILABLE : Health.DEGRADED,
+          "since a restart or a pause, %s on %s %s for %s, which may know of later writes: bring %s back, or give %5$s up with 'keelson recover --lost %s'"
+              .formatted(
+                  count(replicas, "replica"),
+                  Words.nodes(awaiting.stream().map(NodeStatus::node).toList()),
+                  replicas == 1 ? "waits" : "wait",
+                  Words.nodes(absent),
+                  absent.size() == 1 ? "it" : "them",
+                  absent.stream().map(String::valueOf).collect(Collectors.joining(","))));
+    }
   }
 
   private void findAwaitedDisks(int partitions, List<Integer> ids) {

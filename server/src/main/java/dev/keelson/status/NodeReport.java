@@ -38,6 +38,12 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     out.list(status.events(), event -> write(out, event)).text(divergence);
     out.ignorable(1, status.certificate(), null, certificate -> write(out, certificate));
     out.ignorable(2, status.sickness(), null, out::constant);
+    out.ignorable(8, waiting.awaiting(), 0, count -> out.number(count));
+    out.ignorable(
+        9,
+        waiting.awaitedNodes(),
+        List.<Integer>of(),
+        nodes -> out.list(nodes, node -> out.number(node)));
     return out.end().written();
   }
 
@@ -50,8 +56,10 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     int follows = in.integer();
     int leaderless = in.integer();
     int underReplicated = in.integer();
-    var waiting =
-        new WaitingPartitions(in.integer(), in.integer(), in.list(in::integer), in.integer());
+    int slowed = in.integer();
+    int stuck = in.integer();
+    List<Integer> slowNodes = in.list(in::integer);
+    int needRecovery = in.integer();
     boolean leadsController = in.flag();
     var backlog = new TreeMap<Integer, Long>();
     in.list(() -> Map.entry(in.integer(), in.number()))
@@ -62,6 +70,14 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     String divergence = in.text();
     NodeStatus.Certificate certificate = in.tagged(1, () -> readCertificate(in));
     Sickness sickness = in.tagged(2, () -> in.constant(Sickness.values()));
+    var waiting =
+        new WaitingPartitions(
+            slowed,
+            stuck,
+            slowNodes,
+            needRecovery,
+            in.tagged(8, in::integer, 0),
+            in.tagged(9, () -> in.list(in::integer), List.of()));
     in.end();
     return new NodeReport(
         new NodeStatus(

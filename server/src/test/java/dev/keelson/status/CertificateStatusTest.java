@@ -36,7 +36,7 @@ class CertificateStatusTest {
             0,
             0,
             0,
-            new WaitingPartitions(0, 0, List.of(), 0),
+            WaitingPartitions.NONE,
             true,
             new TreeMap<>(),
             Traffic.of(0, 0, 0, latencies),

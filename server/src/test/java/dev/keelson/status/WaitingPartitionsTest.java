@@ -8,6 +8,7 @@ import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,26 @@ class WaitingPartitionsTest {
         .startsWith("degraded: 1 partition depends on the slow disks of " + named(followers));
     assertThat(http.metric(leader, "partitions_slowed")).isEqualTo(1);
     assertThat(http.metric(leader, "partitions_stuck")).isZero();
+  }
+
+  @Test
+  void theStatusSaysWhomARebootedNodeWaitsForAndHowToGiveItUp() {
+    List<SimNode> replicas = cluster.replicasOf("scans");
+    SimNode rebooted = replicas.stream().min(Comparator.comparing(SimNode::id)).orElseThrow();
+    SimNode absent = replicas.stream().max(Comparator.comparing(SimNode::id)).orElseThrow();
+    absent.cutPower();
+    rebooted.cutPower();
+    rebooted.start();
+    cluster.runFor(seconds(60));
+
+    assertThat(verdict())
+        .startsWith("unavailable: ")
+        .containsPattern("on node %d waits? for node %d".formatted(rebooted.id(), absent.id()))
+        .contains("'keelson recover --lost %d'".formatted(absent.id()));
+
+    absent.start();
+    cluster.runFor(seconds(10));
+    assertThat(verdict()).startsWith("healthy: ");
   }
 
   private static String named(List<SimNode> two) {

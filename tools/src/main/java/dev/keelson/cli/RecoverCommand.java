@@ -254,7 +254,7 @@ final class RecoverCommand implements Callable<Integer> {
   private static String explain(Obstacle why) {
     return switch (why) {
       case HAS_MAJORITY ->
-          "A majority of the voters is there. They elect a leader by themselves, once they can reach one another and --restart-wait is over.";
+          "A majority of the voters is there. They elect a leader by themselves, once they can reach one another.";
       case CHANGING ->
           "A node has yet to act on the newest metadata. Try again; if this stays, look at its disk.";
       case NO_REPLICA ->

@@ -55,10 +55,6 @@ public final class Gossip implements Peers.Listener {
     return leaders.isInformed() && !metadata.isBehind();
   }
 
-  public boolean hasCaughtUpWith(int node) {
-    return metadata.hasCaughtUpWith(node);
-  }
-
   @Override
   public void up(int node) {
     health.linkUp(node);

@@ -36,12 +36,6 @@ final class MetadataGossip {
   /** The latest metadata version that each node has announced since its link came up. */
   private final Map<Integer, Long> versions = new TreeMap<>();
 
-  /**
-   * The lowest version that each node has announced since this process started. A node's version
-   * can go back, if it restarts from an older checkpoint.
-   */
-  private final Map<Integer, Long> lowestVersions = new TreeMap<>();
-
   private boolean fetching;
 
   MetadataGossip(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
@@ -58,12 +52,7 @@ final class MetadataGossip {
     return !ahead().isEmpty();
   }
 
-  boolean hasCaughtUpWith(int node) {
-    return lowestVersions.getOrDefault(node, Long.MAX_VALUE) <= cache.version();
-  }
-
   void announced(int from, long version) {
-    lowestVersions.merge(from, version, Math::min);
     versions.put(from, version);
     if (version > cache.version()) {
       fetchIfBehind.ask();

@@ -24,7 +24,6 @@ import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.recovery.ControllerRecovery;
 import dev.keelson.cluster.recovery.RecoveryCoordinator;
 import dev.keelson.loop.CoalescedTask;
@@ -44,7 +43,6 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -65,9 +63,6 @@ public final class ClusterMember implements Cluster {
    */
   private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(5);
 
-  /** About as many links as a node of a large cluster has anyway. */
-  private static final int MAX_NODES_TO_HEAR_ALL = 12;
-
   private final Loop loop;
   private final Peers peers;
   private final Partitions partitions;
@@ -86,13 +81,6 @@ public final class ClusterMember implements Cluster {
   private List<Integer> down = List.of();
   private boolean caughtUp;
   private boolean isCutOff;
-
-  /**
-   * Whether a partition that is created now would be subject to the restart wait, because the
-   * controller has not yet answered this process. Its other nodes are then heard ahead of need,
-   * while they are up.
-   */
-  private boolean hearsAhead;
 
   private boolean awaitingController = true;
 
@@ -123,7 +111,7 @@ public final class ClusterMember implements Cluster {
     peers
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
-    replicaManager.setDirectory(new PartitionDirectory(loop, this, gossip, client, registration));
+    replicaManager.setDirectory(new PartitionDirectory(loop, this, client));
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
@@ -261,10 +249,6 @@ public final class ClusterMember implements Cluster {
   private void check() {
     gossip.health().check(replicaManager.disk().fitness());
     registration.check();
-    if (hearsAhead != (!peers.restartWait().isOver() && !isSyncedWithController())) {
-      hearsAhead = !hearsAhead;
-      relink.ask();
-    }
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {
       down = downNow;
@@ -289,31 +273,11 @@ public final class ClusterMember implements Cluster {
   private void chooseNeighbours() {
     Set<Integer> neighbours = reconciler.coReplicas();
     neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
-    if (hearsAhead) {
-      neighbours.addAll(possibleCoReplicas());
-    }
     isCutOff = isCutOffFrom(neighbours);
     if (isCutOff) {
       neighbours.addAll(peers.up()); // Any of these may be the only way to the rest of the cluster.
     }
     gossip.gossipPeers().choose(neighbours);
-  }
-
-  /**
-   * The nodes with which this one is likely to be given a partition. A small cluster may have no
-   * copysets yet, and has few enough nodes to name them all.
-   */
-  private Set<Integer> possibleCoReplicas() {
-    var nodes = new TreeSet<Integer>();
-    if (metadata().nodes().size() <= MAX_NODES_TO_HEAR_ALL) {
-      Placer.active(metadata()).forEach(node -> nodes.add(node.id()));
-    } else {
-      for (Change.Copysets design : metadata().copysets()) {
-        design.sets().stream().filter(set -> set.contains(self())).forEach(nodes::addAll);
-      }
-    }
-    nodes.remove(self());
-    return nodes;
   }
 
   private boolean isCutOffFrom(Set<Integer> nodes) {

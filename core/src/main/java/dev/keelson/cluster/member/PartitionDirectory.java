@@ -3,7 +3,6 @@ package dev.keelson.cluster.member;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
-import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Loop;
@@ -19,21 +18,12 @@ final class PartitionDirectory implements ReplicaManager.Directory {
 
   private final Loop loop;
   private final Cluster cluster;
-  private final Gossip gossip;
-  private final Registration registration;
   private final ControllerReporter reporter;
   private final MetadataBarrier barrier;
   private final Set<ControllerRequest.SettledMove> unreported = new LinkedHashSet<>();
 
-  PartitionDirectory(
-      Loop loop,
-      Cluster cluster,
-      Gossip gossip,
-      ControllerClient client,
-      Registration registration) {
-    this.registration = registration;
+  PartitionDirectory(Loop loop, Cluster cluster, ControllerClient client) {
     this.loop = loop;
-    this.gossip = gossip;
     this.cluster = cluster;
     reporter = new ControllerReporter(loop, client, this::nextReport);
     barrier = new MetadataBarrier(loop, client);
@@ -44,16 +34,6 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     // The answer reaches the caller's shard after the assignments that were sent to it before.
     Loop caller = loop.loops().current();
     loop.execute(() -> barrier.await(() -> caller.execute(done)));
-  }
-
-  @Override
-  public boolean isAfterStart(long version) {
-    return registration.isAfterFirstAnswer(version);
-  }
-
-  @Override
-  public boolean hasCaughtUpWith(int node) {
-    return cluster.isSyncedWithController() || gossip.hasCaughtUpWith(node);
   }
 
   @Override

@@ -59,7 +59,7 @@ final class Registration {
   private final Backoff pauses;
   private Loop.Timer nextAttempt = () -> {};
   private @Nullable Address controller;
-  private volatile long firstAnsweredVersion = Long.MAX_VALUE;
+  private long firstAnsweredVersion = Long.MAX_VALUE;
   private long awaitedVersion;
   private long awaitUntilNanos;
   private long inTouchAtNanos;
@@ -109,10 +109,6 @@ final class Registration {
    */
   boolean wasAnswered() {
     return cache.version() >= firstAnsweredVersion;
-  }
-
-  boolean isAfterFirstAnswer(long version) {
-    return version > firstAnsweredVersion;
   }
 
   void check() {
@@ -186,6 +182,7 @@ final class Registration {
   private void answered(int attempt, Node claim, @Nullable ControllerReply reply) {
     if (reply instanceof ControllerReply.Decided decided) {
       firstAnsweredVersion = Math.min(firstAnsweredVersion, decided.version());
+      peers.restartWait().trustSlotsAbove(decided.version());
       awaitedVersion = Math.max(awaitedVersion, decided.version());
       awaitUntilNanos = loop.nanos() + AWAIT_METADATA_NANOS;
       inTouchAtNanos = loop.nanos();

@@ -55,7 +55,10 @@ record NodeLogs(
     out.number(log.endOffset()).number(log.savedOffset());
     out.number(log.epoch());
     out.list(log.membership().voters(), out::bits).flag(log.membership().swapping());
-    out.ignorable(1, log.membership().version(), 0L, out::number).end();
+    out.ignorable(1, log.membership().version(), 0L, out::number);
+    out.ignorable(
+        2, log.awaited(), List.<Integer>of(), nodes -> out.list(nodes, node -> out.number(node)));
+    out.end();
   }
 
   private static LogSummary readLog(Decoder in) {
@@ -71,7 +74,8 @@ record NodeLogs(
         in.number(),
         in.number(),
         in.integer(),
-        readVoters(in));
+        readVoters(in),
+        in.tagged(2, () -> in.list(in::integer), List.of()));
   }
 
   private static Membership readVoters(Decoder in) {

@@ -50,7 +50,7 @@ public final class RecoveryCoordinator implements Recoveries {
 
   private sealed interface PeerRequest {}
 
-  private record ListLogs() implements PeerRequest {}
+  private record ListLogs(boolean isConfirmed) implements PeerRequest {}
 
   private record RecoverController(long plannedVersion, RecoveryOrder order, Actor actor)
       implements PeerRequest {}
@@ -82,13 +82,14 @@ public final class RecoveryCoordinator implements Recoveries {
 
   @Override
   public void plan(Scope scope, Consumer<Outcome> done) {
-    plan(scope, done, planned -> done.accept(new Done(planned.plan())));
+    plan(scope, false, done, planned -> done.accept(new Done(planned.plan())));
   }
 
   @Override
   public void carryOut(Actor actor, Scope scope, String planId, Consumer<Outcome> done) {
     plan(
         scope,
+        true,
         done,
         planned -> {
           if (!planned.plan().id().equals(planId)) {
@@ -109,13 +110,15 @@ public final class RecoveryCoordinator implements Recoveries {
         });
   }
 
-  private void plan(Scope scope, Consumer<Outcome> refused, Consumer<Planned> then) {
+  private void plan(
+      Scope scope, boolean isConfirmed, Consumer<Outcome> refused, Consumer<Planned> then) {
     if (planning) {
       refused.accept(new NotNow("This node is making another plan."));
       return;
     }
     planning = true;
     askEveryNode(
+        isConfirmed,
         answers -> {
           planning = false;
           Metadata metadata = cluster.metadata();
@@ -139,16 +142,17 @@ public final class RecoveryCoordinator implements Recoveries {
     return leader == null ? 0 : leader.epoch();
   }
 
-  private void askEveryNode(Consumer<List<NodeLogs>> done) {
+  private void askEveryNode(boolean isConfirmed, Consumer<List<NodeLogs>> done) {
     // A crash may have taken a node's registration from the metadata, and left its replicas.
     var awaited = new TreeSet<>(peers.up());
     awaited.add(peers.self());
     cluster.metadata().nodes().forEach(node -> awaited.add(node.id()));
     var answers = new ArrayList<NodeLogs>();
     for (int node : List.copyOf(awaited)) {
+      Encoder request = request(Kind.LIST_LOGS);
       call(
           node,
-          request(Kind.LIST_LOGS),
+          request.ignorable(9, isConfirmed, false, request::flag),
           NodeLogs::decode,
           answer -> {
             if (answer != null) {
@@ -220,7 +224,7 @@ public final class RecoveryCoordinator implements Recoveries {
     var in = new Decoder(request);
     PeerRequest decoded =
         switch (in.constant(Kind.values())) {
-          case LIST_LOGS -> new ListLogs();
+          case LIST_LOGS -> new ListLogs(in.tagged(9, in::flag, false));
           case RECOVER_CONTROLLER ->
               new RecoverController(in.number(), RecoveryOrder.read(in), Actor.read(in));
         };
@@ -229,7 +233,10 @@ public final class RecoveryCoordinator implements Recoveries {
 
   private void handle(PeerRequest request, Consumer<ByteBuffer> reply) {
     switch (request) {
-      case ListLogs() -> {
+      case ListLogs(boolean isConfirmed) -> {
+        if (isConfirmed) {
+          peers.recoveryFence().onRecoveryConfirmed();
+        }
         // The shards will have been told of this version, and of no later one, when they answer.
         long version = cluster.metadata().version();
         int incarnation = peers.incarnation();

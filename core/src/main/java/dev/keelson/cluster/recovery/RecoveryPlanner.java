@@ -180,7 +180,10 @@ final class RecoveryPlanner {
   private @Nullable Obstacle obstacleTo(Placement placement, List<LogSummary> logs) {
     long answered =
         placement.allSlots().stream().filter(slot -> answers.containsKey(slot.node())).count();
-    if (logs.stream().anyMatch(log -> couldBeElected(log, logs))) {
+    // A replica that waits for a node which is absent here too will never vote.
+    List<LogSummary> voting =
+        logs.stream().filter(log -> answers.keySet().containsAll(log.awaited())).toList();
+    if (voting.stream().anyMatch(log -> couldBeElected(log, voting))) {
       return Obstacle.HAS_MAJORITY;
     } else if (logs.size() < answered) {
       return Obstacle.CHANGING;
@@ -222,13 +225,14 @@ final class RecoveryPlanner {
         0,
         0,
         log.epoch(),
-        log.membership());
+        log.membership(),
+        log.awaited());
   }
 
   private static LogSummary emptyControllerLog(NodeLogs answer) {
     long member = new ReplicaSlot(answer.node(), 0).member(answer.incarnation());
     return new LogSummary(
-        CONTROLLER_PARTITION, 0, member, false, true, 0, 0, 0, 0, 0, 0, Membership.NONE);
+        CONTROLLER_PARTITION, 0, member, false, true, 0, 0, 0, 0, 0, 0, Membership.NONE, List.of());
   }
 
   private static Loss lossOf(LogSummary survivor, Membership membership, List<LogSummary> logs) {
@@ -237,6 +241,7 @@ final class RecoveryPlanner {
     }
     // Half of the voters are not enough: the other half may be a majority of the next membership.
     return survivor.lastIndex() > 0
+            && logs.stream().allMatch(log -> log.awaited().isEmpty())
             && membership.isMajority(voter -> hasEntries(ReplicaSlot.nodeOf(voter), logs))
         ? Loss.NONE_KNOWN
         : Loss.UNKNOWN;

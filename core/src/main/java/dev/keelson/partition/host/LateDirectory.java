@@ -31,16 +31,6 @@ final class LateDirectory implements Directory {
   }
 
   @Override
-  public boolean isAfterStart(long version) {
-    return real != null && real.isAfterStart(version);
-  }
-
-  @Override
-  public boolean hasCaughtUpWith(int node) {
-    return real != null && real.hasCaughtUpWith(node);
-  }
-
-  @Override
   public void whenMetadataIsCurrent(Runnable done) {
     Objects.requireNonNull(real, "only a replica that has been assigned asks")
         .whenMetadataIsCurrent(done);

@@ -131,7 +131,6 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   private void tick() {
-    hearPeers();
     eviction.tick();
     coldReads.notePublishes();
     reportIfCutOff();
@@ -148,16 +147,6 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     inMinority = links.isInMinority();
     if (isCutOff()) {
       cutOffListeners.forEach(Runnable::run);
-    }
-  }
-
-  /**
-   * After a restart, the restart wait counts a peer as heard only once this node has that peer's
-   * metadata too, because newer metadata may name more replicas to wait for.
-   */
-  private void hearPeers() {
-    if (!links.restartWait().isOver()) {
-      links.up().stream().filter(directory::hasCaughtUpWith).forEach(links.restartWait()::heard);
     }
   }
 

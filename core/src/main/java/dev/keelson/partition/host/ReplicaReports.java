@@ -65,11 +65,12 @@ final class ReplicaReports {
 
   static LogSummary summary(Replica replica) {
     long lastIndex = replica.log().lastIndex();
+    List<Integer> awaited = replica.awaitedNodes();
     return new LogSummary(
         replica.partitionId(),
         replica.log().generation(),
         replica.member(),
-        replica.leaderNode() >= 0,
+        replica.leaderNode() >= 0 && (awaited.isEmpty() || replica.mayCommit()),
         replica.stateIndex() <= lastIndex && !replica.log().lacksRetainedData(),
         replica.log().commitIndex(),
         lastIndex,
@@ -77,18 +78,26 @@ final class ReplicaReports {
         replica.state().logEndOffset(),
         replica.state().endOffset(),
         replica.state().logEpoch().number(),
-        replica.raft().membership());
+        replica.raft().membership(),
+        awaited);
   }
 
   static WaitingPartitions waiting(Collection<Replica> replicas, LoopLinks links) {
     int slowed = 0;
     int stuck = 0;
     int needRecovery = 0;
+    int awaiting = 0;
+    var awaitedNodes = new TreeSet<Integer>();
     var slowNodes = new TreeSet<Integer>();
     boolean anySlow =
         isSlow(links.self(), links) || links.up().stream().anyMatch(node -> isSlow(node, links));
     for (Replica replica : replicas) {
       needRecovery += needsRecovery(replica) ? 1 : 0;
+      if (replica.leaderNode() < 0 || !replica.mayCommit()) {
+        List<Integer> awaited = replica.awaitedNodes();
+        awaiting += awaited.isEmpty() ? 0 : 1;
+        awaitedNodes.addAll(awaited);
+      }
       if (replica.raft().isLeader()) {
         List<Integer> needed =
             anySlow ? slowDisksNeeded(replica.raft().membership(), links) : List.of();
@@ -99,7 +108,8 @@ final class ReplicaReports {
         }
       }
     }
-    return new WaitingPartitions(slowed, stuck, List.copyOf(slowNodes), needRecovery);
+    return new WaitingPartitions(
+        slowed, stuck, List.copyOf(slowNodes), needRecovery, awaiting, List.copyOf(awaitedNodes));
   }
 
   /**

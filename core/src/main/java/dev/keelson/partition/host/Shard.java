@@ -21,6 +21,7 @@ import dev.keelson.partition.produce.RememberedProducers;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
+import dev.keelson.partition.replica.LogReport;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -134,6 +135,7 @@ final class Shard {
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);
+    links.rpc().receive(Service.COMPARE_LOGS, LogReport::decode, this::receive);
     links.onNewIncarnation(
         () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
     links.onTick(this::tick);
@@ -182,11 +184,11 @@ final class Shard {
 
   /** Brings back a replica that the store has recovered. */
   void recover(StoredLog log) {
-    open(log, false);
+    open(log);
   }
 
-  private Hosted open(StoredLog log, boolean isNew) {
-    var hosted = new Hosted(log, isNew);
+  private Hosted open(StoredLog log) {
+    var hosted = new Hosted(log);
     byPartition.put(log.id(), hosted);
     all.add(hosted);
     replicas.add(hosted.replica);
@@ -207,7 +209,7 @@ final class Shard {
             .generation();
     Hosted hosted = byPartition.get(partitionId);
     if (hosted == null) {
-      hosted = open(node.store.create(partitionId, generation), true);
+      hosted = open(node.store.create(partitionId, generation));
       node.onReplicaCreated.run();
     }
     Replica replica = hosted.replica;
@@ -278,6 +280,13 @@ final class Shard {
       hosted.receive(from, envelope);
     }
     replication.onHeardFrom(from);
+  }
+
+  private void receive(int from, LogReport report) {
+    Hosted hosted = byPartition.get(report.partitionId());
+    if (hosted != null) {
+      hosted.replica.comparison().receive(from, report);
+    }
   }
 
   private void receive(int from, CleanupReport report) {
@@ -368,8 +377,8 @@ final class Shard {
      */
     private boolean handedLeadership;
 
-    Hosted(StoredLog log, boolean isNew) {
-      replica = new Replica(loop, links, node.directory, log, isNew, this);
+    Hosted(StoredLog log) {
+      replica = new Replica(loop, links, log, this);
       appender = new LeaderAppender(loop, node.store, links.self(), replica, this);
       cleanup = new Cleanup(forCleanup, replica);
       followers = replication.followersOf(replica);
@@ -384,6 +393,7 @@ final class Shard {
     @Override
     boolean isQuiet() {
       return replica.raft().isQuiet()
+          && !replica.comparison().isInDoubt()
           && appender.isQuiet()
           && (!replica.raft().isLeader() || Reconfiguration.isSettled(replica, links));
     }
@@ -413,6 +423,7 @@ final class Shard {
         return;
       }
       catchUpOnLinks();
+      replica.comparison().tick();
       replica.raft().tick();
       appender.tick(leadership);
       if (replica.raft().isLeader()) {

@@ -9,10 +9,8 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
-import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionState;
-import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -32,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +83,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   private final Loop loop;
   private final LoopLinks links;
-  private final Directory directory;
   private final Listener listener;
   private final long partitionId;
   private final StoredLog log;
@@ -95,32 +93,20 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private boolean deleted;
   private boolean takesPart;
 
-  /**
-   * Whether the replica got its member id while this process ran, and not from a disk that may have
-   * been rolled back.
-   */
-  private boolean namedInThisRun;
+  private LogComparison comparison;
 
   /** Whether an operator has recovered the partition since this replica got its member id. */
   private boolean fenced;
 
   private final GivenUpEntries givenUp;
 
-  /** {@code isNew} if the log has just been created, and was not found on the disk. */
-  public Replica(
-      Loop loop,
-      LoopLinks links,
-      Directory directory,
-      StoredLog log,
-      boolean isNew,
-      Listener listener) {
+  public Replica(Loop loop, LoopLinks links, StoredLog log, Listener listener) {
     this.loop = loop;
     this.links = links;
-    this.directory = directory;
     this.listener = listener;
     this.partitionId = log.id();
     this.log = log;
-    this.namedInThisRun = isNew;
+    this.comparison = new LogComparison(this, links);
     this.givenUp = new GivenUpEntries(this);
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
@@ -256,7 +242,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
       log.setGeneration(generation);
-      namedInThisRun = true;
+      comparison = new LogComparison(this, links);
+      takesPart = false;
       fenced = false;
     }
   }
@@ -311,9 +298,14 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Whether a message is for this replica under its present member id, and may be acted on. */
+  /**
+   * Whether a message is for this replica under its present member id, and may be acted on. A
+   * replica that waits still refuses pre-votes, so that their senders do not wait for an answer.
+   */
   public boolean accepts(RaftCodec.Envelope envelope) {
-    return !fenced && envelope.to() == (int) raft.self() && takesPart();
+    return !fenced
+        && envelope.to() == (int) raft.self()
+        && (takesPart() || envelope.message() instanceof Message.RequestPreVote);
   }
 
   /**
@@ -343,52 +335,41 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     raft.receive(memberOf(fromNode, envelope), envelope.message());
   }
 
-  /**
-   * False while the replica waits after a restart: see {@link RestartWait}. It then ignores leaders
-   * as well as candidates, because a rollback could have made it forget that it helped to depose a
-   * leader.
-   */
+  /** False while the replica waits after a restart: see {@link LogComparison}. */
   public boolean takesPart() {
     if (!takesPart) {
-      RestartWait.Progress wait = links.restartWait();
-      takesPart =
-          wait.hasWaitedForReachablePeers() && (wait.isOver() || hasHeardTheOtherReplicas());
+      takesPart = links.restartWait().hasWaitedForReachablePeers() && comparison.mayTakePart();
     }
     return takesPart;
   }
 
-  private boolean hasHeardTheOtherReplicas() {
-    if (assignment == null) {
-      return false;
-    }
-    // After a recovery the absent nodes may be gone for good. The usual wait counts only time with
-    // a link, so it might never end.
-    if (assignment.recovery().version() > 0
-        && (namedInThisRun || links.restartWait().isOverIfAlone())
-        && raft.membership().voters().equals(assignment.initialVoters())
-        && hasHeard(assignment.initialVoters().stream().mapToInt(ReplicaSlot::nodeOf))) {
-      return true;
-    }
-    // The only voter is a majority with no link at all, so its wait must be able to end without
-    // one.
-    if (raft.membership().voters().equals(List.of(member()))
-        && links.restartWait().isOverIfAlone()) {
-      return true;
-    }
-    // A slot that was given to this very process has no past that a peer could know of.
-    return directory.isAfterStart(log.generation())
-        || hasHeard(
-            assignment.version() >= raft.membership().version()
-                ? assignment.slotsAndLeaving().mapToInt(ReplicaSlot::node)
-                : Arrays.stream(nodes()));
+  public LogComparison comparison() {
+    return comparison;
   }
 
-  private boolean hasHeard(IntStream nodes) {
-    return nodes.allMatch(node -> node == links.self() || links.restartWait().isOverFor(node));
+  /**
+   * The nodes out of reach without which this replica cannot vote, because they may know of writes
+   * that its disk has lost, or of a recovery that it has missed.
+   */
+  public List<Integer> awaitedNodes() {
+    return Stream.of(comparison.awaited(), missingNodes(), links.recoveryFence().tellers())
+        .flatMap(List::stream)
+        .filter(node -> !links.isUp(node))
+        .distinct()
+        .toList();
+  }
+
+  /** The nodes on which the partition may have been recovered while this one was away. */
+  private List<Integer> missingNodes() {
+    List<Integer> missing = links.recoveryFence().missing();
+    return missing.isEmpty() || isController()
+        ? missing
+        : Arrays.stream(nodes()).boxed().filter(missing::contains).toList();
   }
 
   /** Tells Raft that the links to some nodes have come up or gone down. */
   public void onLinksChanged(IntPredicate hasChanged) {
+    comparison.onLinksChanged();
     for (long member : raft.membership().members()) {
       if (hasChanged.test(nodeOf(member)) && member != raft.leader()) {
         raft.onLinkChanged(member);
@@ -461,7 +442,13 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public boolean canVote(long member, long term) {
     return links.ceilingOf(nodeOf(member)) >= term
-        && (nodeOf(member) != links.self() || (member == raft.self() && !fenced && takesPart()));
+        && (nodeOf(member) != links.self()
+            || (member == raft.self() && !fenced && takesPart() && mayCommit()));
+  }
+
+  @Override
+  public boolean mayElect(long lastTerm, long lastIndex) {
+    return comparison.mayElect(new LogReport.End(lastTerm, lastIndex));
   }
 
   @Override
@@ -482,7 +469,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** False while an operator may have recovered the partition without this node's knowing. */
   @Override
   public boolean mayCommit() {
-    return links.isRecoveryFenceOpen();
+    return links.isRecoveryFenceOpen() && missingNodes().isEmpty();
   }
 
   @Override

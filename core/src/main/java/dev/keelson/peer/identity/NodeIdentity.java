@@ -72,7 +72,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     this.listener = listener;
     rollbackDetector = new RollbackDetector(settings.node(), loop, store);
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
-    fence = new RecoveryFence(loop.nanos());
+    fence = new RecoveryFence(loop.nanos(), settings.restartWaitNanos());
     ceiling = new TermCeiling(store, listener::onCeilingRaised);
     IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
     compatibility = new Compatibility(loop, settings);
@@ -103,6 +103,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   private void onFounded(Founding founding) {
     restartWait.begin();
+    fence.begin(loop.nanos());
     duplicateIds.checkOwnId(founding);
     founding
         .founders()
@@ -247,8 +248,13 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   }
 
   @Override
+  public boolean isInformed() {
+    return fence.isInformed(loop.nanos());
+  }
+
+  @Override
   public PeerProgress onLinkUp(Hello hello) {
-    fence.onTold(hello.node(), hello.lastRecoveryVersion());
+    fence.onLinkUp(hello.node(), hello.lastRecoveryVersion());
     DurableMark mark = rollbackDetector.open(hello.node(), hello.incarnation(), hello.boot());
     return new PeerProgress() {
       @Override
@@ -262,14 +268,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
       }
 
       @Override
-      public void onRecoveryVersion(long version, long sentAfterNanos) {
-        fence.onHeartbeat(hello.node(), version, sentAfterNanos);
+      public void onRecoveryVersion(long version, boolean isInformed, long sentAfterNanos) {
+        fence.onHeartbeat(hello.node(), version, isInformed, sentAfterNanos);
       }
     };
-  }
-
-  @Override
-  public void onLinkDown(int node) {
-    fence.linkDown(node);
   }
 }

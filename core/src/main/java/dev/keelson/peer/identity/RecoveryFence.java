@@ -1,10 +1,11 @@
 package dev.keelson.peer.identity;
 
 import dev.keelson.loop.Nanos;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Keeps a node from voting, committing and acknowledging while a peer may know of a recovery that
@@ -20,6 +21,11 @@ import java.util.Set;
  * in order to commit. So the fence is open only for a limited time after each tick. If that runs
  * out, it stays shut until every peer within reach has said what it knows, in a new heartbeat.
  *
+ * <p>The peers that know may all be out of reach. So a node that has started or woken is
+ * <i>informed</i> only once it has heard a peer that is, or all of its peers but one: a node that
+ * is alone can save nothing after a recovery. Until then the partitions that it shares with the
+ * missing nodes wait, and so does the controller.
+ *
  * <p>It belongs to the control loop. A shard learns of an opening by message, and so only after the
  * messages that stop its replicas.
  */
@@ -28,49 +34,114 @@ public final class RecoveryFence {
   public static final long LONGEST_UNNOTICED_PAUSE_NANOS = Nanos.seconds(1);
 
   /**
-   * For each linked peer, the version of its latest recovery, if newer than this node's metadata.
+   * The fence at one moment, for the shards.
+   *
+   * @param missing the peers that have not been heard, for as long as this node is not informed
+   * @param tellers the peers that have told of a recovery whose metadata has yet to arrive
+   * @param orderedAbove an operator has confirmed, with this process taking part, any recovery
+   *     above this version
    */
-  private final Map<Integer, Long> unheard = new HashMap<>();
+  public record State(
+      long openUntilNanos, List<Integer> missing, List<Integer> tellers, long orderedAbove) {}
 
-  /** The peers that have not been heard since the last pause. */
+  /** A recovery that is newer than this node's metadata, and the last that this node then knew. */
+  private record Told(long version, long ownVersion) {}
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final long limitNanos;
+  private final Map<Integer, Told> unheard = new TreeMap<>();
+
+  /** The peers that have not been heard since the last pause, while they may be within reach. */
   private final Set<Integer> awaited = new HashSet<>();
 
+  /** The peers that have been heard since the start or the last pause. */
+  private final Set<Integer> heard = new HashSet<>();
+
+  private List<Integer> missing = List.of();
+  private boolean informed;
+  private boolean hasPaused;
   private long metadataVersion;
   private long lastRecoveryVersion;
+  private long orderedAbove = NEVER;
   private long tickedAtNanos;
-  private long wokeAtNanos;
+  private long wokeAtNanos = NEVER;
+  private long toldAtNanos;
   private long openUntilNanos;
 
-  RecoveryFence(long nowNanos) {
+  RecoveryFence(long nowNanos, long limitNanos) {
+    this.limitNanos = limitNanos;
     tickedAtNanos = nowNanos;
     review();
+  }
+
+  /** Called once links can be opened. */
+  void begin(long nowNanos) {
+    wokeAtNanos = nowNanos;
   }
 
   boolean isOpen(long nowNanos) {
     return nowNanos <= openUntilNanos;
   }
 
-  public long openUntilNanos() {
-    return openUntilNanos;
+  boolean isInformed(long nowNanos) {
+    return informed && isOpen(nowNanos);
   }
 
-  public void tick(long nowNanos, Set<Integer> peers) {
-    if (nowNanos - tickedAtNanos > LONGEST_UNNOTICED_PAUSE_NANOS) {
+  public State state() {
+    return new State(openUntilNanos, missing, List.copyOf(unheard.keySet()), orderedAbove);
+  }
+
+  public void tick(long nowNanos, Set<Integer> peers, List<Integer> linked) {
+    if (nowNanos - tickedAtNanos > LONGEST_UNNOTICED_PAUSE_NANOS && wokeAtNanos != NEVER) {
       wokeAtNanos = nowNanos;
+      hasPaused = true;
+      informed = false;
+      heard.clear();
       awaited.addAll(peers);
-    } else if (nowNanos - wokeAtNanos > RestartWait.REACHABLE_PEERS_NANOS) {
-      awaited.clear();
     }
-    awaited.retainAll(peers);
+    long awakeNanos = Math.max(0, nowNanos - wokeAtNanos);
+    boolean hasWaited = awakeNanos > RestartWait.REACHABLE_PEERS_NANOS;
+    awaited.removeIf(node -> hasWaited || !peers.contains(node));
+    if (!informed) {
+      missing = peers.stream().filter(node -> !heard.contains(node)).sorted().toList();
+      if (hasWaited
+          ? missing.size() <= 1 || awakeNanos >= limitNanos
+          : missing.isEmpty() && !peers.isEmpty()) {
+        becomeInformed();
+      }
+    }
+    // What a lost peer has told is given up only for another recovery, which may be its rival.
+    unheard
+        .entrySet()
+        .removeIf(
+            told ->
+                !linked.contains(told.getKey())
+                    && (told.getValue().ownVersion != lastRecoveryVersion
+                        || nowNanos - toldAtNanos >= limitNanos));
     tickedAtNanos = nowNanos;
     review();
   }
 
+  private void becomeInformed() {
+    informed = true;
+    missing = List.of();
+  }
+
+  /** An operator has confirmed a plan, and so has given up the nodes that do not answer. */
+  public void onRecoveryConfirmed() {
+    long known = unheard.values().stream().mapToLong(Told::version).reduce(0, Math::max);
+    orderedAbove = Math.min(orderedAbove, Math.max(known, lastRecoveryVersion));
+  }
+
   /** Call this only after the replicas have been sent the metadata. */
   public void onMetadata(long version, long recoveryVersion) {
+    if (recoveryVersion != lastRecoveryVersion && recoveryVersion > orderedAbove) {
+      becomeInformed();
+    }
     metadataVersion = version;
     lastRecoveryVersion = recoveryVersion;
-    unheard.values().removeIf(theirs -> theirs <= version);
+    unheard.values().removeIf(told -> told.version <= version);
     review();
   }
 
@@ -78,23 +149,30 @@ public final class RecoveryFence {
     return lastRecoveryVersion;
   }
 
+  /** A handshake too may have waited in a socket during a pause. */
+  void onLinkUp(int node, long theirRecoveryVersion) {
+    if (!hasPaused) {
+      heard.add(node);
+    }
+    onTold(node, theirRecoveryVersion);
+  }
+
   /** A heartbeat that waited in a socket during the pause says nothing of what happened since. */
-  void onHeartbeat(int node, long theirRecoveryVersion, long sentAfterNanos) {
-    if (sentAfterNanos >= wokeAtNanos && awaited.remove(node)) {
+  void onHeartbeat(int node, long theirRecoveryVersion, boolean isInformed, long sentAfterNanos) {
+    if (sentAfterNanos >= wokeAtNanos && (awaited.remove(node) || !informed)) {
+      heard.add(node);
+      if (isInformed) {
+        becomeInformed();
+      }
       onTold(node, theirRecoveryVersion);
     }
   }
 
-  void onTold(int node, long theirRecoveryVersion) {
+  public void onTold(int node, long theirRecoveryVersion) {
     if (theirRecoveryVersion > metadataVersion) {
-      unheard.put(node, theirRecoveryVersion);
+      unheard.put(node, new Told(theirRecoveryVersion, lastRecoveryVersion));
+      toldAtNanos = tickedAtNanos;
     }
-    review();
-  }
-
-  /** Stops waiting for the peer's metadata. No other node may have it, so it might never arrive. */
-  void linkDown(int node) {
-    unheard.remove(node);
     review();
   }
 

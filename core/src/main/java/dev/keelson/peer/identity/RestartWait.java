@@ -2,104 +2,111 @@ package dev.keelson.peer.identity;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.TreeMap;
 
 /**
- * Gives peers time to show that this node's volume was rolled back, before the node takes part.
+ * Knows which of this node's replicas are <i>in doubt</i>: they may have been rolled back, and have
+ * yet to compare their logs with the other voters'. A start that is not {@link Store#continuity
+ * clean} puts every replica in doubt, even those that the node has forgotten and will be given
+ * again. A clean start leaves each as it was.
  *
- * <p>After every start the node first waits briefly for the peers that it can reach. A volume can
- * be rolled back only while it is not mounted, so after a new mount a replica also waits for its
- * partition's other nodes, for a limited time. That wait belongs to the mount, not to the process:
- * it is saved with the mount's identity, and a process that restarts on the same mount goes on from
- * there.
+ * <p>After any start the node also waits briefly for the peers that it can reach, since one of them
+ * may remember writes that the disk has lost.
  */
 public final class RestartWait {
-  public static final long DEFAULT_NANOS = Nanos.seconds(30);
+  /** The default for the longest wait. */
+  public static final long NO_LIMIT = Long.MAX_VALUE;
 
-  /** The wait at one moment, for the shards. See the methods of the same names. */
+  /**
+   * The wait at one moment, for the shards.
+   *
+   * @param hasWaitedForReachablePeers whether every reachable peer has had time to open a link.
+   *     Until then no replica takes part.
+   * @param trustedAbove a slot that was given at a later version of the metadata has no past that
+   *     the node could have forgotten
+   * @param trustedAtStart for each partition, the generation that an earlier process found sound
+   */
   public record Progress(
-      boolean hasWaitedForReachablePeers,
-      boolean isOver,
-      boolean isOverIfAlone,
-      Set<Integer> heard) {
-    /** Whether a replica need no longer wait for this peer. */
-    public boolean isOverFor(int peer) {
-      return isOver || heard.contains(peer);
+      boolean hasWaitedForReachablePeers, long trustedAbove, Map<Long, Long> trustedAtStart) {
+    public boolean trusts(long partitionId, long generation) {
+      return generation > trustedAbove
+          || trustedAtStart.getOrDefault(partitionId, -1L) == generation;
     }
   }
-
-  private static final Logger LOG = LoggerFactory.getLogger(RestartWait.class);
-  private static final String NOTE = "restart-wait";
 
   /** Long enough for every peer within reach to open a link. */
   static final long REACHABLE_PEERS_NANOS = Nanos.seconds(1);
 
+  private static final String NOTE = "trusted-replicas";
+  private static final long EVERY_SLOT = -1;
+
   private final Loop loop;
   private final Store store;
-  private final Set<Integer> heard = new TreeSet<>();
-  private final long limitEndsNanos;
-  private long leftNanos;
+  private final long limitNanos;
+  private final long startedAtNanos;
+  private final Map<Long, Long> trusted = new TreeMap<>();
+  private final Map<Long, Long> trustedAtStart;
+  private long trustedAbove = Long.MAX_VALUE;
   private long reachableWaitEndsNanos = Long.MAX_VALUE;
   private boolean waitedForReachablePeers;
+  private boolean unsaved;
+  private boolean saving;
 
   RestartWait(Loop loop, Store store, long limitNanos) {
     this.loop = loop;
     this.store = store;
-    leftNanos = limitNanos;
-    limitEndsNanos = loop.nanos() + limitNanos;
+    this.limitNanos = limitNanos;
+    startedAtNanos = loop.nanos();
     byte[] note = store.note(NOTE);
     if (store.hasNewIncarnation()) {
       onNewIncarnation();
-    } else if (note != null && store.mountId() != Store.UNKNOWN_MOUNT) {
-      var in = ByteBuffer.wrap(note);
-      if (in.getLong() == store.mountId()) {
-        leftNanos = Math.min(limitNanos, in.getLong());
-        while (in.hasRemaining()) {
-          heard.add(in.getInt());
-        }
+    } else if (note != null) {
+      var in = new Decoder(ByteBuffer.wrap(note));
+      if (in.bits() == store.continuity()) {
+        trustedAbove = in.bits();
+        in.list(() -> Map.entry(in.number(), in.number()))
+            .forEach(each -> trusted.put(each.getKey(), each.getValue()));
       }
     }
+    trustedAtStart = new TreeMap<>(trusted);
   }
 
-  /** Whether every reachable peer has had time to open a link. Until then no replica takes part. */
   public boolean hasWaitedForReachablePeers() {
     return waitedForReachablePeers;
   }
 
   public Progress progress() {
-    return new Progress(
-        waitedForReachablePeers,
-        isOver(),
-        isOverIfAlone(),
-        isOver() ? Set.of() : Set.copyOf(heard));
+    return new Progress(waitedForReachablePeers, trustedAbove, trustedAtStart);
   }
 
-  /** As {@link #isOver}, but also counts the time in which this node had no link at all. */
-  private boolean isOverIfAlone() {
-    return isOver() || loop.nanos() >= limitEndsNanos;
+  /** A replica is no longer in doubt. */
+  public void trust(long partitionId, long generation) {
+    if (generation <= trustedAbove) {
+      trusted.put(partitionId, generation);
+      unsaved = true;
+    }
   }
 
-  public boolean isOver() {
-    return leftNanos <= 0;
-  }
-
-  /** The peer has a link to this node, so nothing that it remembers proves a rollback. */
-  public void heard(int peer) {
-    if (!isOver() && heard.add(peer)) {
-      save();
+  /** Every later version of the metadata was made after this process had started. */
+  public void trustSlotsAbove(long version) {
+    if (version < trustedAbove) {
+      trustedAbove = version;
+      trusted.values().removeIf(generation -> generation > version);
+      unsaved = true;
     }
   }
 
   /** Under a new incarnation the node has promised nothing, so there is nothing to wait for. */
   void onNewIncarnation() {
     waitedForReachablePeers = true;
-    leftNanos = 0;
+    trustSlotsAbove(EVERY_SLOT);
     save();
   }
 
@@ -108,40 +115,23 @@ public final class RestartWait {
     reachableWaitEndsNanos = loop.nanos() + REACHABLE_PEERS_NANOS;
   }
 
-  /**
-   * Counts down the wait. Time in which this node is paused or has no link is not counted, because
-   * an absent peer could not have reached it then.
-   */
-  public void tick(long awakeNanos, List<Integer> linked, Set<Integer> wanted) {
-    if (!isOver() && !linked.isEmpty()) {
-      leftNanos -= awakeNanos;
-      if (isOver()) {
-        save();
-      }
-    }
+  public void tick(List<Integer> linked, Set<Integer> wanted) {
     boolean allLinked = !linked.isEmpty() && linked.size() == wanted.size();
-    if (!waitedForReachablePeers && (allLinked || loop.nanos() > reachableWaitEndsNanos)) {
-      waitedForReachablePeers = true;
-      var absent =
-          wanted.stream()
-              .filter(n -> !isOver() && !heard.contains(n) && !linked.contains(n))
-              .toList();
-      if (!absent.isEmpty()) {
-        LOG.warn(
-            "The data volume may have been mounted anew, and only a peer can tell whether it was"
-                + " rolled back. Partitions shared with nodes {} wait for them, for up to {} s"
-                + " (--restart-wait).",
-            absent,
-            Nanos.toMillis(leftNanos) / 1_000);
-      }
+    waitedForReachablePeers |= allLinked || loop.nanos() > reachableWaitEndsNanos;
+    if (loop.nanos() - startedAtNanos >= limitNanos) {
+      trustSlotsAbove(EVERY_SLOT);
     }
+    save();
   }
 
-  /** Nothing waits for this write: if it is lost, the next start only waits again. */
+  /** Nothing waits for this write: if it is lost, the next start only compares logs again. */
   private void save() {
-    var out = ByteBuffer.allocate(16 + 4 * heard.size());
-    out.putLong(store.mountId()).putLong(leftNanos);
-    heard.forEach(out::putInt);
-    store.putNote(NOTE, out.array(), () -> {});
+    if (unsaved && !saving) {
+      var out = new Encoder().bits(store.continuity()).bits(trustedAbove);
+      out.list(trusted.entrySet(), each -> out.number(each.getKey()).number(each.getValue()));
+      unsaved = false;
+      saving = true;
+      store.putNote(NOTE, out.end().toArray(), () -> saving = false);
+    }
   }
 }

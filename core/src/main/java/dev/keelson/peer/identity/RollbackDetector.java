@@ -78,6 +78,10 @@ final class RollbackDetector {
         || mark.boot().number() < runs.getFirst().boot.number()) {
       return false;
     }
+    // A virtual machine can be taken back together with its memory, and so within one run.
+    if (mark.boot().equals(boot())) {
+      return mark.position() > store.durablePosition();
+    }
     return runs.stream()
         .noneMatch(r -> r.boot.equals(mark.boot()) && r.endPosition >= mark.position());
   }

@@ -94,6 +94,7 @@ public final class Links implements Peers {
                         self(),
                         wireVersions,
                         ceiling(),
+                        restartWait(),
                         manager.rpcOf(owner),
                         this::withdraw,
                         view()));
@@ -108,15 +109,14 @@ public final class Links implements Peers {
     lastTickNanos = nowNanos;
     loopWatch.tick(lateNanos);
     reviewWithdrawal();
-    identity.recoveryFence().tick(nowNanos, table.nodes());
+    identity.recoveryFence().tick(nowNanos, table.nodes(), table.up());
     manager.tick(nowNanos, lateNanos);
     boolean endsPeriod = ++ticks % TICKS_PER_HEARTBEAT == 0;
     if (endsPeriod) {
       sickNode.endPeriod(nowNanos, table.linkWatches());
     }
     boolean fitnessChanged = health.assess(table.up().stream().map(this::diskOf).toList());
-    long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
-    identity.restartWait().tick(awakeNanos, table.up(), table.nodes());
+    identity.restartWait().tick(table.up(), table.nodes());
     publish(true);
     if (endsPeriod || lateNanos > TICK_NANOS || fitnessChanged) {
       manager.sendHeartbeats();
@@ -156,7 +156,7 @@ public final class Links implements Peers {
         table.paths(),
         incarnation(),
         identity.votingCeiling(),
-        recoveryFence().openUntilNanos(),
+        recoveryFence().state(),
         health.now(),
         sickness(),
         sickNode.hasRelapsed(),

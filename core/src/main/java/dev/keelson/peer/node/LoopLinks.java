@@ -31,7 +31,7 @@ public final class LoopLinks {
       Paths paths,
       int incarnation,
       long votingCeiling,
-      long fenceOpenUntilNanos,
+      RecoveryFence.State fence,
       OwnHealth health,
       @Nullable Sickness sickness,
       boolean hasRelapsed,
@@ -41,6 +41,7 @@ public final class LoopLinks {
   private final int self;
   private final Range wireVersions;
   private final TermCeiling ceiling;
+  private final RestartWait restartWait;
   private final PeerRpc rpc;
   private final Runnable withdraw;
   private final List<Peers.Listener> listeners = new ArrayList<>();
@@ -55,6 +56,7 @@ public final class LoopLinks {
       int self,
       Range wireVersions,
       TermCeiling ceiling,
+      RestartWait restartWait,
       PeerRpc rpc,
       Runnable withdraw,
       View first) {
@@ -62,6 +64,7 @@ public final class LoopLinks {
     this.self = self;
     this.wireVersions = wireVersions;
     this.ceiling = ceiling;
+    this.restartWait = restartWait;
     this.rpc = rpc;
     this.withdraw = withdraw;
     view = first;
@@ -145,7 +148,11 @@ public final class LoopLinks {
 
   /** See {@link RecoveryFence}. After a pause it is shut here before the control loop has run. */
   public boolean isRecoveryFenceOpen() {
-    return loop.nanos() <= view.fenceOpenUntilNanos;
+    return loop.nanos() <= view.fence.openUntilNanos();
+  }
+
+  public RecoveryFence.State recoveryFence() {
+    return view.fence;
   }
 
   /** See {@link Peers#wireVersionWith}. */
@@ -158,6 +165,11 @@ public final class LoopLinks {
 
   public RestartWait.Progress restartWait() {
     return view.restartWait;
+  }
+
+  /** See {@link RestartWait#trust}. */
+  public void trust(long partitionId, long generation) {
+    loop.loops().control().execute(() -> restartWait.trust(partitionId, generation));
   }
 
   /** See {@link TermCeiling#bootTerm}. */

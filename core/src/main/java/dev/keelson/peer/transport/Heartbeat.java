@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     none.
  * @param lastRecoveryVersion the metadata version of the latest recovery that the sender knows of
  * @param lateness null from a release that does not report it
+ * @param isInformed false while the sender may have missed a recovery
  */
 record Heartbeat(
     long durablePosition,
@@ -34,7 +35,8 @@ record Heartbeat(
     long sentAtNanos,
     long echoNanos,
     long lastRecoveryVersion,
-    @Nullable Lateness lateness) {
+    @Nullable Lateness lateness,
+    boolean isInformed) {
 
   /**
    * In the field where earlier releases expect a verdict on their lateness, this says "unknown".
@@ -46,7 +48,8 @@ record Heartbeat(
     disk.write(out);
     out.flag(wanted).bits(NO_VERDICT).bits(sentAtNanos).bits(echoNanos);
     out.ignorable(1, lastRecoveryVersion, 0L, out::number);
-    return out.ignorable(2, lateness, null, report -> report.write(out)).end();
+    out.ignorable(2, lateness, null, report -> report.write(out));
+    return out.ignorable(9, isInformed, true, out::flag).end();
   }
 
   static Heartbeat read(Decoder in) {
@@ -62,7 +65,8 @@ record Heartbeat(
             skipVerdict(in).bits(),
             in.bits(),
             in.tagged(1, in::number, 0L),
-            in.tagged(2, () -> Lateness.read(in))));
+            in.tagged(2, () -> Lateness.read(in)),
+            in.tagged(9, in::flag, true)));
   }
 
   private static Decoder skipVerdict(Decoder in) {

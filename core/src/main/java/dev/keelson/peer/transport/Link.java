@@ -225,7 +225,8 @@ final class Link {
     progress.onDurablePosition(heartbeat.durablePosition());
     progress.onHighestTerm(heartbeat.highestTerm());
     if (heartbeat.echoNanos() >= 0) {
-      progress.onRecoveryVersion(heartbeat.lastRecoveryVersion(), heartbeat.echoNanos());
+      progress.onRecoveryVersion(
+          heartbeat.lastRecoveryVersion(), heartbeat.isInformed(), heartbeat.echoNanos());
     }
   }
 

@@ -38,10 +38,11 @@ public final class LinkManager implements Relays.Dialer {
     /** The metadata version of the latest recovery that this node knows of. */
     long lastRecoveryVersion();
 
+    /** False while this node may have missed a recovery. */
+    boolean isInformed();
+
     /** Called before anything is read from a new link. Returns who takes the peer's reports. */
     PeerProgress onLinkUp(Hello hello);
-
-    void onLinkDown(int node);
   }
 
   /** Hears of each link that comes up or goes down, after the transport has dealt with it. */
@@ -248,7 +249,6 @@ public final class LinkManager implements Relays.Dialer {
     Link link = peer.link();
     if (link != null) {
       table.setLink(peer, null);
-      identity.onLinkDown(peer.node());
       probeDue |= peer.isWanted(loop.nanos()) || link.lastHeartbeat().wanted();
       link.close();
       onLinksChanged.run();
@@ -301,7 +301,8 @@ public final class LinkManager implements Relays.Dialer {
         -1,
         -1,
         identity.lastRecoveryVersion(),
-        Lateness.NONE);
+        Lateness.NONE,
+        identity.isInformed());
   }
 
   private Heartbeat heartbeat(Peer peer, Link link) {
@@ -316,7 +317,8 @@ public final class LinkManager implements Relays.Dialer {
         loop.nanos(),
         link.echoNanos(),
         identity.lastRecoveryVersion(),
-        sickNode.report(peer.watch()));
+        sickNode.report(peer.watch()),
+        identity.isInformed());
   }
 
   /**

@@ -25,7 +25,8 @@ public enum Service {
   LOAD,
   PING,
   RETAINED_DATA(0),
-  CLEANUP(0);
+  CLEANUP(0),
+  COMPARE_LOGS(0);
 
   private final int partitionIdAt;
 

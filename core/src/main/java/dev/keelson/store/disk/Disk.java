@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One flat folder of files. Every call may block for minutes, so only disk threads and start-up
@@ -89,8 +90,11 @@ public interface Disk {
    */
   long stamp(String name) throws IOException;
 
-  /** See {@link Store#mountId}. */
-  long mountId() throws IOException;
+  /**
+   * Opens a file of a few bytes that belongs to this folder, but is in the machine's memory. It
+   * outlives the process, and is lost at a reboot. Null if there is no place for it.
+   */
+  @Nullable File openMark() throws IOException;
 
   long freeBytes() throws IOException;
 

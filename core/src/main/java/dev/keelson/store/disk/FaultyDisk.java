@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a real disk slow, on command from any thread. It has no getters: the rest of the server
@@ -143,8 +144,8 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
-  public long mountId() throws IOException {
-    return disk.mountId();
+  public @Nullable File openMark() throws IOException {
+    return disk.openMark();
   }
 
   @Override

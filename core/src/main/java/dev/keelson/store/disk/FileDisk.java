@@ -23,9 +23,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A real folder, locked against other processes until it is closed. */
 public final class FileDisk implements Disk, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+
   private final Path folder;
   private final FileChannel lock;
   private final FileStore fileSystem;
@@ -177,8 +182,16 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public long mountId() throws IOException {
-    return identity.mountId(folder, fileSystem.type());
+  public @Nullable File openMark() {
+    try {
+      return new ChannelFile(MarkFiles.open(MarkFiles.SHARED_MEMORY, folder));
+    } catch (IOException e) {
+      LOG.warn(
+          "This node cannot keep its log's high-water mark in {} ({}). So after every restart, as after a reboot, its replicas will wait for their partitions' other voters.",
+          MarkFiles.SHARED_MEMORY,
+          e.toString());
+      return null;
+    }
   }
 
   /**

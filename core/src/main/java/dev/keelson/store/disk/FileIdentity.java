@@ -3,32 +3,19 @@ package dev.keelson.store.disk;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.os.Libc;
-import dev.keelson.store.Store;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
-/**
- * What Linux can tell of a file's past: whether it is a copy, and whether it has stayed mounted.
- */
+/** What Linux can tell of a file's past: whether it is a copy. */
 final class FileIdentity {
-  /**
-   * ZFS, btrfs and network file systems are not among these: they can be rolled back while mounted.
-   */
-  private static final Set<String> FIXED_WHILE_MOUNTED =
-      Set.of("ext3", "ext4", "xfs", "f2fs", "tmpfs");
-
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long RESERVED_BYTES = 16 << 10;
 
   private static final int AT_FDCWD = -100;
@@ -36,13 +23,10 @@ final class FileIdentity {
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int STATX_BLOCKS = 0x400;
   private static final int STATX_BTIME = 0x800;
-  private static final int STATX_MNT_ID_UNIQUE = 0x4000;
 
   // Offsets in struct statx.
   private static final int BLOCKS = 48;
   private static final int BTIME = 80;
-
-  private static final int MNT_ID = 144;
 
   private final Libc open = new Libc("open", ADDRESS, JAVA_INT);
   private final Libc close = new Libc("close", JAVA_INT);
@@ -72,18 +56,6 @@ final class FileIdentity {
       return Nanos.seconds(status.get(JAVA_LONG, BTIME)) + status.get(JAVA_INT, BTIME + 8);
     }
     return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
-  }
-
-  /** See {@link Store#mountId}. Linux 6.8 and later never reuse a mount's ID before they reboot. */
-  long mountId(Path folder, String fileSystemType) throws IOException {
-    MemorySegment status = statx(folder, STATX_MNT_ID_UNIQUE);
-    if (!has(status, STATX_MNT_ID_UNIQUE)
-        || !FIXED_WHILE_MOUNTED.contains(fileSystemType)
-        || !Files.isReadable(BOOT_ID)) {
-      return Store.UNKNOWN_MOUNT;
-    }
-    String identity = Files.readString(BOOT_ID) + status.get(JAVA_LONG, MNT_ID);
-    return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getMostSignificantBits();
   }
 
   /** A call that fails leaves the mask of valid fields empty. */

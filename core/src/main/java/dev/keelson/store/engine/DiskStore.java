@@ -71,7 +71,7 @@ public final class DiskStore implements Store {
   private final SegmentFlusher flusher;
 
   private final boolean hasNewIncarnation;
-  private final long mountId;
+  private final long continuity;
   private int incarnation;
 
   private DiskStore(
@@ -91,8 +91,16 @@ public final class DiskStore implements Store {
             .toList();
     this.incarnation = checkpoint.incarnation();
     this.hasNewIncarnation = start.hasNewIncarnation();
-    this.mountId = start.mountId();
-    this.wal = new Wal(loop, disk, settings, workers, checkpoint.salt(), checkpoint.replayFrom());
+    this.continuity = start.mark().continuity();
+    this.wal =
+        new Wal(
+            loop,
+            disk,
+            settings,
+            workers,
+            checkpoint.salt(),
+            checkpoint.replayFrom(),
+            start.mark());
     this.space = new FreeSpace(disk, settings, workers.flush.getFirst());
     var checkpointFiles = new CheckpointFiles(disk, settings, start.fingerprintNumber());
     var checkpointer =
@@ -213,8 +221,8 @@ public final class DiskStore implements Store {
   }
 
   @Override
-  public long mountId() {
-    return mountId;
+  public long continuity() {
+    return continuity;
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.keelson.store.engine;
 import dev.keelson.loop.Loop;
 import dev.keelson.schema.Range;
 import dev.keelson.store.FolderLevel;
-import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
@@ -18,7 +17,7 @@ import dev.keelson.store.log.LogState;
 import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.SegmentFiles;
-import dev.keelson.store.wal.WalEndFile;
+import dev.keelson.store.wal.HighWaterMark;
 import dev.keelson.store.wal.WalFiles;
 import dev.keelson.store.wal.WalFrame.Place;
 import dev.keelson.store.wal.WalReader;
@@ -51,7 +50,7 @@ final class StoreRecovery {
   record Result(
       Checkpoint checkpoint,
       boolean hasNewIncarnation,
-      long mountId,
+      HighWaterMark mark,
       long fingerprintNumber,
       long firstNewSegmentSerial,
       List<LogState> logs) {}
@@ -66,6 +65,7 @@ final class StoreRecovery {
   private final CheckpointFiles checkpointFiles;
   private final List<String> foundFiles;
   private final Quarantine quarantine;
+  private final HighWaterMark mark;
   private final ByteBuffer buffer;
   private final Map<Long, LogState> logs = new TreeMap<>();
   private final Map<String, byte[]> notes = new TreeMap<>();
@@ -73,6 +73,7 @@ final class StoreRecovery {
   private FolderLevel folderLevel = FolderLevel.decode(null);
   private int incarnation;
   private boolean hasNewIncarnation;
+  private long salt;
   private long position;
   private long firstNewSerial;
   private long nextSerial;
@@ -91,6 +92,7 @@ final class StoreRecovery {
     long lastFingerprint = FolderFingerprint.numbers(foundFiles).stream().reduce(0L, Math::max);
     this.checkpointFiles = new CheckpointFiles(disk, settings, lastFingerprint);
     this.quarantine = new Quarantine(disk, foundFiles, settings.chunkBytes());
+    this.mark = new HighWaterMark(disk);
     this.buffer = ByteBuffer.allocate(settings.chunkBytes());
   }
 
@@ -124,6 +126,7 @@ final class StoreRecovery {
     Checkpoint checkpoint = loaded.checkpoint();
     incarnation = checkpoint.incarnation();
 
+    salt = checkpoint.salt();
     position = checkpoint.position();
     firstNewSerial = checkpoint.nextSegmentSerial();
     nextSerial = firstNewSerial;
@@ -138,7 +141,8 @@ final class StoreRecovery {
     folderLevel = FolderLevel.decode(notes.get(FolderLevel.NOTE));
     trial.read(walFiles, this::inspectFrame);
     folderLevel.requireWithin(featureLevels, disk);
-    if (trial.damage() != null || trial.end() < checkpoint.position()) {
+    boolean isBehindMark = mark.provesLoss(incarnation, salt, trial.end());
+    if (trial.damage() != null || trial.end() < checkpoint.position() || isBehindMark) {
       quarantine.damageFound();
     }
     discardStraySegments();
@@ -151,6 +155,8 @@ final class StoreRecovery {
       onDamage(damage);
     } else if (reader.end() < checkpoint.position()) {
       onDamage("the write-ahead log ends before its checkpoint");
+    } else if (isBehindMark) {
+      onDamage("the write-ahead log ends before what this machine has seen synced");
     }
     for (LogState log : logs.values()) {
       checkReplayable(log);
@@ -352,32 +358,24 @@ final class StoreRecovery {
             notes,
             logs.values().stream().map(log -> log.image(null)).toList());
     quarantine.copyIfDamaged(CheckpointFiles.copiesAmong(disk.list()));
+    mark.begin(incarnation, salt, checkpoint.salt(), position, loop.random()::nextLong);
     checkpointFiles.writeDraft(checkpoint);
     checkpointFiles.commit();
 
     for (long fingerprint : FolderFingerprint.numbers(foundFiles)) {
       disk.delete(FolderFingerprint.name(fingerprint));
     }
+    disk.delete("wal-end"); // Earlier releases believe it, and this one does not keep it true.
     discardStraySegments();
     quarantine.discard(oldWalFiles.stream().map(WalFiles::name).toList());
     quarantine.finish();
     return new Result(
         checkpoint,
         hasNewIncarnation,
-        mountId(),
+        mark,
         checkpointFiles.lastFingerprint(),
         firstNewSerial,
         List.copyOf(logs.values()));
-  }
-
-  /**
-   * Mixes in the stamp of the {@link WalEndFile}, so that an older write-ahead log that was copied
-   * back counts as a new mount, even though the volume stayed mounted.
-   */
-  private long mountId() throws IOException {
-    long stamp = WalEndFile.check(disk, foundFiles, position);
-    long mountId = disk.mountId();
-    return mountId == Store.UNKNOWN_MOUNT ? mountId : mountId * 0x9e3779b97f4a7c15L + stamp;
   }
 
   private void discardStraySegments() throws IOException {

@@ -129,7 +129,8 @@ public final class Wal {
       StoreSettings settings,
       DiskWorkers workers,
       long salt,
-      Place start) {
+      Place start,
+      HighWaterMark mark) {
     DiskWorkers onTheirOwn = workers.reportingTo(Runnable::run);
     this.control = control;
     this.workers = onTheirOwn.wal;
@@ -138,7 +139,7 @@ public final class Wal {
     takenPosition = start.position();
     memory = new WalMemory(disk, settings, onTheirOwn.memory, start.position());
     files = new WalFiles(disk, settings, workers.maintenance, start.file());
-    writer = new WalWriter(disk, settings, memory, files, salt, start);
+    writer = new WalWriter(disk, settings, memory, files, salt, start, mark);
     appenders = control.loops().each(Appender::new);
   }
 

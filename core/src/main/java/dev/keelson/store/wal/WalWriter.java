@@ -28,6 +28,7 @@ final class WalWriter {
   private final WalMemory memory;
   private final WalFiles files;
   private final WalSectors sectors;
+  private final HighWaterMark mark;
   private final long salt;
   private final int frameBytes;
   private final long rollOffset;
@@ -36,14 +37,20 @@ final class WalWriter {
 
   private volatile long confirmed;
   private Place place;
-  private @Nullable WalEndFile endFile;
 
   WalWriter(
-      Disk disk, StoreSettings settings, WalMemory memory, WalFiles files, long salt, Place start) {
+      Disk disk,
+      StoreSettings settings,
+      WalMemory memory,
+      WalFiles files,
+      long salt,
+      Place start,
+      HighWaterMark mark) {
     this.disk = disk;
     this.memory = memory;
     this.files = files;
     this.sectors = new WalSectors(disk);
+    this.mark = mark;
     this.salt = salt;
     this.frameBytes = settings.chunkBytes();
     this.rollOffset = settings.walFileBytes() - settings.walFileBytes() / 16;
@@ -69,11 +76,15 @@ final class WalWriter {
     Handle handle = handles.get(thread);
     Synced synced = write(handle, takeEnd);
     handle.sync();
+    long end = synced.next().position();
+    long durable = confirmed;
+    mark.synced(thread, end, durable >= handle.startPosition ? end : durable);
     return synced;
   }
 
   private synchronized Synced write(Handle handle, LongSupplier takeEnd) throws IOException {
     long end = takeEnd.getAsLong();
+    handle.startPosition = place.position();
     WalMemory.View view = memory.view();
     List<Integer> entered = new ArrayList<>(0);
     int syncs = place.position() < end ? 1 : 0;
@@ -87,10 +98,6 @@ final class WalWriter {
         syncs += place.position() < end ? 1 : 0;
       }
     }
-    if (endFile == null) {
-      endFile = new WalEndFile(disk);
-    }
-    endFile.write(place.position());
     return new Synced(place, entered, syncs);
   }
 
@@ -132,6 +139,9 @@ final class WalWriter {
     private Disk.@Nullable File file;
     private int number;
     private boolean unsynced;
+
+    /** Where the present job began to write. */
+    private long startPosition;
 
     Disk.File forWriting(int wanted) throws IOException {
       if (file == null || number != wanted) {

@@ -134,12 +134,27 @@ class RecoveryTest {
   }
 
   @Test
-  void votersThatCannotYetElectAreNotGivenUp() {
+  void votersThatWaitForAnAbsentNodeCanBeRecoveredWithoutIt() {
+    cluster.runFor(seconds(3));
     cluster.nodes().forEach(SimNode::crash);
     others.forEach(node -> node.restartOnSnapshot(node.disk().backup()));
     cluster.runFor(seconds(2)); // They wait for the third node.
 
-    RecoveryPlan plan = operator.plan(others.getFirst());
+    RecoveryPlan plan = operator.recover(others.getFirst());
+
+    assertThat(plan.partitions()).hasSize(2).allMatch(each -> each.loss() == Loss.UNKNOWN);
+    cluster.runFor(seconds(3));
+    operator.save("scans", "parcel 1");
+  }
+
+  @Test
+  void votersThatCannotYetElectAreNotGivenUp() {
+    cluster.nodes().forEach(SimNode::cutPower);
+    others.getFirst().cutFrom(others.getLast());
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(2)); // Two of them wait for each other, and both answer the third.
+
+    RecoveryPlan plan = operator.plan(survivor);
 
     assertThat(plan.partitions()).isEmpty();
     assertThat(plan.skipped()).isNotEmpty().allMatch(each -> each.why() == Obstacle.HAS_MAJORITY);
@@ -356,7 +371,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aLoneSurvivorDoesNotWaitForEverAfterAReboot() {
+  void aLoneSurvivorThatRebootsCanBeRecoveredAgain() {
     loseTheOthersAfter(() -> {});
     survivor.cutPower();
     survivor.start();
@@ -366,6 +381,8 @@ class RecoveryTest {
 
     survivor.cutPower();
     survivor.start();
+    cluster.runFor(seconds(2));
+    operator.recover(survivor);
 
     assertThat(cluster.readAll("scans")).containsExactly("parcel 1", "parcel 2");
   }

@@ -21,6 +21,17 @@ public record ReplicaPeek(Loop control, Core core, Store store) {
     return ReplicaReports.waiting(replicas(), ((Links) core.peers()).of(control));
   }
 
+  /** Whether any replica has yet to show that its log has not gone back. */
+  public boolean isAnyInDoubt() {
+    return replicas().stream().anyMatch(replica -> replica.comparison().isInDoubt());
+  }
+
+  /** See {@link Replica#awaitedNodes}. */
+  public List<Integer> awaitedBy(long partitionId) {
+    Replica replica = ((ReplicaHost) core.replicaManager()).replica(partitionId);
+    return replica == null ? List.of() : replica.awaitedNodes();
+  }
+
   private List<Replica> replicas() {
     var host = (ReplicaHost) core.replicaManager();
     return store.logs().stream()

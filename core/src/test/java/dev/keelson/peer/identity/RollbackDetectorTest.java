@@ -33,6 +33,18 @@ class RollbackDetectorTest {
     assertThat(secondRun.provesLoss(mark)).isTrue();
   }
 
+  @Test
+  void machineThatGoesBackTogetherWithItsMemoryIsBehindWhatItSaidInThisRun() throws IOException {
+    DiskStore store = storeOf(1);
+    var run = new RollbackDetector(1, loop, store);
+    var mark = new DurableMark(1, store.incarnation(), run.boot(), store.durablePosition());
+    assertThat(run.provesLoss(mark)).isFalse();
+
+    mark.advanceTo(store.durablePosition() + 1);
+
+    assertThat(run.provesLoss(mark)).isTrue();
+  }
+
   private DiskStore storeOf(int node) throws IOException {
     var disk = new SimDisk(new SimLoop(scheduler));
     return DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(node, 256 << 10), _ -> {});

@@ -207,6 +207,8 @@ public final class FinalChecks {
     } else if (!node.core().cluster().isReady()
         || node.metadata().version() != metadata.version()) {
       return "is not up to date";
+    } else if (node.replicas().isAnyInDoubt()) {
+      return "has a replica in doubt";
     } else if (known.state() == Node.State.DRAINING && metadata.partitionsOn(node.id()) > 0) {
       return "is not drained";
     }

@@ -72,12 +72,18 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
   }
 
   /**
-   * Whether one of these nodes was remounted, and so may wait for a replica that it cannot hear.
+   * Whether the restart rule makes one of these nodes wait. It must have reason to, and must name,
+   * as its status would, a node of the partition that it really cannot hear.
    */
-  boolean mayAwaitAbsentReplica(FaultsInForce faults) {
+  boolean awaitsAbsentReplica(FaultsInForce faults) {
     return nodes.stream()
-        .filter(faults::isRemounted)
-        .anyMatch(node -> !replicasKnownTo(node).allMatch(peer -> faults.canHaveHeard(node, peer)));
+        .filter(faults::mayAwaitAbsentNodes)
+        .anyMatch(
+            node -> {
+              List<Integer> awaited = node.replicas().awaitedBy(placement.partitionId());
+              return replicasKnownTo(node)
+                  .anyMatch(peer -> awaited.contains(peer.id()) && !faults.canHear(node, peer));
+            });
   }
 
   /**

@@ -7,6 +7,7 @@ import static dev.keelson.sim.checks.Invariant.PROGRESS;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.RunSettings;
 import dev.keelson.sim.SimNode;
@@ -198,7 +199,9 @@ public final class Liveness {
     }
     List<HealthyMajority> majorities =
         majoritiesFor(probe.topic, probe.partitionId, probe.entrance);
-    if (majorities.isEmpty()) {
+    if (majorities.isEmpty()
+        || (settings.restartWaitNanos() == RestartWait.NO_LIMIT
+            && majorities.stream().allMatch(any -> any.awaitsAbsentReplica(faults)))) {
       return true;
     }
     setDeadline(probe, majorities);
@@ -232,13 +235,13 @@ public final class Liveness {
             .mapToLong(node -> node.host().lagNanos() + node.cpu().delayNanos())
             .max()
             .orElse(0);
-    boolean mayWait = majorities.stream().allMatch(any -> any.mayAwaitAbsentReplica(faults));
+    boolean waits = majorities.stream().allMatch(any -> any.awaitsAbsentReplica(faults));
     long deadlineNanos =
         Math.max(startNanos, faults.mendedAtNanos() + RECONNECT_NANOS)
             + SAVED_WITHIN_NANOS
             + probe.backlogNanos
             + ROUND_TRIPS_WITH_LAG * 2 * lagNanos
-            + (mayWait ? settings.restartWaitNanos() : 0);
+            + (waits ? settings.restartWaitNanos() : 0);
     probe.deadlineNanos = Math.max(probe.deadlineNanos, deadlineNanos);
   }
 

@@ -141,8 +141,8 @@ public final class WatchedStore implements Store {
   }
 
   @Override
-  public long mountId() {
-    return store.mountId();
+  public long continuity() {
+    return store.continuity();
   }
 
   @Override

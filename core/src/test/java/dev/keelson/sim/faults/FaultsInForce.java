@@ -55,14 +55,14 @@ public final class FaultsInForce {
      */
     final BitSet reached = new BitSet();
 
-    /** The reached nodes that it has had a link to, or has had in its metadata for as long. */
-    final BitSet heard = new BitSet();
-
-    /** When each other node was last missing from this node's metadata. */
-    final long[] unknownAtNanos = new long[SimAdmin.MAX_NODES + 1];
-
     boolean healthy;
-    boolean remounted;
+
+    /** Whether a start was not clean, and the node has not been seen to end its doubts since. */
+    boolean unclean = true;
+
+    /** Whether it has started or stood still, and may not have been informed since. */
+    boolean wasAway;
+
     long process;
     int powerCuts;
     int tamperings;
@@ -159,15 +159,24 @@ public final class FaultsInForce {
   }
 
   /**
-   * Whether the node's file system was mounted anew, and the node may still be in its restart wait.
+   * Whether the restart rule lets the node wait for a replica that it cannot hear: after a start
+   * that was not clean, or after any absence if no informed peer is within reach, and two are not.
    */
-  public boolean isRemounted(SimNode node) {
-    return of(node).remounted;
+  public boolean mayAwaitAbsentNodes(SimNode node) {
+    return of(node).unclean || (of(node).wasAway && !canBeInformed(node, 0));
   }
 
-  /** Whether the node's present process has heard the other node, or can do so now. */
-  public boolean canHaveHeard(SimNode node, SimNode other) {
-    return of(node).heard.get(other.id()) || steadyForNanos(node, other) >= 0;
+  /** Whether the two are healthy, and can hear each other. */
+  public boolean canHear(SimNode node, SimNode other) {
+    return steadyForNanos(node, other) >= 0;
+  }
+
+  private boolean canBeInformed(SimNode node, long forNanos) {
+    List<SimNode> heard =
+        simulation.nodes().stream().filter(any -> steadyForNanos(node, any) >= forNanos).toList();
+    return heard.size() >= simulation.nodes().size() - 1
+        || heard.stream()
+            .anyMatch(peer -> !of(peer).wasAway && node.isLinkedToProcess(peer.processId()));
   }
 
   /** Brings all up to date. Called at each fault, and often enough to see processes come and go. */
@@ -181,27 +190,14 @@ public final class FaultsInForce {
         boolean steady = machine.healthy && isHealthy(other) && areConnected(node, other);
         sinceNanos[other.id()] =
             steady ? Math.min(sinceNanos[other.id()], simulation.nanos()) : NEVER;
-        if (node.isRunning() && node.metadata().node(other.id()) == null) {
-          machine.unknownAtNanos[other.id()] = simulation.nanos();
-        }
         if (steadyForNanos(node, other) >= ACQUAINTED_AFTER_NANOS) {
           machine.reached.set(other.id());
-          if (knowsOf(node, other)) {
-            machine.heard.set(other.id());
-          }
         }
       }
-      if (machine.remounted) {
-        endRestartWait(node, machine);
+      if (steadyForNanos(node, node) >= ACQUAINTED_AFTER_NANOS) {
+        endWaits(node, machine);
       }
     }
-  }
-
-  /** A node cannot link to a newcomer until the newcomer's registration has reached it. */
-  private boolean knowsOf(SimNode node, SimNode other) {
-    return node.equals(other)
-        || node.isLinkedToProcess(other.processId())
-        || simulation.nanos() - of(node).unknownAtNanos[other.id()] >= ACQUAINTED_AFTER_NANOS;
   }
 
   private void observeNode(SimNode node) {
@@ -231,17 +227,16 @@ public final class FaultsInForce {
       mendedAtNanos = restarted || healthy ? changedAtNanos : mendedAtNanos;
     }
     if (restarted) {
-      machine.heard.clear();
       machine.reached.clear();
       interrupted(node);
     }
     if (machine.tamperings != node.tamperings()) {
       machine.suspect = machine.incarnation;
-      machine.heard.clear();
       machine.reached.clear();
       interrupted(node);
     }
-    machine.remounted |=
+    machine.wasAway |= restarted || !healthy;
+    machine.unclean |=
         machine.powerCuts != node.powerCuts() || machine.tamperings != node.tamperings();
     Integer incarnation = node.promises.incarnation();
     if (incarnation != null) {
@@ -254,23 +249,15 @@ public final class FaultsInForce {
     machine.tamperings = node.tamperings();
   }
 
-  /**
-   * A node's restart wait is over once it has heard every peer, or has waited as long as it may.
-   */
-  private void endRestartWait(SimNode node, Machine machine) {
-    if (steadyForNanos(node, node) < ACQUAINTED_AFTER_NANOS) {
-      return;
-    }
-    long waitNanos = simulation.setup.restartWaitNanos + ACQUAINTED_AFTER_NANOS;
-    if (machine.reached.cardinality() == simulation.nodes().size()) {
+  /** A disk that has gone back is whole again once every peer has seen it, and it has caught up. */
+  private void endWaits(SimNode node, Machine machine) {
+    machine.wasAway = machine.wasAway && !canBeInformed(node, ACQUAINTED_AFTER_NANOS);
+    if ((machine.unclean || machine.suspect != null)
+        && machine.reached.cardinality() == simulation.nodes().size()
+        && node.core().cluster().isSyncedWithController()
+        && !node.replicas().isAnyInDoubt()) {
+      machine.unclean = false;
       machine.suspect = null;
-    }
-    if (machine.heard.cardinality() == simulation.nodes().size()) {
-      machine.remounted = false;
-    } else if (machine.suspect == null) {
-      machine.remounted =
-          simulation.nodes().stream()
-              .noneMatch(other -> !other.equals(node) && steadyForNanos(node, other) >= waitNanos);
     }
   }
 

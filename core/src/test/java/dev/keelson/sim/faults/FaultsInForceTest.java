@@ -7,40 +7,39 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import org.junit.jupiter.api.Test;
 
-/** The check of progress excuses a remounted node only for peers that it cannot have heard. */
+/** The check of progress excuses a node only while the restart rule may make it wait. */
 class FaultsInForceTest {
   private final Simulation cluster = Simulation.ofNodes(3);
   private final FaultsInForce faults = new FaultsInForce(cluster);
-  private final SimNode remounted = cluster.node(1);
+  private final SimNode restarted = cluster.node(1);
 
   @Test
-  void nodeThatCouldNotRegisterHasNotBeenHeardThoughItWasInReach() {
-    cluster.node(2).crash();
-    cluster.node(3).crash();
-    remountAndWait();
-    SimNode newcomer = cluster.addNode();
+  void nodeThatRebootsIsExcusedUntilItHasHeardEveryPeer() {
     observeFor(5);
+    cluster.node(2).pause();
+    restarted.cutPower();
+    restarted.start();
+    observeFor(5);
+    assertThat(faults.mayAwaitAbsentNodes(restarted)).isTrue();
 
-    newcomer.pause();
-    observeFor(1);
-
-    assertThat(faults.canHaveHeard(remounted, newcomer)).isFalse();
-  }
-
-  @Test
-  void registeredNodeThatWasInReachCountsAsHeard() {
-    remountAndWait();
-
+    cluster.node(2).resume();
+    observeFor(6);
     cluster.node(2).pause();
     observeFor(1);
 
-    assertThat(faults.canHaveHeard(remounted, cluster.node(2))).isTrue();
+    assertThat(faults.mayAwaitAbsentNodes(restarted)).isFalse();
   }
 
-  private void remountAndWait() {
-    remounted.cutPower();
-    remounted.start();
+  @Test
+  void processThatRestartsIsNotExcusedForOneAbsentPeer() {
     observeFor(5);
+
+    cluster.node(2).crash();
+    cluster.node(3).restart();
+    restarted.restart();
+    observeFor(1);
+
+    assertThat(faults.mayAwaitAbsentNodes(restarted)).isFalse();
   }
 
   private void observeFor(int seconds) {

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Destroys durable data, but only as far as any system could survive: on a minority of each
- * partition's nodes, and, if the node cannot detect the loss itself, only when a peer is able to
- * tell it.
+ * partition's nodes.
  */
 final class LyingDisks {
   private static final long BACKUP_GAP_NANOS = millis(700);
@@ -39,6 +38,7 @@ final class LyingDisks {
   private final Simulation simulation;
   private final Nemesis nemesis;
   private final Dice dice;
+  private final boolean mayGoBackUnseen;
   private final Map<Integer, Backup> backups = new HashMap<>();
 
   /**
@@ -51,6 +51,7 @@ final class LyingDisks {
     this.simulation = simulation;
     this.nemesis = nemesis;
     this.dice = new Dice(simulation.scheduler.newRandom());
+    mayGoBackUnseen = settings.disksMayGoBackUnseen();
     rotten =
         settings.faults().contains(FaultKind.DAMAGED_SEGMENT)
             ? dice.pick(simulation.nodes())
@@ -93,8 +94,8 @@ final class LyingDisks {
   }
 
   /**
-   * The node must detect this damage itself, whatever else is broken. It restarts at once, so that
-   * its loss is known before another disk is damaged.
+   * The node must detect a flipped bit itself, whatever else is broken. It restarts at once, so
+   * that its loss is known before another disk is damaged. A zeroed sector it may never detect.
    */
   void damageLastWrite(SimNode target, long downNanos) {
     SimNode node = victim(target);
@@ -104,7 +105,12 @@ final class LyingDisks {
         nemesis.keepDown(any, dice.scaled(1, downNanos));
       }
       node.trace(() -> "HAS ITS LAST WRITE DAMAGED");
-      node.rot(SimDisk::flipBitOfLastWrite);
+      if (mayGoBackUnseen && dice.chance(0.5)) {
+        node.tamper(SimDisk::zeroSectorOfLastWrite);
+        nemesis.faults.observe();
+      } else {
+        node.rot(SimDisk::flipBitOfLastWrite);
+      }
       nemesis.heal(node);
     }
   }

@@ -23,8 +23,8 @@ import java.util.Set;
 
 /**
  * Puts disks back in time while other faults are in force. A copied folder must always be safe. A
- * volume that is rolled back cannot be told from a sound one while every peer that knows better is
- * away, so that is done only where such a peer will be back before the node's wait is over.
+ * volume that is rolled back must be safe too, whoever is away, unless the run limits the restart
+ * wait. Where a peer remembers better, the node must also be told of its rollback.
  */
 public final class Rollbacks {
   /** After this long with no faults, every peer knows that the first snapshots are out of date. */
@@ -32,6 +32,7 @@ public final class Rollbacks {
 
   private static final long SNAPSHOT_GAP_NANOS = millis(700);
   private static final int MAX_SNAPSHOTS = 16;
+  private static final long LONGEST_AWAY_NANOS = seconds(40);
 
   /** A peer has heard a durable position, and saved it, within this time. */
   private static final long REMEMBERED_AFTER_NANOS = millis(1_500);
@@ -140,6 +141,10 @@ public final class Rollbacks {
 
   void revertVolume(SimNode target) {
     SimNode node = lyingDisks.victim(target);
+    if (informedPeersMayBeAway() && dice.chance(0.4)) {
+      revertWhateverPeersKnow(node);
+      return;
+    }
     List<Snapshot> old =
         snapshots.stream().filter(any -> any.node.equals(node) && isDecidable(any)).toList();
     if (old.isEmpty() || !lyingDisks.canForget(node)) {
@@ -149,6 +154,21 @@ public final class Rollbacks {
       revertWithInformedPeersAway(node);
     } else {
       revert(dice.pick(old));
+    }
+  }
+
+  /** Any snapshot comes back, perhaps one that no peer can tell from the present. */
+  private void revertWhateverPeersKnow(SimNode node) {
+    List<Snapshot> old =
+        snapshots.stream().filter(any -> any.node.equals(node) && any.hasCluster).toList();
+    if (!old.isEmpty() && lyingDisks.canForget(node)) {
+      SimDisk.Backup files = (dice.chance(0.5) ? old.getLast() : dice.pick(old)).files;
+      boolean keepsMark = dice.chance(0.3);
+      node.crash();
+      node.trace(() -> "HAS ITS VOLUME ROLLED BACK" + (keepsMark ? " in place" : ""));
+      node.tamper(keepsMark ? disk -> disk.revertInPlaceTo(files) : disk -> disk.revertTo(files));
+      faults.observe();
+      nemesis.heal(node);
     }
   }
 
@@ -169,7 +189,7 @@ public final class Rollbacks {
         () -> {
           nemesis.hold(false);
           if (isDecidable(snapshot) && lyingDisks.canForget(node)) {
-            long awayNanos = dice.scaled(seconds(2), seconds(15));
+            long awayNanos = dice.scaled(seconds(2), LONGEST_AWAY_NANOS);
             informedPeersOf(snapshot)
                 .forEach(peer -> nemesis.inflict(FaultKind.ISOLATION, peer, awayNanos));
             revert(snapshot);
@@ -185,8 +205,7 @@ public final class Rollbacks {
     node.trace(() -> "HAS ITS VOLUME ROLLED BACK, as " + informedPeers + " can tell");
     node.restartOnSnapshot(snapshot.files);
     if (informedPeersMayBeAway()) {
-      long awayNanos =
-          dice.scaled(seconds(2), settings.restartWaitNanos() - 2 * NOTICE_WITHIN_NANOS);
+      long awayNanos = dice.scaled(seconds(2), LONGEST_AWAY_NANOS);
       awaitNotice(snapshot, awayNanos, () -> bringTogether(snapshot, informedPeers));
     } else {
       requireNotice(snapshot);
@@ -194,7 +213,7 @@ public final class Rollbacks {
   }
 
   private boolean informedPeersMayBeAway() {
-    return settings.restartWaitNanos() > 3 * NOTICE_WITHIN_NANOS;
+    return settings.disksMayGoBackUnseen();
   }
 
   /**

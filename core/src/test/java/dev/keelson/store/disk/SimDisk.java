@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -61,7 +62,9 @@ public final class SimDisk implements Disk {
   private long segmentSyncNanos;
   private long filesMade;
   private long opensForWriting;
-  private long mounts = 1;
+
+  /** The high-water mark. It is in the machine's memory, and no part of a backup. */
+  private SimFile mark = new SimFile(0);
 
   /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
   public SimDisk(Loop world) {
@@ -152,6 +155,7 @@ public final class SimDisk implements Disk {
   public void crash() {
     queues.kill();
     folder.crash(queues.nowNanos());
+    mark.crash(queues.nowNanos());
   }
 
   /** As {@link #crash}, but the last write to each file may have been under way. */
@@ -166,7 +170,7 @@ public final class SimDisk implements Disk {
 
   /** Kills the process, and keeps none, some, most or all of what was not synced. */
   public void cutPower() {
-    mounts++;
+    loseMark();
     crashInMidWrite();
     double[] chances = {0, 0.5, 0.9, 1};
     folder.loseCache(chances[random.nextInt(chances.length)], random);
@@ -200,12 +204,23 @@ public final class SimDisk implements Disk {
 
   /** Kills the process and takes the whole volume back to a snapshot, which leaves no trace. */
   public void revertTo(Backup backup) {
-    mounts++;
+    loseMark();
+    revertInPlaceTo(backup);
+  }
+
+  /** As when the machine reboots, or the volume is attached anew. */
+  public void loseMark() {
+    mark = new SimFile(0);
+  }
+
+  /** As {@link #revertTo}, but the machine stays up and keeps its high-water mark. */
+  public void revertInPlaceTo(Backup backup) {
     replaceFiles(backup, file -> file.copy(file.stamp));
   }
 
   private void replaceFiles(Backup backup, UnaryOperator<SimFile> copy) {
     queues.kill();
+    mark.crash(queues.nowNanos());
     Map<String, SimFile> copies = new TreeMap<>();
     backup.files.forEach((name, file) -> copies.put(name, copy.apply(file)));
     folder.become(copies);
@@ -244,10 +259,18 @@ public final class SimDisk implements Disk {
 
   /** After a crash, flips one bit of the last write to the log that was synced, if there is one. */
   public void flipBitOfLastWrite() {
-    files(Kind.WAL).stream()
+    lastWritten().ifPresent(file -> file.flipBitOfLastSynced(random));
+  }
+
+  /** As {@link #flipBitOfLastWrite}, but zeroes a sector, which looks like a tear. */
+  public void zeroSectorOfLastWrite() {
+    lastWritten().ifPresent(file -> file.zeroSectorOfLastSynced(random));
+  }
+
+  private Optional<SimFile> lastWritten() {
+    return files(Kind.WAL).stream()
         .map(this::file)
-        .max(Comparator.comparingLong(SimFile::lastSyncedNanos))
-        .ifPresent(file -> file.flipBitOfLastSynced(random));
+        .max(Comparator.comparingLong(SimFile::lastSyncedNanos));
   }
 
   /** Cuts the end off one file of a kind. False if there is none. */
@@ -377,8 +400,14 @@ public final class SimDisk implements Disk {
   }
 
   @Override
-  public long mountId() {
-    return mounts;
+  public File openMark() {
+    return new OpenFile(mark) {
+      /** It takes no room on the disk. */
+      @Override
+      public void write(ByteBuffer from, long position) {
+        mark.writeInMemory(from, position, call(), queues.nowNanos());
+      }
+    };
   }
 
   @Override
@@ -402,7 +431,7 @@ public final class SimDisk implements Disk {
     return "the simulated folder";
   }
 
-  private final class OpenFile implements File {
+  private class OpenFile implements File {
     private final SimFile file;
 
     OpenFile(SimFile file) {

@@ -83,6 +83,13 @@ public final class SimFile {
     visible.put(write);
   }
 
+  /** A write that needs no sync. Only a crash before {@code atNanos} undoes it. */
+  void writeInMemory(ByteBuffer from, long position, long atNanos, long nowNanos) {
+    write(from, position, atNanos);
+    cached.getLast().durableAtNanos = atNanos;
+    settle(nowNanos);
+  }
+
   /** When the latest write takes effect, if it began at {@code position}; otherwise 0. */
   long lastWrittenNanos(long position) {
     return cached.isEmpty() || cached.getLast().position != position ? 0 : cached.getLast().atNanos;
@@ -175,6 +182,15 @@ public final class SimFile {
   void flipBitOfLastSynced(RandomGenerator random) {
     if (lastSynced != null) {
       flip(lastSynced.position + random.nextInt(lastSynced.bytes.length), random.nextInt(8));
+    }
+  }
+
+  void zeroSectorOfLastSynced(RandomGenerator random) {
+    if (lastSynced != null) {
+      int at = lastSynced.position + random.nextInt(lastSynced.bytes.length);
+      at -= at % SECTOR_BYTES;
+      medium.put(at, new byte[SECTOR_BYTES], 0, SECTOR_BYTES);
+      visible.put(at, new byte[SECTOR_BYTES], 0, SECTOR_BYTES);
     }
   }
 

@@ -18,11 +18,13 @@ import dev.keelson.store.disk.FaultyDisk;
 import dev.keelson.store.disk.FileDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -170,6 +172,33 @@ class RealFilesTest {
     copyFiles(backup, folder);
     try (Run run = new Run()) {
       assertThat(run.store.hasNewIncarnation()).isTrue();
+    }
+  }
+
+  @Test
+  void restartIsCleanUntilTheLogIsWrittenBackInPlace() throws Exception {
+    long continuity;
+    try (Run run = new Run()) {
+      continuity = run.store.continuity();
+    }
+    var old = new HashMap<Path, byte[]>();
+    try (Run run = new Run();
+        DirectoryStream<Path> logs = Files.newDirectoryStream(folder, "*.wal")) {
+      assertThat(run.store.continuity()).isEqualTo(continuity);
+      for (Path log : logs) {
+        old.put(log, Files.readAllBytes(log));
+      }
+      run.store.putNote("vote", new byte[1], () -> {});
+      run.sync();
+    }
+
+    for (var log : old.entrySet()) {
+      Files.write(log.getKey(), log.getValue());
+    }
+
+    try (Run run = new Run()) {
+      assertThat(run.store.hasNewIncarnation()).isTrue();
+      assertThat(run.store.continuity()).isNotEqualTo(continuity);
     }
   }
 

@@ -1,0 +1,248 @@
+package dev.keelson.partition.replica;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.replica.LogReport.End;
+import dev.keelson.peer.identity.RestartWait;
+import dev.keelson.peer.node.LoopLinks;
+import dev.keelson.peer.transport.Service;
+import dev.keelson.raft.Membership;
+import dev.keelson.store.StoredLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The restart rule, for a replica that is {@link RestartWait in doubt}. Its disk may have gone
+ * back, so it may have forgotten entries that it acknowledged, and terms in which it voted. But
+ * whatever was committed or elected with its help is known to another voter too. So:
+ *
+ * <ol>
+ *   <li>It takes no part until every other voter has reported its term and the end of its log, or a
+ *       majority has that is not in doubt itself. It ignores leaders as well as candidates, since
+ *       it may have forgotten that it helped to depose one.
+ *   <li>It then goes on in the highest of those terms, and votes only for a log that reaches the
+ *       best of those ends: the <i>floor</i>.
+ *   <li>The doubt ends when its own log is durable up to the floor.
+ * </ol>
+ *
+ * Any report that this process receives will do, however old, since it was made after the disk went
+ * back. The replica keeps asking all the same: a log can lose an end that was never committed, and
+ * then no candidate could reach the floor.
+ */
+public final class LogComparison {
+  private static final long FIRST_RETRY_NANOS = Nanos.millis(100);
+  private static final long LAST_RETRY_NANOS = Nanos.seconds(1);
+
+  private final Replica replica;
+  private final LoopLinks links;
+  private final Map<Integer, LogReport> reports = new TreeMap<>();
+  private boolean inDoubt = true;
+  private @Nullable End floor;
+  private long askAtNanos = Long.MIN_VALUE;
+  private long retryNanos = FIRST_RETRY_NANOS;
+
+  /** For one generation of the replica. */
+  LogComparison(Replica replica, LoopLinks links) {
+    this.replica = replica;
+    this.links = links;
+  }
+
+  public boolean isInDoubt() {
+    if (inDoubt && links.restartWait().trusts(replica.partitionId(), replica.log().generation())) {
+      endDoubt();
+    }
+    return inDoubt;
+  }
+
+  boolean mayTakePart() {
+    return !isInDoubt() || floor != null;
+  }
+
+  boolean mayElect(End candidate) {
+    return !isInDoubt() || (floor != null && !candidate.isBefore(floor));
+  }
+
+  public void tick() {
+    review();
+    if (isInDoubt() && replica.nanos() >= askAtNanos && canReport()) {
+      askAtNanos = replica.nanos() + retryNanos;
+      retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
+      IntStream.concat(IntStream.of(replica.nodes()), nodesOf(best().membership().voters()))
+          .distinct()
+          .forEach(node -> report(node, true));
+    }
+  }
+
+  void onLinksChanged() {
+    askAtNanos = Long.MIN_VALUE;
+    retryNanos = FIRST_RETRY_NANOS;
+  }
+
+  public void receive(int from, LogReport report) {
+    if (report.asks() && canReport()) {
+      report(from, false);
+    }
+    if (isInDoubt()) {
+      reports.put(from, report);
+      review();
+    }
+  }
+
+  private boolean canReport() {
+    return replica.assignment() != null && !replica.isFenced();
+  }
+
+  private void report(int node, boolean asks) {
+    if (node != links.self() && links.isUp(node) && !runsEarlierRelease(node)) {
+      LogReport report = ownReport(asks);
+      report.encode(links.rpc().compose(node, Service.COMPARE_LOGS, report.encodedBytes()));
+    }
+  }
+
+  /** Such a node has no report to give. All that it can say, it has said in its handshake. */
+  private boolean runsEarlierRelease(int node) {
+    return links.isUp(node) && links.wireVersionWith(node) < LogReport.WIRE_VERSION;
+  }
+
+  private LogReport ownReport(boolean asks) {
+    return new LogReport(
+        replica.partitionId(),
+        asks,
+        isInDoubt(),
+        replica.raft().self(),
+        assignment().recovery().version(),
+        assignment().version(),
+        replica.raft().term(),
+        endAt(replica.log().lastIndex()),
+        replica.raft().membership());
+  }
+
+  private void review() {
+    if (!isInDoubt() || !canReport()) {
+      return;
+    }
+    // An operator who recovers a partition gives up whatever the absent nodes know.
+    if (assignment().recovery().version() > links.recoveryFence().orderedAbove()) {
+      endDoubt();
+      return;
+    }
+    if (unreported().isEmpty()) {
+      End best = best().end();
+      if (floor == null) {
+        ofVoters().forEach(report -> replica.raft().assumeVotedIn(report.term()));
+      }
+      floor = floor == null || best.isBefore(floor) ? best : floor;
+    }
+    StoredLog log = replica.log();
+    if (floor != null
+        && log.durableIndex() >= log.baseIndex()
+        && !endAt(log.durableIndex()).isBefore(floor)) {
+      endDoubt();
+    }
+  }
+
+  private void endDoubt() {
+    inDoubt = false;
+    reports.clear();
+    links.trust(replica.partitionId(), replica.log().generation());
+  }
+
+  /** The nodes without which this replica cannot vote: for their reports, or for their logs. */
+  List<Integer> awaited() {
+    if (!isInDoubt() || !canReport()) {
+      return List.of();
+    }
+    if (floor == null) {
+      return unreported();
+    }
+    List<Integer> holders =
+        ofVoters().stream()
+            .filter(report -> mayElect(report.end()))
+            .map(report -> nodeOf(report.member()))
+            .toList();
+    return holders.stream().anyMatch(node -> node == links.self() || links.isUp(node))
+        ? List.of()
+        : holders;
+  }
+
+  /**
+   * The nodes whose reports are still needed. The best log says who the voters are, since this one
+   * may be from before they changed. If one of those has since been replaced, or no other voter
+   * could have seen a change, then only the assignment can say who may know more.
+   */
+  private List<Integer> unreported() {
+    Membership membership = best().membership();
+    List<Long> others =
+        membership.voters().stream().filter(voter -> voter != replica.raft().self()).toList();
+    List<Long> silent = others.stream().filter(voter -> reportOf(voter) == null).toList();
+    if ((silent.isEmpty() && !others.isEmpty())
+        || membership.isMajority(
+            voter -> reportOf(voter) instanceof LogReport report && !report.inDoubt())) {
+      return List.of();
+    }
+    Assignment assignment = assignment();
+    IntStream nodes = assignment.slotsAndLeaving().mapToInt(ReplicaSlot::node);
+    if (assignment.version() < membership.version()) {
+      nodes = IntStream.concat(nodes, nodesOf(membership.members()));
+    }
+    return nodes
+        .filter(node -> node != links.self() && !runsEarlierRelease(node))
+        .filter(
+            node ->
+                !(reports.get(node) instanceof LogReport report
+                    && isComparable(report)
+                    && report.assignmentVersion() <= assignment.version()))
+        .distinct()
+        .boxed()
+        .toList();
+  }
+
+  private @Nullable LogReport reportOf(long member) {
+    LogReport report = reports.get(nodeOf(member));
+    return report != null && report.member() == member && isComparable(report) ? report : null;
+  }
+
+  private boolean isComparable(LogReport report) {
+    return report.recoveryVersion() == assignment().recovery().version();
+  }
+
+  /**
+   * This replica's own report, and those of the members that any of them takes for a voter. No
+   * other member would ever campaign, so its log must not set the floor.
+   */
+  private List<LogReport> ofVoters() {
+    var all = new ArrayList<>(List.of(ownReport(false)));
+    reports.values().stream().filter(this::isComparable).forEach(all::add);
+    return all.stream()
+        .filter(
+            report ->
+                report.member() == replica.raft().self()
+                    || all.stream()
+                        .anyMatch(any -> any.membership().voters().contains(report.member())))
+        .toList();
+  }
+
+  private LogReport best() {
+    return ofVoters().stream().reduce((a, b) -> a.end().isBefore(b.end()) ? b : a).orElseThrow();
+  }
+
+  private End endAt(long index) {
+    return new End(replica.log().termAt(index), index);
+  }
+
+  private Assignment assignment() {
+    return Objects.requireNonNull(replica.assignment());
+  }
+
+  private static IntStream nodesOf(List<Long> members) {
+    return members.stream().mapToInt(ReplicaSlot::nodeOf);
+  }
+}

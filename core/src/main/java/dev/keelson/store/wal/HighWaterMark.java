@@ -1,0 +1,97 @@
+package dev.keelson.store.wal;
+
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskWorkers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far the write-ahead log has been synced, kept in the machine's memory and not on the volume.
+ * It is written after each sync and before the sync is reported, so it is never behind an
+ * acknowledgment. A start that finds its log at the mark is <i>clean</i>: nothing has gone back.
+ *
+ * <p>The mark names its run by the log's salt, which every start draws anew. So it does not vouch
+ * for a folder that has run since without it.
+ */
+public final class HighWaterMark {
+  /** The continuity, the incarnation, the salt before the last start and the salt after it. */
+  private static final int HEADER_BYTES = 4 * Long.BYTES;
+
+  /** For each of the log's threads: the end of its last sync, and what was surely durable then. */
+  private static final int SLOT_BYTES = 2 * Long.BYTES;
+
+  private static final int BYTES = HEADER_BYTES + DiskWorkers.WAL_THREADS * SLOT_BYTES;
+
+  private final Disk.@Nullable File file;
+  private final ByteBuffer found = ByteBuffer.allocate(BYTES);
+  private final List<ByteBuffer> slots = new ArrayList<>();
+  private long continuity;
+
+  /** Reads the mark that the last run left, if there is one. */
+  public HighWaterMark(Disk disk) throws IOException {
+    file = disk.openMark();
+    if (file != null) {
+      file.read(found, 0);
+    }
+    while (slots.size() < DiskWorkers.WAL_THREADS) {
+      slots.add(disk.allocate(SLOT_BYTES));
+    }
+  }
+
+  /** Whether this very log has been durable beyond {@code end}. */
+  public boolean provesLoss(int incarnation, long salt, long end) {
+    return !found.hasRemaining()
+        && (found.getLong(8) == incarnation || isOfRun(salt))
+        && end < highest(Long.BYTES);
+  }
+
+  private boolean isOfRun(long salt) {
+    return found.getLong(16) == salt || found.getLong(24) == salt;
+  }
+
+  private long highest(int field) {
+    long highest = 0;
+    for (int at = HEADER_BYTES; at < BYTES; at += SLOT_BYTES) {
+      highest = Math.max(highest, found.getLong(at + field));
+    }
+    return highest;
+  }
+
+  /**
+   * Takes the mark over for a run whose log begins at {@code end}. This comes before the new salt
+   * is durable, and names both salts, so that a crash during a start does not spoil the next.
+   */
+  public void begin(int incarnation, long oldSalt, long newSalt, long end, LongSupplier random)
+      throws IOException {
+    boolean isClean = !found.hasRemaining() && isOfRun(oldSalt) && end >= highest(0);
+    continuity = isClean ? found.getLong(0) : random.getAsLong();
+    var out = ByteBuffer.allocate(BYTES);
+    out.putLong(continuity).putLong(incarnation).putLong(oldSalt).putLong(newSalt);
+    while (out.hasRemaining()) {
+      out.putLong(end).putLong(0); // What was recovered is not yet known to be durable.
+    }
+    if (file != null) {
+      file.write(out.flip(), 0);
+    }
+  }
+
+  /** See {@link dev.keelson.store.Store#continuity}. */
+  public long continuity() {
+    return continuity;
+  }
+
+  /**
+   * Called by each of the log's threads after its sync. Syncs overlap, and an earlier one may yet
+   * fail, so {@code durable} can be less than {@code end}.
+   */
+  void synced(int thread, long end, long durable) throws IOException {
+    if (file != null) {
+      ByteBuffer slot = slots.get(thread).clear().putLong(0, end).putLong(Long.BYTES, durable);
+      file.write(slot, HEADER_BYTES + (long) thread * SLOT_BYTES);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Nodes 2 and 3 are given up by a recovery, and return while those that know of it are away. */
+class GivenUpMajorityTest {
+  private Simulation cluster;
+  private List<SimNode> old;
+  private List<SimNode> others;
+
+  GivenUpMajorityTest() {
+    form(5);
+  }
+
+  @Test
+  void majorityThatWasKilledSavesNothingUntilItHasHeardTheOthers() {
+    recoverAfter(SimNode::crash);
+    assertSavesNothingAfter(SimNode::start);
+  }
+
+  @Test
+  void majorityThatWasPausedSavesNothingUntilItHasHeardTheOthers() {
+    recoverAfter(SimNode::pause);
+    assertSavesNothingAfter(SimNode::resume);
+  }
+
+  @Test
+  void majorityThatHasRebootedWaitsEvenForALoneSurvivor() {
+    form(3);
+    recoverAfter(SimNode::cutPower);
+    assertSavesNothingAfter(SimNode::start);
+  }
+
+  /** They see just what two nodes see that crash while the third is dead, and those must serve. */
+  @Test
+  @KnownBug(id = "L13", failsWith = "COMMITTED_NEVER_CHANGES|LEADER_HAS_ALL_COMMITTED|doomed")
+  void majorityThatWasKilledWaitsEvenForALoneSurvivor() {
+    form(3);
+    recoverAfter(SimNode::crash);
+    assertSavesNothingAfter(SimNode::start);
+  }
+
+  @Test
+  void recoveryThatAPeerHasToldOfIsNotForgottenWithTheLink() {
+    recoverAfter(SimNode::crash);
+    SimNode teller = others.getFirst();
+    others.stream().skip(1).forEach(SimNode::pause);
+    teller.blockDataConnections();
+    old.forEach(SimNode::start);
+    cluster.await(
+        "the links", () -> old.stream().allMatch(n -> n.core().peers().isUp(teller.id())));
+    cluster.runFor(millis(200));
+
+    assertSavesNothingAfter(_ -> {});
+  }
+
+  @Test
+  void operatorCanGiveUpNodesThatARestartedMajorityWaitsFor() {
+    cluster.nodes().forEach(SimNode::crash);
+    old.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    assertThat(old.getFirst().replicas().waiting().awaitedNodes()).contains(1);
+
+    new Operator(cluster).recover(old.getFirst());
+
+    cluster.runFor(seconds(3));
+    new Operator(cluster).save("scans", "parcel 1");
+  }
+
+  private void form(int nodes) {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(2, 3, 1)));
+    cluster = Simulation.ofNodes(nodes).withTopics(List.of(scans));
+    old = List.of(cluster.node(2), cluster.node(3));
+    others = cluster.nodes().stream().filter(node -> !old.contains(node)).toList();
+    cluster.runFor(seconds(3));
+  }
+
+  private void recoverAfter(Consumer<SimNode> stop) {
+    old.forEach(stop);
+    cluster.runFor(seconds(3));
+    new Operator(cluster).recover(others.getFirst());
+    cluster.runFor(seconds(3));
+  }
+
+  private void assertSavesNothingAfter(Consumer<SimNode> comeBack) {
+    others.forEach(SimNode::pause);
+    old.forEach(comeBack);
+    for (int tries = 0; tries < 20; tries++) {
+      Publish publish = cluster.publish(old.get(tries % 2), "scans", "doomed");
+      cluster.runFor(seconds(2));
+      assertThat(publish.isSaved()).as("the doomed message is saved").isFalse();
+    }
+
+    others.forEach(SimNode::resume);
+    cluster.network().heal();
+    new Operator(cluster).awaitWhole();
+  }
+}

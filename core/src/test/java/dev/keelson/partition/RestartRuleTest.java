@@ -1,0 +1,175 @@
+package dev.keelson.partition;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.store.disk.SimDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk goes back, and no peer remembers enough of it to say so. Only the logs can tell. */
+class RestartRuleTest extends OnePartition {
+  /** The leader dies before it has saved how far the suspect had come. */
+  @Test
+  void peerThatHasBeenHeardAndProvesNothingStillHasItsLogCompared() {
+    stale.cutPower();
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    leader.crash();
+    suspect.restartOnSnapshot(backup);
+    leader.start();
+    cluster.runFor(seconds(8));
+    leader.crash();
+
+    stale.start();
+    cluster.runFor(seconds(60));
+
+    leader.start();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @Test
+  void replicaThatHasComparedLogsButNotCaughtUpVotesForNoShorterLog() {
+    stale.host().isolate();
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    leader.crash();
+    suspect.restartOnSnapshot(backup);
+    leader.cutFrom(stale);
+    stale.host().rejoin();
+    cluster.runFor(seconds(3));
+    leader.start();
+    cluster.await("the comparison", () -> !suspect.core().isWaitingAfterRestart(partitionId()));
+    leader.crash();
+
+    cluster.runFor(seconds(60));
+
+    assertThat(leaderNow()).isNull();
+    cluster.network().heal();
+    leader.start();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lastWriteThatIsUndoneLosesNothing(boolean reboots) {
+    stale.cutPower();
+    cluster.runFor(seconds(3));
+    saveParcelVia(leader);
+    leader.cutPower();
+    int incarnation = suspect.store().incarnation();
+    suspect.crash();
+    if (reboots) {
+      suspect.cutPower();
+    }
+    suspect.tamper(SimDisk::zeroSectorOfLastWrite);
+
+    suspect.start();
+    stale.start();
+    cluster.runFor(seconds(60));
+
+    assertThat(suspect.store().incarnation() == incarnation).isEqualTo(reboots);
+    assertThat(leaderNow()).isNull();
+    leader.start();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  /** After a kill -9 it is the mark that shows the loss, so it needs no wait. */
+  @Test
+  void volumeThatGoesBackUnderARunningMachineIsANewDisk() {
+    cluster.runFor(seconds(2));
+    SimDisk.Backup backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    cluster.runFor(millis(100));
+    suspect.crash();
+
+    suspect.tamper(disk -> disk.revertInPlaceTo(backup));
+    suspect.start();
+
+    assertThat(suspect.store().hasNewIncarnation()).isTrue();
+  }
+
+  @Test
+  void noNumberOfRestartsEndsTheDoubt() {
+    stale.host().isolate();
+    cluster.runFor(seconds(2));
+    SimDisk.Backup backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    leader.pause();
+    suspect.restartOnSnapshot(backup);
+    stale.host().rejoin();
+
+    for (int restarts = 0; restarts < 70; restarts++) {
+      cluster.runFor(millis(restarts % 2 * 1_500L));
+      suspect.restart();
+    }
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(40));
+  }
+
+  @Test
+  void survivorThatGoesBackToBeforeItsRecoveryWaitsLikeAnyOther() {
+    var operator = new Operator(cluster);
+    SimNode survivor = suspect;
+    cluster.runFor(seconds(2));
+    stale.crash();
+    leader.wipe();
+    cluster.runFor(seconds(2));
+    SimDisk.Backup backup = survivor.disk().backup();
+    leader.start();
+    cluster.runFor(seconds(3));
+    operator.recover(survivor);
+    cluster.runFor(seconds(3));
+    operator.save("scans", PARCEL);
+    cluster.runFor(seconds(3));
+    survivor.crash();
+    stale.start();
+    cluster.runFor(seconds(6));
+    leader.pause();
+
+    survivor.restartOnSnapshot(backup);
+    operator.tryToPlan(survivor, Scope.ALL);
+    cluster.runFor(seconds(60));
+
+    assertThat(leaderNow()).isNull();
+  }
+
+  @Test
+  void replicaOfFiveDoesNotWaitForAnAbsentOneWhileAMajorityIsNotInDoubt() {
+    cluster = Simulation.ofNodes(5).withStream("scans", 5);
+    List<SimNode> followers = cluster.followersOf("scans");
+    leader = cluster.leaderOf("scans");
+    followers.get(0).cutPower();
+    followers.get(1).cutPower();
+    followers.get(1).start();
+    cluster.runFor(seconds(5));
+
+    followers.get(2).cutPower();
+    Publish publish = cluster.publish(cluster.leaderOf("scans"), "scans", PARCEL);
+
+    assertThat(cluster.runUntil(publish::isSaved, seconds(2))).isTrue();
+  }
+
+  @Test
+  void crashDuringAStartLeavesTheNextStartClean() {
+    long continuity = suspect.store().continuity();
+    suspect.crash();
+
+    for (int calls = 0; calls < 150; calls++) {
+      suspect.startAndFail(calls, false);
+    }
+    suspect.start();
+
+    assertThat(suspect.store().continuity()).isEqualTo(continuity);
+  }
+}
