@@ -75,7 +75,9 @@ public final class LogComparison {
     if (isInDoubt() && replica.nanos() >= askAtNanos && canReport()) {
       askAtNanos = replica.nanos() + retryNanos;
       retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
-      IntStream.concat(IntStream.of(replica.nodes()), nodesOf(best().membership().voters()))
+      IntStream.concat(
+              assignment().slotsAndLeaving().mapToInt(ReplicaSlot::node),
+              nodesOf(best().membership().members()))
           .distinct()
           .forEach(node -> report(node, true));
     }
