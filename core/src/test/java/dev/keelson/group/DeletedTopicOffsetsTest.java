@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class DeletedTopicOffsetsTest {
   @Test
   void offsetOfADeletedTopicIsNotGivenOutByNodesThatForgotTheDeletion() {
-    var rig = new GroupCluster(Simulation.ofNodes(9));
+    var rig = new GroupCluster(Simulation.setup(9).restartWaitNanos(seconds(30)).start());
     Simulation cluster = rig.cluster;
     List<SimNode> seeds = cluster.nodes().subList(0, 3);
     List<SimNode> others = cluster.nodes().subList(3, 9);

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.sim.SimNode;
@@ -97,6 +98,29 @@ class RestartRuleTest extends OnePartition {
     suspect.start();
 
     assertThat(suspect.store().hasNewIncarnation()).isTrue();
+  }
+
+  /** The mark goes back too, and the two that are left see just what two sound nodes would. */
+  @Test
+  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED")
+  void machineThatGoesBackTogetherWithItsMemoryWaitsToo() {
+    stale.host().isolate();
+    cluster.runFor(seconds(2));
+    suspect.crash();
+    SimDisk.Backup backup = suspect.disk().backup();
+    suspect.start();
+    cluster.runFor(seconds(3));
+    cluster.await("a leader", () -> leader.leadership(partitionId()) != null);
+    saveParcelVia(leader);
+    leader.pause();
+    suspect.crash();
+
+    suspect.tamper(disk -> disk.revertWithMemoryTo(backup));
+    suspect.start();
+    stale.host().rejoin();
+    cluster.runFor(seconds(10));
+
+    assertThat(leaderNow()).isNull();
   }
 
   @Test

@@ -1,16 +1,21 @@
 package dev.keelson.partition.host;
 
 import dev.keelson.loop.Nanos;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Bounds the elections that one shard has under way. A new election begins when an earlier one has
  * had its answer, so the pace is whatever this node and its peers can finish. Without a bound,
  * answers queue for so long that every election has timed out before its own arrives.
+ *
+ * <p>A partition that cannot elect may never get an answer. So a replica whose election was given
+ * up goes behind all the others, and such replicas get only half of the places.
  */
 final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
 
@@ -19,6 +24,8 @@ final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
 
   private final Map<R, Long> admittedAtNanos = new LinkedHashMap<>();
   private final SequencedSet<R> waiting = new LinkedHashSet<>();
+  private final SequencedSet<R> waitingAgain = new LinkedHashSet<>();
+  private final Set<R> givenUp = new HashSet<>();
   private final int maxUnderWay;
 
   ElectionThrottle(int maxUnderWay) {
@@ -29,8 +36,10 @@ final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
   boolean admit(R candidate, long nowNanos) {
     if (candidate.replica().isController() || admittedAtNanos.containsKey(candidate)) {
       return true;
-    } else if (admittedAtNanos.size() >= maxUnderWay) {
-      waiting.add(candidate);
+    }
+    boolean isAgain = givenUp.contains(candidate);
+    if (!hasRoom(isAgain)) {
+      (isAgain ? waitingAgain : waiting).add(candidate);
       return false;
     }
     admittedAtNanos.put(candidate, nowNanos);
@@ -45,21 +54,37 @@ final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
     admittedAtNanos.remove(candidate);
   }
 
+  /** The replica has a leader, or has been deleted. Its next election is a first attempt. */
+  void forget(R replica) {
+    givenUp.remove(replica);
+  }
+
   /** Gives the places of finished elections to those that have waited longest. Called each tick. */
   void review(long nowNanos, Consumer<R> retry) {
     admittedAtNanos
         .entrySet()
         .removeIf(
-            entry ->
-                !entry.getKey().replica().raft().isElecting()
-                    || nowNanos - entry.getValue() >= GIVE_UP_NANOS);
-    for (int left = ActiveReplicas.MAX_PER_TICK;
-        left > 0 && !waiting.isEmpty() && admittedAtNanos.size() < maxUnderWay;
-        left--) {
-      R next = waiting.removeFirst();
+            entry -> {
+              boolean isElecting = entry.getKey().replica().raft().isElecting();
+              boolean isOverdue = isElecting && nowNanos - entry.getValue() >= GIVE_UP_NANOS;
+              if (isOverdue) {
+                givenUp.add(entry.getKey());
+              }
+              return !isElecting || isOverdue;
+            });
+    for (int left = ActiveReplicas.MAX_PER_TICK; left > 0; left--) {
+      SequencedSet<R> queue = waiting.isEmpty() ? waitingAgain : waiting;
+      if (queue.isEmpty() || !hasRoom(waiting.isEmpty())) {
+        break;
+      }
+      R next = queue.removeFirst();
       if (next.isAwake() && !next.replica().isDeleted()) {
         retry.accept(next);
       }
     }
+  }
+
+  private boolean hasRoom(boolean isAgain) {
+    return admittedAtNanos.size() < (isAgain ? Math.ceilDiv(maxUnderWay, 2) : maxUnderWay);
   }
 }

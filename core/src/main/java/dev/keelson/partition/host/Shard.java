@@ -507,6 +507,7 @@ final class Shard {
             appender.close();
           });
       reviewLinks();
+      elections.forget(this);
       node.leaderships.remove(replica.partitionId());
     }
 
@@ -534,6 +535,9 @@ final class Shard {
       Raft raft = replica.raft();
       followers.prune();
       known.leaderNode = replica.leaderNode();
+      if (known.leaderNode >= 0) {
+        elections.forget(this);
+      }
       if (!linkedFor.equals(raft.membership())) {
         linkedFor = raft.membership();
         reviewLinks();

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Knows which of this node's replicas are <i>in doubt</i>: they may have been rolled back, and have
@@ -44,6 +46,7 @@ public final class RestartWait {
   /** Long enough for every peer within reach to open a link. */
   static final long REACHABLE_PEERS_NANOS = Nanos.seconds(1);
 
+  private static final Logger LOG = LoggerFactory.getLogger(RestartWait.class);
   private static final String NOTE = "trusted-replicas";
   private static final long EVERY_SLOT = -1;
 
@@ -76,6 +79,11 @@ public final class RestartWait {
       }
     }
     trustedAtStart = new TreeMap<>(trusted);
+    if (trustedAbove == Long.MAX_VALUE) {
+      LOG.info(
+          "Nothing shows that the data volume has not gone back, as after any reboot. Each replica"
+              + " takes part once it has compared its log with its partition's other voters.");
+    }
   }
 
   public boolean hasWaitedForReachablePeers() {

@@ -46,7 +46,9 @@ class GivenUpMajorityTest {
 
   /** They see just what two nodes see that crash while the third is dead, and those must serve. */
   @Test
-  @KnownBug(id = "L13", failsWith = "COMMITTED_NEVER_CHANGES|LEADER_HAS_ALL_COMMITTED|doomed")
+  @KnownBug(
+      id = "L13",
+      failsWith = "COMMITTED_NEVER_CHANGES|LEADER_HAS_ALL_COMMITTED|doomed message is saved")
   void majorityThatWasKilledWaitsEvenForALoneSurvivor() {
     form(3);
     recoverAfter(SimNode::crash);

@@ -42,6 +42,7 @@ public final class SimDisk implements Disk {
   /** A copy of all files. */
   public static final class Backup {
     private final Map<String, SimFile> files = new TreeMap<>();
+    private SimFile mark = new SimFile(0);
   }
 
   /** Thrown out of start-up by {@link #interruptAfter}. Follow it with a crash or a power cut. */
@@ -63,7 +64,7 @@ public final class SimDisk implements Disk {
   private long filesMade;
   private long opensForWriting;
 
-  /** The high-water mark. It is in the machine's memory, and no part of a backup. */
+  /** The high-water mark. It is in the machine's memory, and not on the volume. */
   private SimFile mark = new SimFile(0);
 
   /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
@@ -185,6 +186,7 @@ public final class SimDisk implements Disk {
   public Backup backup() {
     Backup backup = new Backup();
     visible.forEach((name, file) -> backup.files.put(name, file.copy(file.stamp)));
+    backup.mark = mark.copy(0);
     return backup;
   }
 
@@ -208,8 +210,14 @@ public final class SimDisk implements Disk {
     revertInPlaceTo(backup);
   }
 
+  /** As {@link #revertTo}, for a virtual machine that is taken back together with its memory. */
+  public void revertWithMemoryTo(Backup backup) {
+    revertTo(backup);
+    mark = backup.mark.copy(0);
+  }
+
   /** As when the machine reboots, or the volume is attached anew. */
-  public void loseMark() {
+  private void loseMark() {
     mark = new SimFile(0);
   }
 

@@ -1040,6 +1040,8 @@ components:
             stuck: &stuck {type: integer, description: Partitions that have saved nothing for five seconds of trying.}
             slowNodes: {type: array, items: {type: integer}}
             needRecovery: {type: integer, description: "Its replicas, leading or not, that know most of their voters to have another disk now."}
+            awaiting: {type: integer, description: "Its replicas that cannot vote, since a restart or a pause, until they have heard awaitedNodes."}
+            awaitedNodes: {type: array, items: {type: integer}}
         leadsController: {type: boolean}
         backlogByFollower: {type: object, additionalProperties: {type: integer}}
         traffic: {$ref: "#/components/schemas/Traffic"}
