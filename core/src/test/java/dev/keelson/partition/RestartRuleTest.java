@@ -106,11 +106,7 @@ class RestartRuleTest extends OnePartition {
   void machineThatGoesBackTogetherWithItsMemoryWaitsToo() {
     stale.host().isolate();
     cluster.runFor(seconds(2));
-    suspect.crash();
     SimDisk.Backup backup = suspect.disk().backup();
-    suspect.start();
-    cluster.runFor(seconds(3));
-    cluster.await("a leader", () -> leader.leadership(partitionId()) != null);
     saveParcelVia(leader);
     leader.pause();
     suspect.crash();
@@ -118,9 +114,8 @@ class RestartRuleTest extends OnePartition {
     suspect.tamper(disk -> disk.revertWithMemoryTo(backup));
     suspect.start();
     stale.host().rejoin();
-    cluster.runFor(seconds(10));
 
-    assertThat(leaderNow()).isNull();
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
   }
 
   @Test
