@@ -10,7 +10,7 @@ nothing, and left again. And the survivor of a recovery, rolled back to before i
 
 - `HighWaterMark` keeps the log's synced position in `/dev/shm`. A log at the mark makes a start clean, and one behind it is a new disk. The mount's ID and `wal-end` are gone.
 - After any other start each replica is in doubt (`RestartWait`), through any number of clean restarts. `LogComparison` keeps it silent until the other voters have reported their terms and logs,
-  and then lets it vote only for a log that reaches the best of those. The doubt ends when its own does.
+  and then lets it vote only for a log that reaches the best of those. The doubt ends when its own does. An only voter has no witness, and first asks the controller whether it has been given others.
 - A recovery excuses only a process that answered the confirmation of its plan.
 - A peer's mark is now compared with the present run too, which shows a machine that was taken back together with its memory.
 
@@ -20,7 +20,7 @@ leaders of earlier releases know of neither. This way Raft has only one more que
 **Test.** `RestartRuleTest`, `RestartWaitTest`, `MarkFilesTest`, `RealFilesTest`. The simulator loses the mark with the power. Its random runs without a limit on the wait roll back any snapshot,
 whoever is away, and its check of progress excuses only a replica that has cause to wait, and names a node that it cannot hear.
 
-**Cost.** If one machine reboots while a second is away, their partitions wait until that one returns or is given up. So does a lone survivor that reboots before others have joined it.
+**Cost.** If one machine reboots while a second is away, their partitions wait until that one returns or is given up. So does a lone survivor that reboots before others have joined it, and a stream of one replica waits for the controller.
 The first start after an upgrade is not clean, nor is that of a new container. Each sync takes one more write of 16 bytes to memory, in place of one to `wal-end`. There is a new message, at wire version 3.
 
 **Still open.** A virtual machine that goes back with its memory, while every peer that knows better is away, sees just what a paused one sees. Nothing in it can tell.

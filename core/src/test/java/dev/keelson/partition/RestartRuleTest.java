@@ -5,8 +5,11 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -161,6 +164,27 @@ class RestartRuleTest extends OnePartition {
     cluster.runFor(seconds(60));
 
     assertThat(leaderNow()).isNull();
+  }
+
+  @Test
+  void onlyVoterThatGoesBackToBeforeItHadOthersSavesNothing() {
+    var scans = new NewTopic("scans", 1, 1, TopicSettings.DEFAULT, List.of(List.of(4)));
+    cluster = Simulation.ofNodes(6).withTopics(List.of(scans));
+    suspect = cluster.node(4);
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(partitionId(), List.of(4, 5, 6)))));
+    cluster.runFor(seconds(10));
+    saveParcelVia(suspect);
+    suspect.host().isolate();
+
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(seconds(40));
+
+    assertThat(suspect.leadership(partitionId())).isNull();
+    suspect.host().rejoin();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
   @Test

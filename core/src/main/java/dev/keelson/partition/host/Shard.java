@@ -378,7 +378,7 @@ final class Shard {
     private boolean handedLeadership;
 
     Hosted(StoredLog log) {
-      replica = new Replica(loop, links, log, this);
+      replica = new Replica(loop, links, node.directory, log, this);
       appender = new LeaderAppender(loop, node.store, links.self(), replica, this);
       cleanup = new Cleanup(forCleanup, replica);
       followers = replication.followersOf(replica);

@@ -5,6 +5,8 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.LogReport.End;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.LoopLinks;
@@ -43,14 +45,18 @@ public final class LogComparison {
 
   private final Replica replica;
   private final LoopLinks links;
+  private final Directory directory;
   private final Map<Integer, LogReport> reports = new TreeMap<>();
   private boolean inDoubt = true;
   private @Nullable End floor;
+  private boolean hasAskedController;
+  private boolean assignmentIsCurrent;
   private long askAtNanos = Long.MIN_VALUE;
   private long retryNanos = FIRST_RETRY_NANOS;
 
   /** For one generation of the replica. */
-  LogComparison(Replica replica, LoopLinks links) {
+  LogComparison(Replica replica, LoopLinks links, Directory directory) {
+    this.directory = directory;
     this.replica = replica;
     this.links = links;
   }
@@ -136,7 +142,13 @@ public final class LogComparison {
       endDoubt();
       return;
     }
-    if (unreported().isEmpty()) {
+    if (needsController() && !hasAskedController) {
+      hasAskedController = true;
+      directory.whenMetadataIsCurrent(() -> assignmentIsCurrent = true);
+    }
+    if (links.restartWait().hasWaitedForReachablePeers()
+        && !needsController()
+        && unreported().isEmpty()) {
       End best = best().end();
       if (floor == null) {
         ofVoters().forEach(report -> replica.raft().assumeVotedIn(report.term()));
@@ -163,7 +175,11 @@ public final class LogComparison {
       return List.of();
     }
     if (floor == null) {
-      return unreported();
+      return needsController()
+          ? directory.replicasOf(ReplicaManager.CONTROLLER_PARTITION).stream()
+              .filter(node -> node != links.self())
+              .toList()
+          : unreported();
     }
     List<Integer> holders =
         ofVoters().stream()
@@ -173,6 +189,13 @@ public final class LogComparison {
     return holders.stream().anyMatch(node -> node == links.self() || links.isUp(node))
         ? List.of()
         : holders;
+  }
+
+  /** An only voter can take on others with no witness. Only the controller knows of them all. */
+  private boolean needsController() {
+    return !assignmentIsCurrent
+        && !replica.isController()
+        && best().membership().voters().equals(List.of(replica.raft().self()));
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.node.LoopLinks;
@@ -83,6 +84,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   private final Loop loop;
   private final LoopLinks links;
+  private final Directory directory;
   private final Listener listener;
   private final long partitionId;
   private final StoredLog log;
@@ -100,13 +102,15 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   private final GivenUpEntries givenUp;
 
-  public Replica(Loop loop, LoopLinks links, StoredLog log, Listener listener) {
+  public Replica(
+      Loop loop, LoopLinks links, Directory directory, StoredLog log, Listener listener) {
     this.loop = loop;
     this.links = links;
+    this.directory = directory;
     this.listener = listener;
     this.partitionId = log.id();
     this.log = log;
-    this.comparison = new LogComparison(this, links);
+    this.comparison = new LogComparison(this, links, directory);
     this.givenUp = new GivenUpEntries(this);
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
@@ -242,7 +246,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
       log.setGeneration(generation);
-      comparison = new LogComparison(this, links);
+      comparison = new LogComparison(this, links, directory);
       takesPart = false;
       fenced = false;
     }

@@ -2,6 +2,7 @@ package dev.keelson.sim.checks;
 
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.faults.FaultsInForce;
@@ -81,9 +82,19 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
         .anyMatch(
             node -> {
               List<Integer> awaited = node.replicas().awaitedBy(placement.partitionId());
-              return replicasKnownTo(node)
-                  .anyMatch(peer -> awaited.contains(peer.id()) && !faults.canHear(node, peer));
+              return awaitsController(node)
+                  || replicasKnownTo(node)
+                      .anyMatch(peer -> awaited.contains(peer.id()) && !faults.canHear(node, peer));
             });
+  }
+
+  /** An only voter must hear from the controller that it still is one. */
+  private boolean awaitsController(SimNode node) {
+    Raft raft = node.core().raftOf(placement.partitionId());
+    return raft != null
+        && raft.membership().voters().size() == 1
+        && node.core().isWaitingAfterRestart(placement.partitionId())
+        && !node.core().cluster().isSyncedWithController();
   }
 
   /**
