@@ -209,8 +209,7 @@ public final class LogComparison {
         membership.voters().stream().filter(voter -> voter != replica.raft().self()).toList();
     List<Long> silent = others.stream().filter(voter -> reportOf(voter) == null).toList();
     if ((silent.isEmpty() && !others.isEmpty())
-        || membership.isMajority(
-            voter -> reportOf(voter) instanceof LogReport report && !report.inDoubt())) {
+        || membership.isMajority(this::hasReportedWithoutDoubt)) {
       return List.of();
     }
     Assignment assignment = assignment();
@@ -220,14 +219,23 @@ public final class LogComparison {
     }
     return nodes
         .filter(node -> node != links.self() && !runsEarlierRelease(node))
-        .filter(
-            node ->
-                !(reports.get(node) instanceof LogReport report
-                    && isComparable(report)
-                    && report.assignmentVersion() <= assignment.version()))
+        .filter(node -> !hasReportedOnThisAssignment(node))
         .distinct()
         .boxed()
         .toList();
+  }
+
+  private boolean hasReportedWithoutDoubt(long member) {
+    LogReport report = reportOf(member);
+    return report != null && !report.inDoubt();
+  }
+
+  /** A node with a newer assignment may know of replicas that this one has yet to hear of. */
+  private boolean hasReportedOnThisAssignment(int node) {
+    LogReport report = reports.get(node);
+    return report != null
+        && isComparable(report)
+        && report.assignmentVersion() <= assignment().version();
   }
 
   private @Nullable LogReport reportOf(long member) {
