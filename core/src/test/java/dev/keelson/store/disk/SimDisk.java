@@ -410,7 +410,7 @@ public final class SimDisk implements Disk {
   @Override
   public File openMark() {
     return new OpenFile(mark) {
-      /** It takes no room on the disk. */
+      // It takes no room on the disk.
       @Override
       public void write(ByteBuffer from, long position) {
         mark.writeInMemory(from, position, call(), queues.nowNanos());
