@@ -72,8 +72,8 @@ class WaitingPartitionsTest {
   @Test
   void theStatusSaysWhomARebootedNodeWaitsForAndHowToGiveItUp() {
     List<SimNode> replicas = cluster.replicasOf("scans");
-    SimNode rebooted = replicas.stream().min(Comparator.comparing(SimNode::id)).orElseThrow();
-    SimNode absent = replicas.stream().max(Comparator.comparing(SimNode::id)).orElseThrow();
+    SimNode rebooted = replicas.stream().min(Comparator.comparingInt(SimNode::id)).orElseThrow();
+    SimNode absent = replicas.stream().max(Comparator.comparingInt(SimNode::id)).orElseThrow();
     absent.cutPower();
     rebooted.cutPower();
     rebooted.start();
