@@ -20,7 +20,7 @@ import java.util.TreeMap;
  */
 record NodeReport(
     NodeStatus status, DurationHistogram latencies, String divergence, List<Notice> notices) {
-  private static final int NOTICES_TAG = 9;
+  private static final int NOTICES_TAG = 7;
 
   NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
     this(status, latencies, divergence, List.of());
@@ -48,6 +48,12 @@ record NodeReport(
     out.ignorable(2, status.sickness(), null, out::constant);
     out.ignorable(
         NOTICES_TAG, notices, List.<Notice>of(), all -> out.list(all, notice -> notice.write(out)));
+    out.ignorable(8, waiting.awaiting(), 0, count -> out.number(count));
+    out.ignorable(
+        9,
+        waiting.awaitedNodes(),
+        List.<Integer>of(),
+        nodes -> out.list(nodes, node -> out.number(node)));
     return out.end().written();
   }
 
@@ -60,8 +66,10 @@ record NodeReport(
     int follows = in.integer();
     int leaderless = in.integer();
     int underReplicated = in.integer();
-    var waiting =
-        new WaitingPartitions(in.integer(), in.integer(), in.list(in::integer), in.integer());
+    int slowed = in.integer();
+    int stuck = in.integer();
+    List<Integer> slowNodes = in.list(in::integer);
+    int needRecovery = in.integer();
     boolean leadsController = in.flag();
     var backlog = new TreeMap<Integer, Long>();
     in.list(() -> Map.entry(in.integer(), in.number()))
@@ -73,6 +81,14 @@ record NodeReport(
     NodeStatus.Certificate certificate = in.tagged(1, () -> readCertificate(in));
     Sickness sickness = in.tagged(2, () -> in.constant(Sickness.values()));
     List<Notice> notices = in.tagged(NOTICES_TAG, () -> in.list(() -> Notice.read(in)), List.of());
+    var waiting =
+        new WaitingPartitions(
+            slowed,
+            stuck,
+            slowNodes,
+            needRecovery,
+            in.tagged(8, in::integer, 0),
+            in.tagged(9, () -> in.list(in::integer), List.of()));
     in.end();
     return new NodeReport(
         new NodeStatus(

@@ -22,6 +22,7 @@ import dev.keelson.partition.produce.RememberedProducers;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
+import dev.keelson.partition.replica.LogReport;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -139,6 +140,7 @@ final class Shard {
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);
+    links.rpc().receive(Service.COMPARE_LOGS, LogReport::decode, this::receive);
     links.onNewIncarnation(
         () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
     links.onTick(this::tick);
@@ -187,11 +189,11 @@ final class Shard {
 
   /** Brings back a replica that the store has recovered. */
   void recover(StoredLog log) {
-    open(log, false);
+    open(log);
   }
 
-  private Hosted open(StoredLog log, boolean isNew) {
-    var hosted = new Hosted(log, isNew);
+  private Hosted open(StoredLog log) {
+    var hosted = new Hosted(log);
     byPartition.put(log.id(), hosted);
     all.add(hosted);
     replicas.add(hosted.replica);
@@ -212,7 +214,7 @@ final class Shard {
             .generation();
     Hosted hosted = byPartition.get(partitionId);
     if (hosted == null) {
-      hosted = open(node.store.create(partitionId, generation), true);
+      hosted = open(node.store.create(partitionId, generation));
       node.onReplicaCreated.run();
     }
     Replica replica = hosted.replica;
@@ -283,6 +285,13 @@ final class Shard {
       hosted.receive(from, envelope);
     }
     replication.onHeardFrom(from);
+  }
+
+  private void receive(int from, LogReport report) {
+    Hosted hosted = byPartition.get(report.partitionId());
+    if (hosted != null) {
+      hosted.replica.comparison().receive(from, report);
+    }
   }
 
   private void receive(int from, CleanupReport report) {
@@ -377,8 +386,8 @@ final class Shard {
      */
     private boolean handedLeadership;
 
-    Hosted(StoredLog log, boolean isNew) {
-      replica = new Replica(loop, links, node.directory, log, isNew, this);
+    Hosted(StoredLog log) {
+      replica = new Replica(loop, links, node.directory, log, this);
       appender = new LeaderAppender(loop, node.store, links.self(), replica, producers, this);
       cleanup = new Cleanup(forCleanup, replica);
       followers = replication.followersOf(replica);
@@ -393,6 +402,7 @@ final class Shard {
     @Override
     boolean isQuiet() {
       return replica.raft().isQuiet()
+          && !replica.comparison().isInDoubt()
           && appender.isQuiet()
           && (!replica.raft().isLeader() || Reconfiguration.isSettled(replica, links));
     }
@@ -422,6 +432,7 @@ final class Shard {
         return;
       }
       catchUpOnLinks();
+      replica.comparison().tick();
       replica.raft().tick();
       appender.tick();
       if (replica.raft().isLeader()) {
@@ -516,6 +527,7 @@ final class Shard {
             appender.close();
           });
       reviewLinks();
+      elections.forget(this);
       node.leaderships.remove(replica.partitionId());
     }
 
@@ -543,6 +555,9 @@ final class Shard {
       Raft raft = replica.raft();
       followers.prune();
       known.leaderNode = replica.leaderNode();
+      if (known.leaderNode >= 0) {
+        elections.forget(this);
+      }
       if (!linkedFor.equals(raft.membership())) {
         linkedFor = raft.membership();
         reviewLinks();

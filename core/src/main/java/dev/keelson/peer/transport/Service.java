@@ -27,7 +27,8 @@ public enum Service {
   RETAINED_DATA(0),
   CLEANUP(0),
   PRODUCER_ROOM,
-  FORGOTTEN_PRODUCERS(0);
+  FORGOTTEN_PRODUCERS(0),
+  COMPARE_LOGS(0);
 
   private final int partitionIdAt;
 

@@ -2,6 +2,7 @@ package dev.keelson.sim.checks;
 
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.faults.FaultsInForce;
@@ -72,12 +73,28 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
   }
 
   /**
-   * Whether one of these nodes was remounted, and so may wait for a replica that it cannot hear.
+   * Whether the restart rule makes one of these nodes wait. It must have reason to, and must name,
+   * as its status would, a node of the partition that it really cannot hear.
    */
-  boolean mayAwaitAbsentReplica(FaultsInForce faults) {
+  boolean awaitsAbsentReplica(FaultsInForce faults) {
     return nodes.stream()
-        .filter(faults::isRemounted)
-        .anyMatch(node -> !replicasKnownTo(node).allMatch(peer -> faults.canHaveHeard(node, peer)));
+        .filter(faults::mayAwaitAbsentNodes)
+        .anyMatch(
+            node -> {
+              List<Integer> awaited = node.replicas().awaitedBy(placement.partitionId());
+              return awaitsController(node)
+                  || replicasKnownTo(node)
+                      .anyMatch(peer -> awaited.contains(peer.id()) && !faults.canHear(node, peer));
+            });
+  }
+
+  /** An only voter must hear from the controller that it still is one. */
+  private boolean awaitsController(SimNode node) {
+    Raft raft = node.core().raftOf(placement.partitionId());
+    return raft != null
+        && raft.membership().voters().size() == 1
+        && node.core().isWaitingAfterRestart(placement.partitionId())
+        && !node.core().cluster().isSyncedWithController();
   }
 
   /**

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -41,6 +42,7 @@ public final class SimDisk implements Disk {
   /** A copy of all files. */
   public static final class Backup {
     private final Map<String, SimFile> files = new TreeMap<>();
+    private SimFile mark = new SimFile(0);
   }
 
   /** Thrown out of start-up by {@link #interruptAfter}. Follow it with a crash or a power cut. */
@@ -63,7 +65,9 @@ public final class SimDisk implements Disk {
   private long segmentSyncNanos;
   private long filesMade;
   private long opensForWriting;
-  private long mounts = 1;
+
+  /** The high-water mark. It is in the machine's memory, and not on the volume. */
+  private SimFile mark = new SimFile(0);
 
   /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
   public SimDisk(Loop world) {
@@ -174,6 +178,7 @@ public final class SimDisk implements Disk {
   public void crash() {
     queues.kill();
     folder.crash(queues.nowNanos());
+    mark.crash(queues.nowNanos());
   }
 
   /** As {@link #crash}, but the last write to each file may have been under way. */
@@ -188,7 +193,7 @@ public final class SimDisk implements Disk {
 
   /** Kills the process, and keeps none, some, most or all of what was not synced. */
   public void cutPower() {
-    mounts++;
+    loseMark();
     crashInMidWrite();
     double[] chances = {0, 0.5, 0.9, 1};
     folder.loseCache(chances[random.nextInt(chances.length)], random);
@@ -203,6 +208,7 @@ public final class SimDisk implements Disk {
   public Backup backup() {
     Backup backup = new Backup();
     visible.forEach((name, file) -> backup.files.put(name, file.copy(file.stamp)));
+    backup.mark = mark.copy(0);
     return backup;
   }
 
@@ -222,12 +228,29 @@ public final class SimDisk implements Disk {
 
   /** Kills the process and takes the whole volume back to a snapshot, which leaves no trace. */
   public void revertTo(Backup backup) {
-    mounts++;
+    loseMark();
+    revertInPlaceTo(backup);
+  }
+
+  /** As {@link #revertTo}, for a virtual machine that is taken back together with its memory. */
+  public void revertWithMemoryTo(Backup backup) {
+    revertTo(backup);
+    mark = backup.mark.copy(0);
+  }
+
+  /** As when the machine reboots, or the volume is attached anew. */
+  private void loseMark() {
+    mark = new SimFile(0);
+  }
+
+  /** As {@link #revertTo}, but the machine stays up and keeps its high-water mark. */
+  public void revertInPlaceTo(Backup backup) {
     replaceFiles(backup, file -> file.copy(file.stamp));
   }
 
   private void replaceFiles(Backup backup, UnaryOperator<SimFile> copy) {
     queues.kill();
+    mark.crash(queues.nowNanos());
     Map<String, SimFile> copies = new TreeMap<>();
     backup.files.forEach((name, file) -> copies.put(name, copy.apply(file)));
     folder.become(copies);
@@ -266,10 +289,18 @@ public final class SimDisk implements Disk {
 
   /** After a crash, flips one bit of the last write to the log that was synced, if there is one. */
   public void flipBitOfLastWrite() {
-    files(Kind.WAL).stream()
+    lastWritten().ifPresent(file -> file.flipBitOfLastSynced(random));
+  }
+
+  /** As {@link #flipBitOfLastWrite}, but zeroes a sector, which looks like a tear. */
+  public void zeroSectorOfLastWrite() {
+    lastWritten().ifPresent(file -> file.zeroSectorOfLastSynced(random));
+  }
+
+  private Optional<SimFile> lastWritten() {
+    return files(Kind.WAL).stream()
         .map(this::file)
-        .max(Comparator.comparingLong(SimFile::lastSyncedNanos))
-        .ifPresent(file -> file.flipBitOfLastSynced(random));
+        .max(Comparator.comparingLong(SimFile::lastSyncedNanos));
   }
 
   /** Cuts the end off one file of a kind. False if there is none. */
@@ -402,8 +433,14 @@ public final class SimDisk implements Disk {
   }
 
   @Override
-  public long mountId() {
-    return mounts;
+  public File openMark() {
+    return new OpenFile(mark) {
+      // It takes no room on the disk.
+      @Override
+      public void write(ByteBuffer from, long position) {
+        mark.writeInMemory(from, position, call(), queues.nowNanos());
+      }
+    };
   }
 
   @Override
@@ -432,7 +469,7 @@ public final class SimDisk implements Disk {
     return "the simulated folder";
   }
 
-  private final class OpenFile implements File {
+  private class OpenFile implements File {
     private final SimFile file;
 
     OpenFile(SimFile file) {
