@@ -2,7 +2,8 @@
 # published on loopback only. See docs/containers.md.
 #
 #     docker load -i "$(bin/image)"
-#     docker compose -f deploy/compose/compose.yaml up --wait
+#     docker compose -f deploy/compose/compose.yaml up --detach
+#     keelson init    # only the first time
 
 x-node: &node
   image: keelson

@@ -48,7 +48,7 @@ spec:
   replicas: 3
   # A pod's number is its node's id, and ids begin at 1.
   ordinals: {start: 1}
-  # The cluster forms only once every seed is up.
+  # `keelson init` needs every seed up, and no pod is ready before it.
   podManagementPolicy: Parallel
   # A node is ready before its replicas have caught up, so a rollout waits longer.
   minReadySeconds: 60

@@ -1,4 +1,5 @@
-# kubectl apply -k deploy/kubernetes. See docs/containers.md for the secret that must exist first.
+# kubectl apply -k deploy/kubernetes. See docs/containers.md for the secret that must exist first,
+# and for `keelson init`, which founds the cluster afterwards.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: keelson

@@ -93,7 +93,10 @@ class BadDiskTest {
     cluster.runFor(seconds(1));
 
     assertThat(node.isRunning()).isFalse();
-    assertThat(node.exitReason()).hasLineCount(1).contains("another cluster", "empty folder");
+    assertThat(node.exitReason())
+        .hasLineCount(1)
+        .contains("another cluster", "Keep the folder")
+        .doesNotContain("empty");
     store();
   }
 

@@ -170,6 +170,7 @@ final class PeerRig {
       throw new UncheckedIOException(e);
     }
     Node first = nodes.getFirst();
+    first.core.peers().found(0, _ -> {});
     var cluster = first.core.cluster();
     await(() -> cluster.isReady() && cluster.metadata().nodes().size() == 2);
     var topic = new NewTopic("scans", 2, 2, TopicSettings.DEFAULT);

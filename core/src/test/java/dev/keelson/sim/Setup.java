@@ -23,6 +23,7 @@ public final class Setup {
   long seed = 1;
   int seedNodes;
   int firstSeed = 1;
+  boolean founds = true;
   IntFunction<String> rackOf = _ -> "";
   public IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;
@@ -143,6 +144,12 @@ public final class Setup {
   /** Starts the nodes, and lets no time pass. */
   public Simulation startUnformed() {
     return new Simulation(this);
+  }
+
+  /** As {@link #startUnformed}, but nobody founds the cluster: see {@link Simulation#init}. */
+  public Simulation startUnfounded() {
+    founds = false;
+    return startUnformed();
   }
 
   Core.Settings settingsOf(int id, int machine, Consumer<String> exit) {

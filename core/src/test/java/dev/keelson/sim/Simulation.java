@@ -16,6 +16,8 @@ import dev.keelson.logging.LogDiversion;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.peer.FoundingResult;
+import dev.keelson.peer.node.Peers;
 import dev.keelson.sim.checks.ResponseChecker;
 import dev.keelson.sim.checks.RunHistory;
 import dev.keelson.sim.clients.Publish;
@@ -58,6 +60,7 @@ public final class Simulation {
   private Metadata newestMetadata;
   private long processes;
   private long producers;
+  private boolean isFounded;
 
   Simulation(Setup setup) {
     this.setup = setup;
@@ -414,7 +417,33 @@ public final class Simulation {
     return ++processes;
   }
 
+  /** As {@code keelson init} through this node. Runs until there is an answer. */
+  public FoundingResult init(SimNode via) {
+    var results = new ArrayList<FoundingResult>();
+    via.<FoundingResult>request(
+        (core, reply) -> core.peers().found(Peers.LISTEN_FOR_MEMBERS_NANOS, reply),
+        new FoundingResult.NotYet("the node is down"),
+        results::add);
+    await("an answer to init", () -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  /** The operator of a new cluster, who repeats the order until it has succeeded once. */
+  private void found(Peers firstSeed) {
+    if (!isFounded) {
+      firstSeed.found(
+          0,
+          result -> {
+            isFounded |= result instanceof FoundingResult.Member;
+            found(firstSeed);
+          });
+    }
+  }
+
   void started(SimNode node) {
+    if (setup.founds && node.id() == setup.firstSeed) {
+      found(node.core().peers());
+    }
     startListeners.forEach(listener -> listener.accept(node));
   }
 

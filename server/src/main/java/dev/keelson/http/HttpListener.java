@@ -18,6 +18,7 @@ import dev.keelson.http.routes.CommandSubmitter;
 import dev.keelson.http.routes.FaultRoutes;
 import dev.keelson.http.routes.FeatureRoutes;
 import dev.keelson.http.routes.FileRoutes;
+import dev.keelson.http.routes.FoundingRoutes;
 import dev.keelson.http.routes.NodeRoutes;
 import dev.keelson.http.routes.PublishRoutes;
 import dev.keelson.http.routes.QuotaRoutes;
@@ -121,6 +122,7 @@ public final class HttpListener {
             .routes());
     routes.addAll(new NodeRoutes(new CommandSubmitter(cluster), collector).routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
+    routes.addAll(new FoundingRoutes(node.peers()).routes());
     routes.addAll(new FeatureRoutes(cluster).routes());
     routes.addAll(new QuotaRoutes(cluster).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());

@@ -28,6 +28,17 @@ public record PasswordAuthorizer(Accounts accounts, Passwords passwords) impleme
       done.accept(new Unidentified());
       return;
     }
+    if (needed.equals(Permission.TO_FOUND) && accounts.hasNoCluster()) {
+      passwords.checkFounder(
+          claim.substring(0, colon),
+          claim.substring(colon + 1),
+          finding ->
+              done.accept(
+                  finding instanceof Passwords.Right(var founder)
+                      ? new Admitted(founder.user(), needed::equals)
+                      : decide(finding, needed)));
+      return;
+    }
     passwords.check(
         claim.substring(0, colon),
         claim.substring(colon + 1),

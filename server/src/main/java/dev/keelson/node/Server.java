@@ -36,6 +36,7 @@ public final class Server {
 
   private static final int MAX_SHARDS = 8;
   private static final long READY_POLL_NANOS = Nanos.millis(10);
+  private static final long USUAL_JOIN_NANOS = Nanos.seconds(2);
   private static final long USUAL_START_NANOS = Nanos.seconds(15);
 
   /**
@@ -141,6 +142,7 @@ public final class Server {
         settings.memory().totalBytes() >> 20,
         Runtime.getRuntime().availableProcessors());
     announceWhenReady();
+    loop.schedule(USUAL_JOIN_NANOS, this::explainIfEmpty);
     loop.schedule(USUAL_START_NANOS, this::explainUnlessReady);
     loop.run();
   }
@@ -166,10 +168,20 @@ public final class Server {
     }
   }
 
+  private void explainIfEmpty() {
+    if (core.cluster().metadata().clusterId() == 0) {
+      LOG.info(
+          "Node {} is empty, and waits to hear from its cluster. If the cluster is new, found it"
+              + " with `keelson init --server {}` once every seed is up.",
+          settings.id(),
+          settings.cluster().http());
+    }
+  }
+
   private void explainUnlessReady() {
     if (!core.cluster().isReady()) {
       LOG.warn(
-          "Node {} is still waiting to join. A new cluster forms once every seed is up. Check that"
+          "Node {} is still waiting to join. A new cluster needs `keelson init`. Check that"
               + " {} run, can be reached from here, and have the same --seeds and --security; and"
               + " that this node has not been removed.",
           settings.id(),

@@ -54,6 +54,11 @@ public final class Accounts {
     return cluster.metadata().node(cluster.self()) != null;
   }
 
+  /** Whether this node is still waiting to be told of a cluster, or to found one. */
+  public boolean hasNoCluster() {
+    return cluster.metadata().clusterId() == 0;
+  }
+
   public boolean isAdministrator(String user) {
     return user.equals(administrator.name());
   }

@@ -96,6 +96,32 @@ public final class Passwords {
     }
   }
 
+  /**
+   * As {@link #check}, for a node with no cluster, whose only user is the administrator in its
+   * files. The finding is not remembered: the cluster may turn out to hold a newer password.
+   */
+  public void checkFounder(String user, String password, Consumer<Finding> done) {
+    if (!control.equals(control.loops().current())) {
+      control.execute(() -> checkFounder(user, password, done));
+    } else if (password.isEmpty() || !StoredAccounts.isUserName(user)) {
+      done.accept(new Wrong());
+    } else if (waiting == MAX_WAITING) {
+      done.accept(new NotNow());
+    } else {
+      waiting++;
+      Credential credential = accounts.challenge(user, ScramMechanism.SCRAM_SHA_256);
+      hashers.execute(
+          () -> {
+            boolean right = credential.accepts(password) && accounts.isAdministrator(user);
+            control.execute(
+                () -> {
+                  waiting--;
+                  done.accept(right ? new Right(new Identity(user, credential)) : new Wrong());
+                });
+          });
+    }
+  }
+
   private void begin(Check check, String password) {
     newestChecks.put(check.user(), check);
     List<Credential> credentials = accounts.credentials(check.user());

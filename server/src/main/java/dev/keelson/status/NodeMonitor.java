@@ -128,6 +128,10 @@ public final class NodeMonitor {
     if (replicaManager.disk().fitness() == DiskReport.Fitness.LEAVING) {
       return "This node is shutting down.";
     }
+    if (cluster.metadata().clusterId() == 0) {
+      return "This node has not yet joined a cluster: it is empty, and waits for a member to answer."
+          + " If the cluster is new, found it with `keelson init`.";
+    }
     if (partitions.isCutOff()) {
       return "This node can reach none of its peers.";
     }

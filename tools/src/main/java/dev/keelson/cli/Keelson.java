@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
     },
     subcommands = {
       ServerCommand.class,
+      InitCommand.class,
       DevCommand.class,
       DemoCommand.class,
       BenchCommand.class,

@@ -2,9 +2,16 @@ package dev.keelson.local;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
 import dev.keelson.peer.Address;
+import dev.keelson.security.NodeSecrets;
+import dev.keelson.security.client.ClientAccess;
+import dev.keelson.security.setup.Keyring;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +45,11 @@ public final class LocalCluster implements AutoCloseable {
   private final String seeds;
   private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
 
+  /** Whether no node has had a folder yet, so that there can be no members to listen for. */
+  private final boolean isNew;
+
+  private volatile boolean isFounded;
+
   private LocalCluster(Builder plan) throws IOException {
     this.plan = plan;
     directory =
@@ -50,6 +63,7 @@ public final class LocalCluster implements AutoCloseable {
             .mapToObj(id -> plan.detour.apply(id, ports.get(id - 1).peer()).toString())
             .collect(joining(","));
     ports.forEach(this::define);
+    isNew = nodes.stream().noneMatch(node -> Files.exists(node.dataDirectory()));
   }
 
   public static Builder ofNodes(int size) {
@@ -113,6 +127,53 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /**
+   * Does what {@code keelson init} does, if every seed runs, and until that has succeeded once. So
+   * seeds that are wiped later wait for their cluster, as any others would.
+   */
+  private void found() {
+    if (isFounded || !nodes.stream().limit(MAX_SEEDS).allMatch(LocalNode::isRunning)) {
+      return;
+    }
+    try {
+      ApiClient client = administrator();
+      if (client != null) {
+        client.send("PUT", isNew ? "/v1/cluster?listenMillis=0" : "/v1/cluster", null);
+      } else if (isNew) {
+        System.err.println(
+            "keelson: no admin.password is at hand, so run 'keelson init' yourself.");
+      }
+      isFounded = true;
+    } catch (IOException e) {
+      // An earlier release founds its cluster unasked, and an existing cluster may refuse the
+      // administrator's first password.
+      isFounded = ApiException.isFinal(e);
+    }
+  }
+
+  /** Null if the nodes are secured, and their folder is not where {@code keelson secure} put it. */
+  private @Nullable ApiClient administrator() throws IOException {
+    List<String> words = plan.flags.stream().flatMap(w -> Stream.of(w.split("=", 2))).toList();
+    int flag = words.indexOf("--security");
+    if (flag < 0) {
+      return new ApiClient(node(1).httpUri("/"));
+    }
+    Path secrets = Path.of(words.get(flag + 1));
+    var keyring = new Keyring(secrets.resolve("../.."));
+    if (!Files.exists(keyring.passwordFile())) {
+      return null;
+    }
+    var access =
+        new ClientAccess(
+            keyring.authorityFile(),
+            Files.readAllLines(secrets.resolve(NodeSecrets.ADMINISTRATOR)).getFirst(),
+            Files.readString(keyring.passwordFile()).strip());
+    return new ApiClient(
+        List.of(URI.create("https://" + node(1).http())),
+        HttpClient.newBuilder().sslContext(access.sslContext()),
+        Map.of("Authorization", access.basicAuthorization()));
+  }
+
   private LocalNode define(Ports ports) {
     int id = nodes.size() + 1;
     var flags = new ArrayList<>(List.of("--seeds", seeds));
@@ -124,7 +185,7 @@ public final class LocalCluster implements AutoCloseable {
       flags.addAll(List.of("--rack", "rack" + (1 + (id - 1) % plan.racks)));
     }
     flags.addAll(plan.flags);
-    var node = new LocalNode(id, ports, directory, flags, plan.environment, reaper);
+    var node = new LocalNode(id, ports, directory, flags, plan.environment, reaper, this::found);
     nodes.add(node);
     return node;
   }

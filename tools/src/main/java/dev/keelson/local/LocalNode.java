@@ -32,6 +32,7 @@ public final class LocalNode {
   private final List<String> arguments;
   private final ProcessBuilder command;
   private final Reaper reaper;
+  private final Runnable foundCluster;
   private volatile @Nullable Process process;
   private volatile long logStartBytes;
 
@@ -41,12 +42,14 @@ public final class LocalNode {
       Path directory,
       List<String> flags,
       Map<String, String> environment,
-      Reaper reaper) {
+      Reaper reaper,
+      Runnable foundCluster) {
     this.id = id;
     this.ports = ports;
     this.data = directory.resolve("n" + id);
     this.log = directory.resolve("n" + id + ".log");
     this.reaper = reaper;
+    this.foundCluster = foundCluster;
     var words = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "server"));
     words.addAll(List.of("--id", String.valueOf(id), "--data", data.toString()));
     words.addAll(List.of("--listen", kafka().toString(), "--peer-listen", peer().toString()));
@@ -129,13 +132,20 @@ public final class LocalNode {
     awaitLog("is listening");
   }
 
-  /** Waits until the node has joined the cluster and knows its metadata. */
+  /**
+   * Waits until the node has joined the cluster, which is founded if it is new, and knows its
+   * metadata.
+   */
   public void awaitReady() {
-    awaitLog("is ready");
+    awaitLog("is ready", foundCluster);
   }
 
   /** Waits until the present process has printed {@code text}. Fails if it exits first. */
   public void awaitLog(String text) {
+    awaitLog(text, () -> {});
+  }
+
+  private void awaitLog(String text, Runnable meanwhile) {
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       boolean running = isRunning();
@@ -148,6 +158,7 @@ public final class LocalNode {
         throw new UncheckedIOException(
             new IOException("node " + id + what + ". It said:\n" + printed.strip()));
       }
+      meanwhile.run();
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.Ran;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
@@ -108,6 +109,8 @@ class ServerIT {
       LocalNode node = cluster.node(1);
       Process server = startWithFewFiles(node);
       try {
+        assertThat(server.inputReader().lines().anyMatch(line -> line.contains("init"))).isTrue();
+        Ran.keelson("init", "--server", node.http().toString()).output();
         assertThat(server.inputReader().lines().anyMatch(line -> line.contains("ready"))).isTrue();
         var client = new ApiClient(node.httpUri("/"));
         client.nodeStatus();

@@ -2,14 +2,17 @@ package dev.keelson.peer.identity;
 
 import static dev.keelson.peer.transport.HandshakeMessage.ANY_MEMBER;
 import static dev.keelson.peer.transport.HandshakeMessage.ANY_SEED;
+import static dev.keelson.peer.transport.HandshakeMessage.FOUNDER;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.Boot;
 import dev.keelson.peer.Founder;
 import dev.keelson.peer.Founding;
+import dev.keelson.peer.FoundingResult;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.transport.BootstrapRpc;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
@@ -28,21 +31,26 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out which cluster this node belongs to, or founds a new cluster.
+ * Finds out which cluster this node belongs to, or founds a new cluster on an operator's order.
  *
  * <p>A node with an empty disk waits on one seed at a time, which answers once it has a cluster. A
- * node learns that it is a seed by being asked, and then polls all the seeds. Only the first seed
- * in the list founds a cluster, and only when every seed has just answered that it is empty too. So
- * a seed that has lost its disk does not found a second cluster, unless it is the only seed.
+ * node learns that it is a seed by being asked, and then polls all the seeds. Empty seeds cannot
+ * tell a new cluster from one whose other members are away, so they wait for as long as it takes.
+ *
+ * <p>Only the first seed in the list founds a cluster, so two orders never make two clusters. It
+ * does so only while an order stands, and when every seed has just answered that it is empty too.
+ * An order is kept only in memory, and lapses within seconds.
  */
 final class Bootstrap {
   private static final String NOTE = "founding";
 
-  /**
-   * A sole seed has no other seed to tell it that it once had a cluster. So before it founds a
-   * cluster it waits this long, in which the members of an existing cluster would call it.
-   */
-  private static final long SOLE_SEED_WAIT_NANOS = Nanos.seconds(3);
+  /** How long an order stands, beyond the time for which it has the seeds listen. */
+  private static final long ORDER_NANOS = Nanos.seconds(7);
+
+  /** An order that is passed on needs only the first seed's next poll, and is passed on again. */
+  private static final long PASSED_ORDER_NANOS = Nanos.seconds(2);
+
+  private record Order(long listenNanos, long untilNanos, Consumer<FoundingResult> done) {}
 
   /** The first seed that is tried may be on a dead machine, and would take seconds to time out. */
   private static final long SECOND_SEED_AFTER_NANOS = Nanos.millis(200);
@@ -60,7 +68,18 @@ final class Bootstrap {
   private @Nullable Founding founding;
   private boolean durable;
   private boolean proposing;
-  private boolean isSeed;
+  private boolean hasStarted;
+  private boolean polls;
+
+  private final List<Order> orders = new ArrayList<>();
+  private long passedOrderUntilNanos = Long.MIN_VALUE;
+  private boolean hasPassedOrder;
+
+  /** The seeds' processes when they last all answered as empty, and since when they have. */
+  private List<Boot> emptySeeds = List.of();
+
+  private long emptySinceNanos;
+  private Map<Address, Hello> lastAnswers = Map.of();
 
   Bootstrap(
       Loop loop,
@@ -88,6 +107,7 @@ final class Bootstrap {
    * cluster.
    */
   void start() {
+    hasStarted = true;
     if (founding == null) {
       waitOnASeed();
       loop.schedule(SECOND_SEED_AFTER_NANOS, this::askSecondSeed);
@@ -95,6 +115,42 @@ final class Bootstrap {
       announce(founding);
       new SeedPoll().begin();
     }
+  }
+
+  /** See {@link NodeIdentity#found}. */
+  void found(long listenNanos, Consumer<FoundingResult> done) {
+    if (durable) {
+      done.accept(new FoundingResult.Member(false));
+      return;
+    }
+    var order = new Order(listenNanos, loop.nanos() + listenNanos + ORDER_NANOS, done);
+    orders.add(order);
+    loop.schedule(
+        listenNanos + ORDER_NANOS,
+        () -> {
+          if (orders.remove(order)) {
+            done.accept(new FoundingResult.NotYet(obstacle()));
+          }
+        });
+    if (hasStarted) {
+      startPolling();
+    }
+  }
+
+  private String obstacle() {
+    if (founding != null || proposing) {
+      return "This node has a cluster, but its disk has yet to save that.";
+    }
+    for (Address seed : settings.seeds()) {
+      Hello answer = lastAnswers.get(seed);
+      if (answer == null) {
+        return "The seed at %s does not answer. Every seed must run, with the same --security."
+            .formatted(seed);
+      } else if (answer.seedsHash() != seedsHash()) {
+        return "The seed at %s has other --seeds than this node.".formatted(seed);
+      }
+    }
+    return "The seeds have only just started, or a member of an earlier cluster is calling them.";
   }
 
   /** The cluster that this node has joined or is joining. */
@@ -134,7 +190,7 @@ final class Bootstrap {
    */
   void calledBy(Hello hello) {
     Founding theirs = hello.founding();
-    boolean wantsSeed = hello.to() == ANY_SEED || hello.to() == ANY_MEMBER;
+    boolean wantsSeed = hello.to() == ANY_SEED || hello.to() == ANY_MEMBER || hello.to() == FOUNDER;
     boolean sameSeeds = hello.seedsHash() == seedsHash();
     if (theirs != null
         && (wantsSeed || hello.to() == settings.node())
@@ -143,13 +199,21 @@ final class Bootstrap {
       if (compatibility.couldJoin(hello)) {
         join(theirs);
       }
-    } else if (wantsSeed && sameSeeds && !isSeed) {
-      isSeed = true;
-      if (settings.seeds().size() == 1) {
-        loop.schedule(SOLE_SEED_WAIT_NANOS, this::pollSeedsIfEmpty);
-      } else {
-        pollSeedsIfEmpty();
+    } else if (wantsSeed && sameSeeds) {
+      if (hello.to() == FOUNDER) {
+        passedOrderUntilNanos = loop.nanos() + PASSED_ORDER_NANOS;
       }
+      startPolling();
+    }
+    if (theirs != null && sameSeeds) {
+      emptySeeds = List.of(); // These seeds have a cluster, even if this node could not join it.
+    }
+  }
+
+  private void startPolling() {
+    if (!polls) {
+      polls = true;
+      pollSeedsIfEmpty();
     }
   }
 
@@ -236,6 +300,10 @@ final class Bootstrap {
     bootstrapRpc.onBootstrapped(joined.clusterId(), helloTo.apply(ANY_SEED));
     List.copyOf(waiting).forEach(callback -> callback.accept(joined));
     waiting.clear();
+    var result = new FoundingResult.Member(proposing || hasPassedOrder);
+    List<Order> met = List.copyOf(orders);
+    orders.clear();
+    met.forEach(order -> order.done.accept(result));
   }
 
   /**
@@ -243,9 +311,13 @@ final class Bootstrap {
    */
   private final class SeedPoll {
     private final Map<Address, Hello> answers = new HashMap<>();
+    private final long begunNanos = loop.nanos();
     private int unfinished = settings.seeds().size();
 
     void begin() {
+      if (lastAnswers.isEmpty()) {
+        lastAnswers = answers;
+      }
       settings.seeds().forEach(seed -> sendHello(seed, ANY_SEED, answer -> heard(seed, answer)));
     }
 
@@ -256,20 +328,43 @@ final class Bootstrap {
       if (founding != null) {
         refuseIfForeign(founding);
         refuseIfMostCannotSpeak();
-      } else if (!proposing && isFirstOfEmptySeeds()) {
-        propose();
-      } else if (--unfinished == 0) {
-        loop.schedule(betweenPolls.nextNanos(), Bootstrap.this::pollSeedsIfEmpty);
+      } else if (--unfinished == 0 && !proposing) {
+        lastAnswers = answers;
+        if (areAllEmpty()) {
+          carryOutOrder();
+        }
+        if (!proposing) {
+          loop.schedule(betweenPolls.nextNanos(), Bootstrap.this::pollSeedsIfEmpty);
+        }
       }
     }
 
-    private boolean isFirstOfEmptySeeds() {
-      Hello first = answers.get(settings.seeds().getFirst());
-      return first != null
-          && first.boot().equals(helloTo.apply(ANY_SEED).boot())
-          && answers.values().stream().map(Hello::node).distinct().count()
+    private boolean areAllEmpty() {
+      return answers.values().stream().map(Hello::node).distinct().count()
               == settings.seeds().size()
           && answers.values().stream().allMatch(hello -> hello.seedsHash() == seedsHash());
+    }
+
+    private void carryOutOrder() {
+      List<Boot> boots =
+          settings.seeds().stream().map(seed -> requireNonNull(answers.get(seed)).boot()).toList();
+      if (!boots.equals(emptySeeds)) {
+        emptySeeds = boots;
+        emptySinceNanos = loop.nanos();
+      }
+      long listenedNanos = Math.max(0, begunNanos - emptySinceNanos);
+      boolean isOrdered =
+          orders.stream()
+              .anyMatch(
+                  order -> loop.nanos() < order.untilNanos && listenedNanos >= order.listenNanos);
+      if (boots.getFirst().equals(helloTo.apply(ANY_SEED).boot())) {
+        if (isOrdered || loop.nanos() < passedOrderUntilNanos) {
+          propose();
+        }
+      } else if (isOrdered) {
+        hasPassedOrder = true;
+        sendHello(settings.seeds().getFirst(), FOUNDER, _ -> {});
+      }
     }
 
     private void propose() {
@@ -309,7 +404,8 @@ final class Bootstrap {
             .refusal()
             .accept(
                 "the data folder belongs to another cluster than the seeds do."
-                    + " Use that cluster's --seeds, or give this node an empty folder.");
+                    + " Check --seeds and --data. Keep the folder: if the seeds lost their disks and were"
+                    + " founded anew, it may hold the last copies of the earlier cluster's messages.");
       }
     }
   }

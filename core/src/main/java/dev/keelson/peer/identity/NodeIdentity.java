@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.DurableMark;
 import dev.keelson.peer.Founding;
+import dev.keelson.peer.FoundingResult;
 import dev.keelson.peer.PeerProgress;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.transport.BootstrapRpc;
@@ -139,6 +140,16 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   public void whenFounded(Consumer<Founding> callback) {
     bootstrap.whenFounded(callback);
+  }
+
+  /**
+   * Founds a cluster if every seed is up and empty, and calls back once.
+   *
+   * @param listenNanos how long they must all have been so. The members of a cluster that has lost
+   *     its seeds' disks call meanwhile, and the seeds then join that cluster instead.
+   */
+  public void found(long listenNanos, Consumer<FoundingResult> done) {
+    bootstrap.found(listenNanos, done);
   }
 
   public List<Address> seeds() {

@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Founding;
+import dev.keelson.peer.FoundingResult;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.health.DiskHealth;
@@ -223,6 +224,11 @@ public final class Links implements Peers {
   @Override
   public void whenFounded(Consumer<Founding> callback) {
     identity.whenFounded(callback);
+  }
+
+  @Override
+  public void found(long listenNanos, Consumer<FoundingResult> done) {
+    identity.found(listenNanos, done);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.keelson.peer.node;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Founding;
+import dev.keelson.peer.FoundingResult;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.identity.Compatibility;
@@ -26,6 +28,9 @@ public interface Peers {
   /** A link is closed when more than this waits for its socket. */
   long MAX_QUEUED_BYTES = Network.MAX_QUEUED_BYTES;
 
+  /** Time enough for every member that can reach a seed to call it, even after a lost attempt. */
+  long LISTEN_FOR_MEMBERS_NANOS = Nanos.seconds(4);
+
   /** Changes to links. */
   interface Listener extends LinkManager.Listener {}
 
@@ -36,6 +41,13 @@ public interface Peers {
 
   /** Calls back once, as soon as this node durably belongs to a cluster. No link is up before. */
   void whenFounded(Consumer<Founding> callback);
+
+  /**
+   * An operator's order to found a cluster, unless there is one.
+   *
+   * @param listenNanos for how long the seeds must first have listened for members of a cluster
+   */
+  void found(long listenNanos, Consumer<FoundingResult> done);
 
   /** The seeds, which need not be founders, in this node's own order: the likeliest first. */
   List<Address> seeds();

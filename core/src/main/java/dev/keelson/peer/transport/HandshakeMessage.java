@@ -32,6 +32,11 @@ public sealed interface HandshakeMessage {
   int ANY_MEMBER = -2;
 
   /**
+   * As {@link #ANY_MEMBER}, and passes an operator's order to found a cluster to the first seed.
+   */
+  int FOUNDER = -3;
+
+  /**
    * The first frame in each direction on a link's control connection. It is padded, unless it has
    * no session, so that no link comes up over a path that loses large packets.
    *

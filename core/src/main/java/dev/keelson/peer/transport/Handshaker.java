@@ -233,7 +233,9 @@ final class Handshaker {
   private void onHelloWithoutSession(Handshake handshake, Hello hello) {
     pending.remove(handshake);
     bootstrapRpc.hold(handshake.control);
-    if (hello.to() != HandshakeMessage.ANY_MEMBER || policy.isBootstrapped()) {
+    boolean wantsMember =
+        hello.to() == HandshakeMessage.ANY_MEMBER || hello.to() == HandshakeMessage.FOUNDER;
+    if (!wantsMember || policy.isBootstrapped()) {
       handshake.control.send(policy.hello(HandshakeMessage.NO_SESSION, hello.node()).encode());
     }
   }

@@ -7,6 +7,9 @@ import org.apache.kafka.common.acl.AclOperation;
  * serves both Kafka and HTTP.
  */
 public sealed interface Permission {
+  /** To found the cluster. It is all that can be granted before there is one. */
+  Permission TO_FOUND = new OnCluster(AclOperation.CLUSTER_ACTION);
+
   /** Nothing, not even signing in. */
   record None() implements Permission {}
 

@@ -461,6 +461,31 @@ paths:
               schema: {$ref: "#/components/schemas/NodeStatus"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/cluster:
+    put:
+      operationId: foundCluster
+      summary: Found the cluster, unless there is one
+      description: >
+        This is `keelson init`. Every seed must be up and empty. If a member of an earlier cluster calls a seed meanwhile, the
+        seeds join that cluster instead. After a 503, which says what is missing, the order has lapsed. Before there is a
+        cluster, only the administrator can sign in, and only for this.
+      x-needs: CLUSTER_ACTION on the cluster
+      parameters:
+        - name: listenMillis
+          in: query
+          description: For how long the seeds must all have listened for such members. Give 0 only if there can be none.
+          schema: {type: integer, minimum: 0, maximum: 30000, default: 4000}
+      responses:
+        "200":
+          description: This node belongs to a cluster.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  created: {type: boolean, description: False if the cluster was there already.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/features:
     get:
       operationId: getFeatures

@@ -1,0 +1,40 @@
+package dev.keelson.http.routes;
+
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Permission;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Response;
+import dev.keelson.http.network.Route;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.FoundingResult;
+import dev.keelson.peer.node.Peers;
+import java.util.List;
+
+/** Takes the order of {@code keelson init}. */
+public record FoundingRoutes(Peers peers) {
+  private static final long MAX_LISTEN_MILLIS = 30_000;
+
+  record Founded(boolean created) {}
+
+  public List<Route> routes() {
+    return List.of(Route.of("PUT /v1/cluster", _ -> Permission.TO_FOUND, this::found));
+  }
+
+  private void found(Exchange exchange) {
+    long usualMillis = Nanos.toMillis(Peers.LISTEN_FOR_MEMBERS_NANOS);
+    long millis = exchange.request().parameter("listenMillis", 0, MAX_LISTEN_MILLIS, usualMillis);
+    peers.found(Nanos.millis(millis), result -> exchange.attempt(() -> reply(exchange, result)));
+  }
+
+  private static void reply(Exchange exchange, FoundingResult result) {
+    switch (result) {
+      case FoundingResult.Member(boolean isNew) -> {
+        if (!isNew) {
+          exchange.changesNothing();
+        }
+        exchange.reply(Response.json(new Founded(isNew)));
+      }
+      case FoundingResult.NotYet(String reason) -> throw Problem.unavailable(reason);
+    }
+  }
+}
