@@ -27,7 +27,7 @@ class ArchitectureTest {
 
   private static final String TOOLS =
       """
-      cli cli.bench cli.train cli.common
+      cli cli.bench cli.init cli.train cli.common
       demo
       bench bench.flood bench.load bench.socket bench.audit bench.job bench.plot bench.result
       local

@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.init.InitCommand;
 import dev.keelson.cli.bench.BenchCommand;
 import dev.keelson.cli.train.TrainCommand;
 import dev.keelson.command.RootCommand;

@@ -1,4 +1,4 @@
-package dev.keelson.cli;
+package dev.keelson.cli.init;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.cli.common.ApiOptions;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "init",
     description = "Found a new cluster, once its seeds run. An existing one is left as it is.")
-final class InitCommand implements Callable<Integer> {
+public final class InitCommand implements Callable<Integer> {
   /** The nodes may have been started only a moment ago. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
