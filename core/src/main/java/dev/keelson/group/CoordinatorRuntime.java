@@ -1,5 +1,6 @@
 package dev.keelson.group;
 
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.state.Compaction;
 import dev.keelson.group.state.GroupRecordTable;
@@ -44,6 +45,7 @@ final class CoordinatorRuntime {
 
   CoordinatorRuntime(
       Loop loop,
+      ServiceClock clock,
       Cluster cluster,
       LeaderHandle leadership,
       long stateBytes,
@@ -54,7 +56,7 @@ final class CoordinatorRuntime {
     this.loop = loop;
     this.cluster = cluster;
     this.leadership = leadership;
-    this.state = new GroupStateLog(loop, leadership, stateBytes);
+    this.state = new GroupStateLog(loop, clock, leadership, stateBytes);
     this.coordinator = new GroupCoordinator(loop, cluster, leadership, state, consumers);
     this.compaction = new Compaction(state, leadership);
   }

@@ -1,5 +1,6 @@
 package dev.keelson.group;
 
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.CreateTopics;
@@ -60,6 +61,7 @@ public final class Groups {
   private static final long REBALANCE_TIMEOUT_NANOS = Nanos.seconds(600);
 
   private final Loop loop;
+  private final ServiceClock clock;
   private final Peers peers;
   private final Partitions partitions;
   private final Cluster cluster;
@@ -90,6 +92,7 @@ public final class Groups {
     this.forwarded = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
     this.coordinated = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
     this.loop = loop;
+    this.clock = new ServiceClock(loop, 0);
     this.peers = peers;
     this.partitions = partitions;
     this.cluster = cluster;
@@ -103,6 +106,11 @@ public final class Groups {
     partitions.onLeadership(this::coordinate);
     cluster.onChange(
         () -> List.copyOf(runtimes.values()).forEach(CoordinatorRuntime::startRequests));
+  }
+
+  /** The clock by which offsets age. */
+  ServiceClock clock() {
+    return clock;
   }
 
   /** The heap that the members and offsets of the groups coordinated here take. */
@@ -287,6 +295,7 @@ public final class Groups {
     var runtime =
         new CoordinatorRuntime(
             loop,
+            clock,
             cluster,
             leadership,
             partitionBytes,

@@ -1,22 +1,45 @@
 package dev.keelson.loop;
 
 /**
- * The clock by which data ages. It counts only the time in which the node runs: it continues from a
- * saved reading, at the pace of the monotonic clock. So two readings are never further apart than
- * the time that really passed between them, whatever the wall clock does, and nothing expires
- * early.
+ * The clock by which data ages. It counts only the time in which the node is seen to run: it
+ * continues from a saved reading, and adds up the short steps between its own ticks. A pause of the
+ * node and a jump of its monotonic clock look alike, and neither counts. So whatever the machine's
+ * clocks do in one step, data expires late rather than early. Any loop may read it.
  */
 public final class ServiceClock {
-  private final Loop loop;
-  private final long offsetMillis;
+  private static final long TICK_NANOS = Nanos.millis(100);
 
-  /** {@code savedMillis} must be at least every reading that is still stored with any data. */
+  /** A busy loop is late for some ticks, and that time should still count. */
+  private static final long MAX_STEP_NANOS = 2 * TICK_NANOS;
+
+  private record Reading(long serviceNanos, long loopNanos) {
+    long serviceNanosAt(long nowNanos) {
+      return serviceNanos + Math.clamp(nowNanos - loopNanos, 0, MAX_STEP_NANOS);
+    }
+  }
+
+  private final Loop loop;
+  private final long savedMillis;
+  private volatile Reading last;
+
+  /**
+   * Ticks on {@code loop} for as long as that runs.
+   *
+   * @param savedMillis must be at least every reading that is still stored with any data
+   */
   public ServiceClock(Loop loop, long savedMillis) {
     this.loop = loop;
-    this.offsetMillis = savedMillis - Nanos.toMillis(loop.nanos());
+    this.savedMillis = savedMillis;
+    last = new Reading(0, loop.nanos());
+    loop.every(TICK_NANOS, () -> advance(0));
   }
 
   public long millis() {
-    return offsetMillis + Nanos.toMillis(loop.nanos());
+    return savedMillis + Nanos.toMillis(last.serviceNanosAt(loop.nanos()));
+  }
+
+  /** Counts the present step, and {@code extraNanos} more, by which a test makes days pass. */
+  public void advance(long extraNanos) {
+    last = new Reading(last.serviceNanosAt(loop.nanos()) + extraNanos, loop.nanos());
   }
 }

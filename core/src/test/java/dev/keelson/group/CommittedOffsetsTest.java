@@ -91,6 +91,16 @@ class CommittedOffsetsTest {
   }
 
   @Test
+  void monotonicClockThatJumpsExpiresNothing() {
+    rig.await(consumer.commit(7));
+
+    rig.jumpMonotonicClocks(Duration.ofDays(8));
+    rig.cluster.runFor(seconds(125));
+
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(7);
+  }
+
+  @Test
   void offsetsKeepTheirAgeAtTheNextCoordinator() {
     rig.await(consumer.commit(7));
     passTime(Duration.ofDays(4));

@@ -67,6 +67,12 @@ final class GroupCluster {
 
   /** Time that passes for the groups alone. */
   void skip(Duration duration) {
+    jumpMonotonicClocks(duration);
+    groupsByNode.values().forEach(groups -> groups.clock().advance(duration.toNanos()));
+  }
+
+  /** The groups see their machines' clocks jump, though no time has passed. */
+  void jumpMonotonicClocks(Duration duration) {
     skippedNanos += duration.toNanos();
   }
 

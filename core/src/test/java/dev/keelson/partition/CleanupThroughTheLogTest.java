@@ -1,5 +1,7 @@
 package dev.keelson.partition;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
@@ -127,6 +129,33 @@ class CleanupThroughTheLogTest {
     cluster.node(4).crash();
 
     assertThat(cluster.readAll("parcels")).isEqualTo(kept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void jumpOfOneMonotonicClockExpiresNoMessage(int node) {
+    create(set(RETENTION_MS, 30_000));
+    writeKeys();
+    cluster.runFor(seconds(3));
+
+    cluster.node(node).loop().jumpMonotonicClock(seconds(8 * 86_400));
+    cluster.runFor(seconds(20));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+
+    cluster.runFor(seconds(15));
+    assertThat(cluster.readAll("parcels")).isEmpty();
+  }
+
+  @Test
+  void jumpsOfMonotonicClocksExpireNoTombstone() {
+    createCompacted();
+    saveValueAndTombstone();
+    cluster.await("the value to go", () -> !cluster.readAll("parcels").contains(VALUE));
+
+    Stream.of(4, 5, 6).forEach(id -> cluster.node(id).loop().jumpMonotonicClock(seconds(86_400)));
+    cluster.runFor(seconds(7));
+
+    assertThat(cluster.readAll("parcels")).contains(TOMBSTONE);
   }
 
   @Test

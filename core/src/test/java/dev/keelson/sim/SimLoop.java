@@ -31,7 +31,7 @@ public final class SimLoop implements Loop {
 
   private final Scheduler scheduler;
   private final SplittableRandom random;
-  private final long startNanos;
+  private long startNanos;
   private final ArrayDeque<Runnable> arrived = new ArrayDeque<>();
   private final ArrayDeque<Runnable> dueTimers = new ArrayDeque<>();
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
@@ -333,6 +333,13 @@ public final class SimLoop implements Loop {
 
   public void jumpWallClock(long millis) {
     wallSkewMillis += millis;
+  }
+
+  /** Forward only, as a fault of a hypervisor would. */
+  public void jumpMonotonicClock(long nanos) {
+    startNanos -= nanos;
+    alarmNanos = 0;
+    wakeSoon();
   }
 
   private void wakeSoon() {

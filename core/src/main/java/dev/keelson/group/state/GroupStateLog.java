@@ -37,19 +37,20 @@ public final class GroupStateLog {
   private final long maxBacklogBytes;
   private final Deque<byte[]> unsent = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private ServiceClock clock;
+  private final ServiceClock clock;
+  private long clockOffsetMillis;
   private long madeChanges;
   private long savedChanges;
   private long unsentBytes;
   private long loggedBytes;
   private boolean writing;
 
-  public GroupStateLog(Loop loop, LeaderHandle leadership, long limitBytes) {
+  public GroupStateLog(Loop loop, ServiceClock clock, LeaderHandle leadership, long limitBytes) {
     this.table = new GroupRecordTable(limitBytes);
     this.maxBacklogBytes = limitBytes / 8;
     this.loop = loop;
     this.leadership = leadership;
-    this.clock = new ServiceClock(loop, 0);
+    this.clock = clock;
   }
 
   /** Fills the table from the partition. Calls back unless the leadership ends first. */
@@ -62,7 +63,7 @@ public final class GroupStateLog {
    * latest time that it finds in the partition.
    */
   public long nowMillis() {
-    return clock.millis();
+    return clock.millis() + clockOffsetMillis;
   }
 
   /** For reading. Changes go through {@link #put}. */
@@ -110,7 +111,7 @@ public final class GroupStateLog {
       return;
     }
     if (offset >= leadership.endOffset()) {
-      clock = new ServiceClock(loop, table.latestMillis());
+      clockOffsetMillis = table.latestMillis() - clock.millis();
       done.run();
       return;
     }

@@ -1,0 +1,12 @@
+# L17: A jump of one monotonic clock expires messages everywhere
+
+**How it showed.** One follower's monotonic clock jumped by eight days. Within two seconds every replica had dropped messages that were seconds old, and groups had lost their offsets.
+
+**Cause.** `ServiceClock` believed any step of the monotonic clock, and a message expires once it is too old on any replica.
+
+**Fix.** The clock ticks ten times a second, and counts at most 0.2 s for each step. Messages, tombstones and groups' offsets all age by it.
+A monotonic clock that runs fast all the time is still believed.
+
+**Test.** `CleanupThroughTheLogTest` (two tests of jumps), `CommittedOffsetsTest.monotonicClockThatJumpsExpiresNothing`.
+
+**Cost.** Data does not age while a node is paused, or its control loop stalls, so it may expire later.
