@@ -195,6 +195,12 @@ public interface StoredLog extends Log {
    */
   CleanupOffsets due();
 
+  /**
+   * Has every tombstone begin to age anew, so long from now. The checkpoint that stores the owner's
+   * present state stores this too.
+   */
+  void restartTombstoneClock(long delayMillis);
+
   /** The offset below which this copy's segments are older than the retention, or 0. */
   long expiredOffset();
 

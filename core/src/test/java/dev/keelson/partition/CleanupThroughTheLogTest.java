@@ -235,6 +235,37 @@ class CleanupThroughTheLogTest {
     assertThat(cluster.readAll("parcels")).hasSize(KEYS);
   }
 
+  /** The others restart before their next checkpoint, or with a clean stop and so after one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tombstoneOutlivesAReplicaThatHasLeftThoughTheOthersRestart(boolean cleanly) {
+    createCompacted();
+    saveValueAndTombstone();
+    cluster.node(4).crash();
+    cluster.runFor(seconds(60));
+    cluster.node(4).start();
+    cluster.node(4).disk().setSegmentSyncNanos(seconds(30)); // It leads before it has compacted.
+    awaitLeader(4);
+    long readAtNanos = cluster.nanos();
+    assertThat(cluster.readAll("parcels")).contains(VALUE);
+
+    var move = new Command.Reassignment(cluster.partitionOf("parcels"), List.of(5, 6));
+    cluster.submit(new Command.Reassign(List.of(move)));
+    for (SimNode node : List.of(cluster.node(5), cluster.node(6))) {
+      cluster.runFor(seconds(2));
+      if (cleanly) {
+        node.leave();
+        cluster.await("it to stop", () -> !node.isRunning());
+      }
+      node.restart();
+    }
+    cluster.runFor(readAtNanos + seconds(9) - cluster.nanos());
+    assertThat(cluster.readAll("parcels")).contains(TOMBSTONE);
+
+    cluster.runFor(seconds(15));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
   @Test
   void replicaThatIsPutBackToBeforeItCompactedServesNoDeletedValue() {
     createCompacted();

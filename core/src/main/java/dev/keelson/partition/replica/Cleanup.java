@@ -15,7 +15,6 @@ import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import dev.keelson.store.CleanupOffsets;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -63,21 +62,14 @@ public final class Cleanup {
   private @Nullable CleanupReport lastReport;
   private long repeatAtNanos;
 
-  private List<Long> members;
-
-  /** When this replica last saw a member leave, or -1. */
-  private long memberLeftAtNanos = -1;
-
   public Cleanup(Shared node, Replica replica) {
     this.node = node;
     this.replica = replica;
-    members = replica.raft().membership().members();
   }
 
   /** Called a few times a second, even while the replica sleeps. */
   public void review() {
     noteTerm();
-    noteMembers();
     int leader = replica.leaderNode();
     if (replica.isDeleted() || replica.assignment() == null || leader < 0) {
       return;
@@ -103,26 +95,13 @@ public final class Cleanup {
     }
   }
 
-  private void noteMembers() {
-    List<Long> present = replica.raft().membership().members();
-    if (!present.containsAll(members)) {
-      memberLeftAtNanos = node.loop.nanos();
-    }
-    members = present;
-  }
-
   private CleanupPolicy policy() {
     Assignment assignment = replica.assignment();
     return assignment == null ? CleanupPolicy.KEEP_ALL : assignment.policy();
   }
 
-  /** A member that has left reports no more, and may serve a deleted value until its lease ends. */
   private CleanupOffsets due() {
-    CleanupOffsets due = replica.log().due();
-    long sinceMillis = Nanos.toMillis(node.loop.nanos() - memberLeftAtNanos - READ_LEASE_NANOS);
-    return memberLeftAtNanos >= 0 && sinceMillis < policy().deleteRetentionMillis()
-        ? new CleanupOffsets(due.startOffset(), due.compactBelow(), 0)
-        : due;
+    return replica.log().due();
   }
 
   private CleanupOffsets withReports(CleanupOffsets own) {

@@ -91,6 +91,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private final Raft raft;
   private PartitionState state = new PartitionState();
   private volatile @Nullable Assignment assignment;
+  private Membership lastMembership;
   private int lastEntryBytes;
   private boolean deleted;
   private boolean takesPart;
@@ -134,9 +135,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       state = PartitionState.decode(snapshot.index(), in);
     }
     raft = new Raft(member(), links.bootTerm(), membership, log, this, this);
+    lastMembership = membership;
     log.replay(
         entry -> {
           raft.recovered(entry);
+          noteMembers();
           state.appended(entry);
         });
     state.commit(log.commitIndex());
@@ -445,7 +448,22 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void changed() {
+    noteMembers();
     listener.onChanged();
+  }
+
+  /**
+   * A member that has left reports no more to the {@link Cleanup}, and may serve a deleted value
+   * until its lease ends. Either the checkpoint has the new age of the tombstones, or a restart
+   * replays the change and comes here again.
+   */
+  private void noteMembers() {
+    Membership present = raft.membership();
+    if (!present.equals(lastMembership)
+        && !present.members().containsAll(lastMembership.members())) {
+      log.restartTombstoneClock(Nanos.toMillis(Cleanup.READ_LEASE_NANOS));
+    }
+    lastMembership = present;
   }
 
   @Override

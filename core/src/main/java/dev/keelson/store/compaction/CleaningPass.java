@@ -220,7 +220,7 @@ final class CleaningPass {
             -1,
             marks,
             beginsAging ? tombstonesEndOffset : before.agingOffset(),
-            beginsAging ? context.contents().serviceMillis() : before.agingSinceMillis());
+            Math.max(beginsAging ? context.contents().serviceMillis() : 0, before.agingSinceMillis()));
     if (isStale() || !log.replace(inputs.subList(firstUnreplaced, input + 1), retained)) {
       giveUp();
       return;

@@ -135,7 +135,8 @@ final class RetainedCopy implements Rebuild {
   private void replace(Runnable whenOver) {
     long cleanedOffset = Math.min(marks.cleanedOffset(), Math.max(toOffset, log.base().offset()));
     var limited = new CleanerMarks(cleanedOffset, marks.purgedOffset());
-    var retained = new Retained(replacement.segments(), -1, limited, cleanedOffset, nowMillis());
+    long sinceMillis = Math.max(nowMillis(), state.retained().agingSinceMillis());
+    var retained = new Retained(replacement.segments(), -1, limited, cleanedOffset, sinceMillis);
     if (log.state() != state || !log.replace(replaced, retained)) {
       giveUp(whenOver);
       return;

@@ -398,6 +398,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public void restartTombstoneClock(long delayMillis) {
+    state.setRetained(state.retained().agingSince(contents.serviceMillis() + delayMillis));
+  }
+
+  @Override
   public long expiredOffset() {
     return retention.byAgeAlone().dueOffset(state, contents.serviceMillis());
   }

@@ -36,6 +36,10 @@ public record Retained(
     return isMissing() || !segments.isEmpty();
   }
 
+  Retained agingSince(long millis) {
+    return new Retained(segments, missingFromOffset, marks, agingOffset, millis);
+  }
+
   /** Marks describe segments, so with no segment there are none. */
   Retained with(List<Segment> others) {
     return others.isEmpty()
