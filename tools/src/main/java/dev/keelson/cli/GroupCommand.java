@@ -140,11 +140,14 @@ final class GroupCommand {
     ApiClient client = api.client();
     if (confirmation.isNeeded()) {
       GroupView group = ApiClient.as(GroupView.class, client.get(path(name)));
-      // A group with members is refused below, so there is nothing to ask.
-      if (group.members().isEmpty()) {
-        String offsets = Words.count(group.partitions().size(), "committed offset");
-        confirmation.require("the group " + name + " and its " + offsets);
+      if (!group.members().isEmpty()) {
+        // The node would refuse too, unless the last member left first.
+        throw new CommandFailure(
+            "%s has %s. Stop its consumers first."
+                .formatted(name, Words.count(group.members().size(), "member")));
       }
+      String offsets = Words.count(group.partitions().size(), "committed offset");
+      confirmation.require("the group " + name + " and its " + offsets);
     }
     client.send("DELETE", path(name), null);
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");

@@ -67,6 +67,18 @@ final class StreamCommand {
         description = "Any of Kafka's topic settings, as in compression.type=zstd.")
     Map<String, String> settings = new LinkedHashMap<>();
 
+    /** The limits on retention that were given, in words. */
+    String retention() {
+      var words = new StringJoiner(", and ");
+      if (retentionMillis != null) {
+        words.add(Quantities.Millis.inWords(retentionMillis));
+      }
+      if (retentionBytes != null) {
+        words.add(Quantities.Bytes.format(retentionBytes) + " for each partition");
+      }
+      return words.toString();
+    }
+
     ObjectNode asJson() {
       ObjectNode json =
           JsonNodeFactory.instance
@@ -169,7 +181,8 @@ final class StreamCommand {
               names = "--reset",
               paramLabel = "NAME",
               description = "Return one of Kafka's topic settings to its default.")
-          @Nullable List<String> resets)
+          @Nullable List<String> resets,
+      @Mixin Confirmation confirmation)
       throws IOException {
     ObjectNode changes = limits.asJson();
     if (resets != null) {
@@ -178,8 +191,22 @@ final class StreamCommand {
     if (changes.valueStream().allMatch(JsonNode::isNull)) {
       throw api.misuse("Give a limit to change");
     }
-    api.client().send("PATCH", ApiClient.streamPath(name), changes);
-    api.print(JsonNodeFactory.instance.objectNode().put("changed", name), "Changed " + name + ".");
+    ApiClient client = api.client();
+    if (confirmation.canAsk() && (limits.retentionMillis != null || limits.retentionBytes != null)) {
+      StreamView now = ApiClient.as(StreamView.class, client.get(ApiClient.streamPath(name)));
+      if (isLower(limits.retentionMillis, now.retentionMillis())
+          || isLower(limits.retentionBytes, now.retentionBytes())) {
+        confirmation.requireFor("delete what " + name + " holds beyond " + limits.retention());
+      }
+    }
+    client.send("PATCH", ApiClient.streamPath(name), changes);
+    String kept = limits.retention().isEmpty() ? "" : " Its retention is " + limits.retention() + ".";
+    api.print(
+        JsonNodeFactory.instance.objectNode().put("changed", name), "Changed " + name + "." + kept);
+  }
+
+  private static boolean isLower(@Nullable Long wanted, long present) {
+    return wanted != null && wanted >= 0 && (present < 0 || wanted < present);
   }
 
   @Command(

@@ -15,6 +15,12 @@ public final class Confirmation {
     return !given;
   }
 
+  /** Whether somebody is at a terminal, and has not already said yes. */
+  @SuppressWarnings("SystemConsoleNull")
+  public boolean canAsk() {
+    return !given && System.console() != null;
+  }
+
   /**
    * Returns only if the deletion may go ahead.
    *

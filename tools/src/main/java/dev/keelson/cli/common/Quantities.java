@@ -1,5 +1,6 @@
 package dev.keelson.cli.common;
 
+import static java.util.Objects.requireNonNull;
 import dev.keelson.status.Words;
 import java.util.Locale;
 import java.util.Map;
@@ -19,10 +20,24 @@ public final class Quantities {
   public static final class Millis implements ITypeConverter<Long> {
     private static final Map<String, Long> UNITS =
         Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+    private static final Map<String, String> NAMES =
+        Map.of("ms", "millisecond", "s", "second", "m", "minute", "h", "hour", "d", "day");
 
     @Override
     public Long convert(String text) {
+      if (text.endsWith("M")) {
+        throw new TypeConversionException(
+            "'" + text + "' could be minutes or months. Write minutes as 6m, and months in days");
+      }
       return parse(text, UNITS, "500ms, 2s, 10m, 12h or 7d");
+    }
+
+    /** With the unit spelt out, as in "6 minutes". */
+    public static String inWords(long millis) {
+      Matcher parts = FORM.matcher(format(millis));
+      return parts.matches()
+          ? Words.count(Long.parseLong(parts.group(1)), requireNonNull(NAMES.get(parts.group(2))))
+          : format(millis);
     }
 
     public static String format(long millis) {
