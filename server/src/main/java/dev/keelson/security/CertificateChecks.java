@@ -1,5 +1,7 @@
 package dev.keelson.security;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.net.InetAddress;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -25,23 +27,34 @@ final class CertificateChecks {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(CertificateChecks.class);
   private static final int DNS_NAME = 2;
   private static final int IP_ADDRESS = 7;
 
   private CertificateChecks() {}
 
-  static void requireCurrent(List<X509Certificate> chain, Instant now) throws UnusableException {
+  /**
+   * A certificate whose life has yet to begin does not stop a start, since the likely cause is a
+   * clock that was set back. But it does not replace one that is in use, as clients may refuse it.
+   */
+  static void requireCurrent(List<X509Certificate> chain, Instant now, boolean isRenewal) throws UnusableException {
     for (X509Certificate certificate : chain) {
       Instant start = certificate.getNotBefore().toInstant();
       Instant end = certificate.getNotAfter().toInstant();
       if (now.isAfter(end)) {
         throw new UnusableException(
-            "its certificate expired at %s. Renew it with `keelson secure`.".formatted(end));
+            ("its certificate expired at %s, and this machine says that it is %s. Renew it with"
+                    + " `keelson secure`, or correct the clock.")
+                .formatted(end, now));
       } else if (now.isBefore(start)) {
-        throw new UnusableException(
+        String complaint =
             ("its certificate is not valid until %s, and this machine says that it is %s. Correct"
                     + " the clock here, or where the certificate was made.")
-                .formatted(start, now));
+                .formatted(start, now);
+        if (isRenewal) {
+          throw new UnusableException(complaint);
+        }
+        LOG.warn("This node starts, but {}", complaint);
       }
     }
   }

@@ -103,7 +103,7 @@ public final class CertificateWatcher {
     }
     try {
       if (!source.equals(current.source())) {
-        current = Certificates.of(source, hosts, now);
+        current = Certificates.of(source, hosts, now, true);
         LOG.info(
             "Loaded new certificates from {}. This node's is valid until {}. Authorities trusted: {}",
             folder,

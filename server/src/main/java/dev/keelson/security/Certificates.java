@@ -39,13 +39,13 @@ public record Certificates(
   }
 
   /** {@code hosts} are the names and addresses at which the node tells clients to reach it. */
-  static Certificates of(Source source, List<String> hosts, Instant now)
+  static Certificates of(Source source, List<String> hosts, Instant now, boolean isRenewal)
       throws IOException, GeneralSecurityException, CertificateChecks.UnusableException {
     List<X509Certificate> chain = Pem.certificates(NodeSecrets.CERTIFICATE, source.chain());
     var authorities = Pem.certificates(NodeSecrets.AUTHORITY, source.authorities());
     PrivateKey key = Pem.privateKey(NodeSecrets.KEY, source.key(), chain.getFirst());
     X509TrustManager trust = Tls.trustIn(authorities);
-    CertificateChecks.requireCurrent(chain, now);
+    CertificateChecks.requireCurrent(chain, now, isRenewal);
     CertificateChecks.requireTrusted(chain, trust);
     CertificateChecks.requireKeyOf(chain.getFirst(), key);
     for (String host : hosts) {

@@ -18,7 +18,7 @@ public record NodeSecrets(CertificateWatcher certificates, Administrator adminis
   /** {@code hosts} are the names and addresses at which the node tells clients to reach it. */
   public static NodeSecrets read(Path folder, List<String> hosts, Instant now) throws IOException {
     try {
-      var first = Certificates.of(Certificates.Source.read(folder), hosts, now);
+      var first = Certificates.of(Certificates.Source.read(folder), hosts, now, false);
       return new NodeSecrets(
           new CertificateWatcher(folder, hosts, first),
           Administrator.parse(Files.readString(folder.resolve(ADMINISTRATOR))));

@@ -1,5 +1,15 @@
 package dev.keelson.security;
 
+import java.util.Date;
+import java.util.Comparator;
+import java.util.Arrays;
+import java.time.Instant;
+import java.security.cert.TrustAnchor;
+import java.security.cert.PKIXParameters;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertPathValidator;
+import java.security.GeneralSecurityException;
+import static java.util.stream.Collectors.toSet;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -18,20 +28,53 @@ public record NodeTrust(X509TrustManager authority) implements X509TrustManager 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    authority.checkClientTrusted(chain, authType);
+    if (!isTrustedOnceItBegins(chain)) {
+      authority.checkClientTrusted(chain, authType);
+    }
     checkMark(chain[0]);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    authority.checkServerTrusted(chain, authType);
+    if (!isTrustedOnceItBegins(chain)) {
+      authority.checkServerTrusted(chain, authType);
+    }
     checkMark(chain[0]);
   }
 
   @Override
   public X509Certificate[] getAcceptedIssuers() {
     return authority.getAcceptedIssuers();
+  }
+
+  /**
+   * A certificate that the authority has signed exists, so if its life has yet to begin, this
+   * machine's clock is behind. It is then checked as of that beginning.
+   */
+  private boolean isTrustedOnceItBegins(X509Certificate[] chain) throws CertificateException {
+    Instant begins =
+        Arrays.stream(chain)
+            .map(certificate -> certificate.getNotBefore().toInstant())
+            .max(Comparator.naturalOrder())
+            .orElse(Instant.MIN);
+    if (!Instant.now().isBefore(begins)) {
+      return false;
+    }
+    try {
+      var parameters =
+          new PKIXParameters(
+              Arrays.stream(getAcceptedIssuers())
+                  .map(issuer -> new TrustAnchor(issuer, null))
+                  .collect(toSet()));
+      parameters.setRevocationEnabled(false);
+      parameters.setDate(Date.from(begins));
+      var path = CertificateFactory.getInstance("X.509").generateCertPath(List.of(chain));
+      CertPathValidator.getInstance("PKIX").validate(path, parameters);
+      return true;
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException(e.getMessage(), e);
+    }
   }
 
   private static void checkMark(X509Certificate certificate) throws CertificateException {

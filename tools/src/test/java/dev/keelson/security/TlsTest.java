@@ -85,12 +85,40 @@ class TlsTest {
   }
 
   @Test
-  void aNodeDoesNotStartBeforeOrAfterItsCertificatesLife() {
+  void aNodeDoesNotStartAfterItsCertificatesLife() {
     Duration years = Duration.ofDays(1_000);
 
     assertThatThrownBy(() -> NodeSecrets.read(nodeFolder, List.of(), Instant.now().plus(years)))
-        .hasMessageContainingAll("expired at", "Renew it");
-    assertThatThrownBy(() -> NodeSecrets.read(nodeFolder, List.of(), Instant.now().minus(years)))
+        .hasMessageContainingAll("expired at", "Renew it", "clock");
+  }
+
+  @Test
+  void aNodeWhoseClockIsBehindStartsAndBelievesOnlyOtherNodes() throws Exception {
+    Instant later = Instant.now().plus(Duration.ofDays(1_000));
+    var own = keyring.authority().issue(List.of(NodeTrust.MARK), later);
+    Files.writeString(nodeFolder.resolve("node.pem"), Pem.of(own.certificate()));
+    Files.writeString(nodeFolder.resolve("node.key"), Pem.of(own.key()));
+
+    node = read().tls();
+
+    assertThat(dials(node)).isTrue();
+    var client = keyring.authority().issue(List.of("n2.example.com"), later);
+    var foreign = Authority.create().issue(List.of(NodeTrust.MARK), later);
+    var expired = keyring.authority().issue(List.of(NodeTrust.MARK), Instant.EPOCH);
+    for (Authority.Issued forged : List.of(client, foreign, expired)) {
+      var impostor =
+          new Tls(
+              List.of(forged.certificate()), forged.key(), Tls.trustIn(keyring.authorityFile()));
+      assertThatThrownBy(() -> dials(impostor)).hasCauseInstanceOf(SSLHandshakeException.class);
+    }
+  }
+
+  @Test
+  void aRenewalIsRefusedBeforeItsLifeBegins() {
+    Instant earlier = Instant.now().minus(Duration.ofDays(1_000));
+
+    assertThatThrownBy(
+            () -> Certificates.of(Certificates.Source.read(nodeFolder), List.of(), earlier, true))
         .hasMessageContainingAll("not valid until", "clock");
   }
 

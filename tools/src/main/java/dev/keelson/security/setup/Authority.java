@@ -47,7 +47,7 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
     KeyPair keys = newKeys();
     var name = new X500Principal("CN=Keelson cluster " + serialNumber().toString(36));
     var draft =
-        draft(name, name, keys, OWN_LIFE)
+        draft(name, name, keys, Instant.now(), OWN_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
@@ -55,6 +55,10 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
 
   /** {@code names} are hosts, IP addresses and, for a node, {@link NodeTrust#MARK}. */
   public Issued issue(List<String> names) throws GeneralSecurityException, IOException {
+    return issue(names, Instant.now());
+  }
+
+  public Issued issue(List<String> names, Instant now) throws GeneralSecurityException, IOException {
     KeyPair keys = newKeys();
     var subject = new X500Principal("CN=Keelson node");
     var purposes =
@@ -64,7 +68,7 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
     var signer =
         new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey());
     var draft =
-        draft(certificate.getSubjectX500Principal(), subject, keys, ISSUED_LIFE)
+        draft(certificate.getSubjectX500Principal(), subject, keys, now, ISSUED_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -82,9 +86,9 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
   }
 
   private static X509v3CertificateBuilder draft(
-      X500Principal issuer, X500Principal subject, KeyPair keys, Duration life)
+      X500Principal issuer, X500Principal subject, KeyPair keys, Instant now, Duration life)
       throws GeneralSecurityException, IOException {
-    Instant from = Instant.now().minus(CLOCK_SKEW);
+    Instant from = now.minus(CLOCK_SKEW);
     return new JcaX509v3CertificateBuilder(
             issuer,
             serialNumber(),
