@@ -1,11 +1,11 @@
 package dev.keelson.group;
 
-import dev.keelson.loop.ServiceClock;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.state.Compaction;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

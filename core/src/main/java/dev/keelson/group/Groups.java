@@ -1,6 +1,5 @@
 package dev.keelson.group;
 
-import dev.keelson.loop.ServiceClock;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.CreateTopics;
@@ -15,6 +14,7 @@ import dev.keelson.group.state.GroupSurvey;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;

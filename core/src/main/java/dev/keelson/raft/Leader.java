@@ -38,6 +38,7 @@ final class Leader implements Role {
   private long commitAtLastCheck;
   private long lastIndexAtTick;
   private long commitAtTick;
+  private boolean holdsEntriesBack;
   private boolean stalled;
   private boolean commitRefused;
   private long durableAtLastCheck;
@@ -180,6 +181,10 @@ final class Leader implements Role {
 
   @Override
   public void onDurable() {
+    if (holdsEntriesBack && !raft.isLeavingSoleRule()) {
+      holdsEntriesBack = false;
+      followers.stream().filter(Progress::isStreaming).forEach(host::replicateTo);
+    }
     advanceCommit();
   }
 
@@ -207,6 +212,9 @@ final class Leader implements Role {
 
   private long durableOnMajority() {
     Membership membership = raft.membership();
+    if (holdsEntriesBack) {
+      return Math.min(log.durableIndex(), reachedByMajority(log.durableIndex(), f -> f.durable));
+    }
     if (followers.size() == 2
         && membership.voters().size() == 3
         && !membership.swapping()
@@ -373,6 +381,7 @@ final class Leader implements Role {
 
   private void followMembership() {
     Membership membership = raft.membership();
+    holdsEntriesBack = raft.isLeavingSoleRule();
     for (Progress follower : List.copyOf(followers)) {
       if (!membership.contains(follower.member)) {
         release(follower);

@@ -196,13 +196,32 @@ public final class Raft {
     return isAccepting() && isEstablished() && membership().index() <= log.commitIndex();
   }
 
-  /** Proposes a membership whose voters differ from the present ones by one at most. */
+  /**
+   * Proposes a membership whose voters differ from the present ones by one at most, or that gives
+   * the only voter two more: see {@link #sendableIndex}.
+   */
   public void changeMembership(Membership next, long version) {
     check(canChangeMembership(), "one membership change at a time");
     check(next.voters().contains(self), "a leader hands over before it is removed");
     var payload = ByteBuffer.allocate(next.encodedBytes());
     next.at(log.lastIndex() + 1, version).encode(payload);
     leading().append(Entry.Kind.MEMBERSHIP, 0, 0, payload.flip());
+  }
+
+  /**
+   * The last entry that a leader may send. An only voter that takes two more at once has no
+   * majority in common with them. So until its own disk has that change it keeps the change to
+   * itself, and commits only what that disk has. Otherwise it could restart as the only voter,
+   * while the other two elected a leader. Once it has the change, nobody can be elected without it.
+   */
+  public long sendableIndex() {
+    return isLeavingSoleRule() ? membership().index() - 1 : log.lastIndex();
+  }
+
+  boolean isLeavingSoleRule() {
+    return committedMembership().voters().size() == 1
+        && membership().voters().size() > 2
+        && log.durableIndex() < membership().index();
   }
 
   /** Sends a streaming follower the entries from its next index on. */

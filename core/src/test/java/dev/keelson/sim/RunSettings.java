@@ -50,7 +50,7 @@ public record RunSettings(
         Arrays.stream(FaultKind.values())
             .filter(fault -> fault.lies() ? disksLie && dice.chance(0.5) : dice.chance(share))
             .toList();
-    int seedNodes = nodes >= 5 && dice.chance(0.3) ? 5 : !disksLie && dice.chance(0.1) ? 1 : 3;
+    int seedNodes = nodes >= 5 && dice.chance(0.3) ? 5 : dice.chance(0.1) ? 1 : 3;
     // Some runs are long enough for moves to overlap, and for the longest timeouts to fire.
     boolean lengthy = dice.chance(0.12);
     return new RunSettings(

@@ -1,7 +1,5 @@
 package dev.keelson.security;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.net.InetAddress;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -14,6 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a node checks of its own certificate before it uses it. With a bad one it would be refused
@@ -37,7 +37,8 @@ final class CertificateChecks {
    * A certificate whose life has yet to begin does not stop a start, since the likely cause is a
    * clock that was set back. But it does not replace one that is in use, as clients may refuse it.
    */
-  static void requireCurrent(List<X509Certificate> chain, Instant now, boolean isRenewal) throws UnusableException {
+  static void requireCurrent(List<X509Certificate> chain, Instant now, boolean isRenewal)
+      throws UnusableException {
     for (X509Certificate certificate : chain) {
       Instant start = certificate.getNotBefore().toInstant();
       Instant end = certificate.getNotAfter().toInstant();

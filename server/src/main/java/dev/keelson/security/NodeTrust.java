@@ -1,17 +1,18 @@
 package dev.keelson.security;
 
-import java.util.Date;
-import java.util.Comparator;
-import java.util.Arrays;
-import java.time.Instant;
-import java.security.cert.TrustAnchor;
-import java.security.cert.PKIXParameters;
-import java.security.cert.CertificateFactory;
-import java.security.cert.CertPathValidator;
-import java.security.GeneralSecurityException;
 import static java.util.stream.Collectors.toSet;
+
+import java.security.GeneralSecurityException;
+import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Date;
 import java.util.List;
 import javax.net.ssl.X509TrustManager;
 

@@ -192,7 +192,8 @@ final class StreamCommand {
       throw api.misuse("Give a limit to change");
     }
     ApiClient client = api.client();
-    if (confirmation.canAsk() && (limits.retentionMillis != null || limits.retentionBytes != null)) {
+    if (confirmation.canAsk()
+        && (limits.retentionMillis != null || limits.retentionBytes != null)) {
       StreamView now = ApiClient.as(StreamView.class, client.get(ApiClient.streamPath(name)));
       if (isLower(limits.retentionMillis, now.retentionMillis())
           || isLower(limits.retentionBytes, now.retentionBytes())) {
@@ -200,7 +201,8 @@ final class StreamCommand {
       }
     }
     client.send("PATCH", ApiClient.streamPath(name), changes);
-    String kept = limits.retention().isEmpty() ? "" : " Its retention is " + limits.retention() + ".";
+    String kept =
+        limits.retention().isEmpty() ? "" : " Its retention is " + limits.retention() + ".";
     api.print(
         JsonNodeFactory.instance.objectNode().put("changed", name), "Changed " + name + "." + kept);
   }

@@ -28,12 +28,14 @@ public final class Reconfiguration {
   private final Membership now;
   private final Assignment assignment;
   private final LoopLinks links;
+  private final boolean awaitsVoters;
 
   private Reconfiguration(Replica replica, Assignment assignment, LoopLinks links) {
     this.raft = replica.raft();
     this.now = raft.membership();
     this.assignment = assignment;
     this.links = links;
+    this.awaitsVoters = replica.awaitsVoters();
   }
 
   /** Takes the next step, if there is one. Returns whether a move has been completed. */
@@ -124,7 +126,7 @@ public final class Reconfiguration {
     if (!isCaughtUp(learner) || now.voters().stream().anyMatch(voter -> sameNode(voter, learner))) {
       return null;
     } else if (now.voters().size() < assignment.slots().size()) {
-      return now.withVoter(learner);
+      return now.voters().size() == 1 ? growFromOne(learner) : now.withVoter(learner);
     }
     // The leader goes last, as it must hand over before its swap can end.
     return now.voters().stream()
@@ -132,6 +134,28 @@ public final class Reconfiguration {
         .min(Comparator.comparing(voter -> voter == raft.self()))
         .map(voter -> now.withSwap(voter, learner))
         .orElse(null);
+  }
+
+  /**
+   * Two voters need each other, so the only voter takes two more in one step. It takes just one if
+   * no other is within reach, or if nothing can be saved until it does.
+   */
+  private @Nullable Membership growFromOne(long learner) {
+    for (long other : now.learners()) {
+      if (other != learner
+          && hasSlot(other)
+          && isCaughtUp(other)
+          && assignment.slots().size() > 2) {
+        return now.withVoter(learner).withVoter(other);
+      }
+    }
+    boolean anotherIsComing =
+        assignment.slots().stream()
+            .map(ReplicaSlot::node)
+            .anyMatch(node -> node != links.self() && node != nodeOf(learner) && links.isUp(node));
+    return assignment.slots().size() > 2 && anotherIsComing && !awaitsVoters
+        ? null
+        : now.withVoter(learner);
   }
 
   /**

@@ -70,7 +70,7 @@ final class Replicator {
     }
 
     private List<Entry> cached(int maxBytes) {
-      return replica.cached(follower.nextIndex(), replica.log().lastIndex(), maxBytes);
+      return replica.cached(follower.nextIndex(), replica.raft().sendableIndex(), maxBytes);
     }
 
     private void send(List<Entry> entries) {
@@ -96,7 +96,7 @@ final class Replicator {
     }
 
     private boolean hasEntriesToSend() {
-      return follower.isStreaming() && follower.nextIndex() <= replica.log().lastIndex();
+      return follower.isStreaming() && follower.nextIndex() <= replica.raft().sendableIndex();
     }
 
     /** Whether the partition has committed without this follower. */

@@ -220,7 +220,8 @@ final class CleaningPass {
             -1,
             marks,
             beginsAging ? tombstonesEndOffset : before.agingOffset(),
-            Math.max(beginsAging ? context.contents().serviceMillis() : 0, before.agingSinceMillis()));
+            Math.max(
+                beginsAging ? context.contents().serviceMillis() : 0, before.agingSinceMillis()));
     if (isStale() || !log.replace(inputs.subList(firstUnreplaced, input + 1), retained)) {
       giveUp();
       return;

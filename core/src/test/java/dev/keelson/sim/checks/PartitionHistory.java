@@ -244,7 +244,8 @@ public final class PartitionHistory {
   }
 
   /**
-   * A voter comes or goes; or a swap begins from the present voters, or ends in one of its sides.
+   * A voter comes or goes; or the only voter takes two more; or a swap begins from the present
+   * voters, or ends in one of its sides.
    */
   private static boolean isOneStep(List<List<Long>> before, List<List<Long>> after) {
     List<Set<Long>> from = before.stream().map(Set::copyOf).toList();
@@ -254,7 +255,7 @@ public final class PartitionHistory {
     }
     long added = to.getFirst().stream().filter(voter -> !from.getFirst().contains(voter)).count();
     long removed = from.getFirst().stream().filter(voter -> !to.getFirst().contains(voter)).count();
-    return added + removed <= 1;
+    return added + removed <= 1 || (from.getFirst().size() == 1 && added == 2 && removed == 0);
   }
 
   void recovered(long member, WrittenEntry upTo, long previousProcess) {

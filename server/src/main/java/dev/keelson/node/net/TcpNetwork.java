@@ -58,7 +58,7 @@ public final class TcpNetwork implements Network {
             loop,
             LOG,
             "TLS with {} failed ({}). Every node needs a folder from the same `keelson secure`,"
- + " and a clock that is not past the end of any node's certificate.");
+                + " and a clock that is not past the end of any node's certificate.");
     Channel listener = ServerSockets.bind(loop, listenAddress, "--peer-listen", this::accept);
     if (wire instanceof Wire.Encrypted encrypted) {
       AcceptThrottle.impose(loop, listener, encrypted.forPeers());

@@ -1,6 +1,7 @@
 package dev.keelson.cli.common;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.keelson.status.Words;
 import java.util.Locale;
 import java.util.Map;

@@ -58,7 +58,8 @@ public record Authority(X509Certificate certificate, PrivateKey key) {
     return issue(names, Instant.now());
   }
 
-  public Issued issue(List<String> names, Instant now) throws GeneralSecurityException, IOException {
+  public Issued issue(List<String> names, Instant now)
+      throws GeneralSecurityException, IOException {
     KeyPair keys = newKeys();
     var subject = new X500Principal("CN=Keelson node");
     var purposes =
