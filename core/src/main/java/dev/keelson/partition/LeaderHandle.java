@@ -71,6 +71,12 @@ public interface LeaderHandle {
    */
   void append(ByteBuffer batch, Consumer<Outcome> done);
 
+  /**
+   * Whether this node still leads, and every deletion that was proposed by settings which its
+   * metadata has replaced has taken effect.
+   */
+  void confirmCleanupIsSettled(Consumer<Boolean> done);
+
   /** Moves the start offset forward, on every replica. */
   void trimBefore(long offset, Consumer<Outcome> done);
 

@@ -3,6 +3,7 @@ package dev.keelson.partition;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
+import dev.keelson.schema.Feature;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ public interface ReplicaManager {
   interface Directory {
     /** The node last known to lead the partition, or else any that has a replica; -1 if none. */
     int leaderOf(long partitionId);
+
+    boolean isOn(Feature feature);
 
     /** The nodes that the metadata gives a replica of the partition. */
     List<Integer> replicasOf(long partitionId);

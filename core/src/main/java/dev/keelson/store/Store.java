@@ -51,6 +51,12 @@ public interface Store {
    */
   @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format);
 
+  /**
+   * Begins to copy from peers what lies between {@code fromOffset} and the log's base, as retained
+   * data. The log serves as before until that is done. Null if it cannot be begun yet.
+   */
+  @Nullable Rebuild refill(long logId, long fromOffset, RecordFormat format);
+
   /** The newest value put under {@code key}, durable or not. */
   byte @Nullable [] note(String key);
 

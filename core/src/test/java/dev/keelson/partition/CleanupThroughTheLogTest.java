@@ -13,12 +13,14 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
@@ -28,6 +30,7 @@ import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +81,64 @@ class CleanupThroughTheLogTest {
     fillDisksOutOfTheControllersReach(() -> alter(set(RETENTION_MS, -1)));
 
     assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).allowed().startOffset() == 0);
+  }
+
+  @Test
+  void messagesThatFallDueWhileNothingCommitsAreKeptByALongerRetention() {
+    create(set(RETENTION_MS, 8_000));
+    writeKeys();
+    cluster.runFor(seconds(4));
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().freeze());
+    cluster.runFor(seconds(10));
+
+    alter(set(RETENTION_MS, -1));
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().thaw());
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void longerRetentionIsNotCalledDoneWhileAnExpiryWaitsToBeCommitted() {
+    freezeFollowersJustBeforeAnExpiry();
+    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
+    var lift = new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1)));
+
+    assertThat(cluster.submit(lift)).isEqualTo(new CommandResult.Unknown());
+    assertThat(cluster.submit(lift)).isEqualTo(new CommandResult.Unknown());
+
+    Stream.of(5, 6).forEach(node -> cluster.node(node).disk().thaw());
+    alter(set(RETENTION_MS, -1));
+    List<String> kept = cluster.readAll("parcels");
+    cluster.runFor(seconds(20));
+    assertThat(cluster.readAll("parcels")).isEqualTo(kept);
+  }
+
+  @Test
+  @KnownBug(id = "L20", failsWith = "messages after the answer")
+  void norWhileItWaitsOnALeaderThatIsOutOfReach() {
+    freezeFollowersJustBeforeAnExpiry();
+    cluster.cutOff(cluster.replicasOf("parcels"));
+    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
+
+    CommandResult answer =
+        cluster.submit(new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1))));
+
+    List<String> kept = cluster.readAll("parcels");
+    Stream.of(5, 6).forEach(node -> cluster.node(node).disk().thaw());
+    cluster.runFor(seconds(5));
+    if (answer instanceof CommandResult.Decided) {
+      assertThat(cluster.readAll("parcels")).as("messages after the answer").isEqualTo(kept);
+    }
+  }
+
+  private void freezeFollowersJustBeforeAnExpiry() {
+    create(set(RETENTION_MS, 8_000));
+    writeKeys();
+    long written = logOn(4).lastIndex();
+    cluster.await("the commit before the expiry", () -> logOn(4).commitIndex() > written);
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().freeze());
+    cluster.await("the expiry's entry", () -> logOn(4).lastIndex() > logOn(4).commitIndex());
   }
 
   @Test
@@ -200,6 +261,80 @@ class CleanupThroughTheLogTest {
     cluster.runFor(seconds(10));
 
     assertThat(logOn(5).startOffset()).isEqualTo(KEYS);
+  }
+
+  @Test
+  void holeThatAnEarlierReleaseLeftIsCopiedBackBeforeItCanSpread() {
+    leaveHolesOnTheFollowers(Feature.LEVELS);
+    cluster.runFor(seconds(5));
+
+    replaceDiskOf(4);
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+    assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).startOffset() == 0);
+  }
+
+  @Test
+  void leaderWithAHoleSkipsNothingThatAFollowerHas() {
+    leaveHolesOnTheFollowers(new Range(1, 1));
+    var move = new Command.Reassignment(cluster.partitionOf("parcels"), List.of(5, 4, 6));
+    cluster.submit(new Command.Reassign(List.of(move)));
+    awaitLeader(5);
+    cluster.runFor(seconds(3));
+
+    var answers = new ArrayList<ReadResult>();
+    cluster.read(cluster.node(5), cluster.partitionOf("parcels"), 0, 1, 0, answers::add);
+    cluster.await("the answer", () -> !answers.isEmpty());
+
+    assertThat(answers).containsExactly(new ReadResult.Unavailable());
+  }
+
+  @Test
+  @KnownBug(id = "L18", failsWith = "Expected size: 100 but was: 0")
+  void holeDoesNotSpreadBeforeTheFeatureLevelIsRaised() {
+    leaveHolesOnTheFollowers(new Range(1, 1));
+    cluster.runFor(seconds(5));
+
+    replaceDiskOf(4);
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void holeThatEveryReplicaHasBecomesThePartitionsStart() {
+    leaveHolesOnTheFollowers(new Range(1, 1));
+
+    replaceDiskOf(4);
+
+    cluster.await("a commit of the start", () -> logOn(4).allowed().startOffset() == KEYS);
+  }
+
+  /** Nodes 5 and 6 expire what node 4 keeps. Then the retention is lifted, and node 4 upgraded. */
+  private void leaveHolesOnTheFollowers(Range levels) {
+    var wireOfFour = new AtomicReference<>(new Range(1, 1));
+    Range present = Release.ofThisBuild("new").wireVersions();
+    cluster =
+        Simulation.setup(6)
+            .releases(id -> new Release("any", id == 4 ? wireOfFour.get() : present, levels))
+            .start();
+    create(set(RETENTION_MS, 5_000));
+    writeKeys();
+    cluster.runFor(seconds(2));
+    logOn(4).retain(-1, -1);
+    cluster.await("two holes", () -> logOn(5).startOffset() + logOn(6).startOffset() == 2 * KEYS);
+    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
+    cluster.submit(new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1))));
+    cluster.runFor(seconds(1));
+    wireOfFour.set(present);
+    cluster.node(4).restart();
+    awaitLeader(4);
+  }
+
+  private void replaceDiskOf(int node) {
+    cluster.node(node).wipe();
+    cluster.node(node).start();
+    cluster.runFor(seconds(1));
+    awaitLeader(node);
   }
 
   @Test

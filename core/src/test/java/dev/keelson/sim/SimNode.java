@@ -45,10 +45,10 @@ public final class SimNode {
   public final Simulation simulation;
   public final DurabilityChecker promises = new DurabilityChecker(this);
   private final int id;
-  private final int machine;
+  private int machine;
   private final SimDisk disk;
-  private final SimNetwork.Host host;
-  private final SimCpu cpu;
+  private SimNetwork.Host host;
+  private SimCpu cpu;
   private final PendingRequests requests = new PendingRequests(this);
   private final List<NodeEvent> events = new ArrayList<>();
   private boolean mayDiverge;
@@ -68,6 +68,12 @@ public final class SimNode {
     this.disk = new SimDisk(simulation.world);
     this.host = simulation.network().host(Setup.peerAddress(machine));
     this.cpu = new SimCpu(simulation.scheduler, host, simulation.setup.cpuSlowness);
+  }
+
+  void moveTo(int newMachine) {
+    machine = newMachine;
+    host = simulation.network().host(Setup.peerAddress(machine));
+    cpu = new SimCpu(simulation.scheduler, host, simulation.setup.cpuSlowness);
   }
 
   public int id() {

@@ -168,6 +168,12 @@ public final class Simulation {
     return node;
   }
 
+  /** Stops a node, and gives it and its disk the addresses of another machine. */
+  public void readdress(SimNode node, int machine) {
+    node.crash();
+    node.moveTo(machine);
+  }
+
   /** A process, not yet started, that has the id of one of the nodes but is on another machine. */
   public SecondProcess secondProcessOf(SimNode node, int machine) {
     return new SecondProcess(this, node.id(), machine);

@@ -265,6 +265,11 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
+    public void confirmCleanupIsSettled(Consumer<Boolean> done) {
+      done.accept(true);
+    }
+
+    @Override
     public void trimBefore(long offset, Consumer<Outcome> done) {
       startOffset = Math.max(startOffset, offset);
       done.accept(new Outcome.Saved(offset));

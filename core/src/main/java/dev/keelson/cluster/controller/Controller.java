@@ -40,7 +40,7 @@ public final class Controller {
   private static final long PAUSE_AFTER_FAILURE_NANOS = Nanos.millis(50);
   private static final int MAX_WAITING = 10_000;
 
-  /** {@code checked} if the request has been through {@link IdClaims}. */
+  /** {@code checked} if the request has been through {@link IdClaims} or a {@link RollCall}. */
   private record Waiting(
       ControllerRequest request, Consumer<ControllerReply> reply, boolean checked) {}
 
@@ -51,6 +51,7 @@ public final class Controller {
   private final MetadataCache cache;
   private final NodeHealth health;
   private final IdClaims idClaims;
+  private final RollCall rollCall;
   private final ControllerLog log;
   private final Placer placer;
   private final ReplicaMover mover;
@@ -68,6 +69,7 @@ public final class Controller {
       MetadataCache cache,
       NodeHealth health,
       IdClaims idClaims,
+      RollCall rollCall,
       LoadSurvey survey,
       LongPredicate hasLeader,
       long rebuildAfterNanos) {
@@ -76,8 +78,9 @@ public final class Controller {
     this.cache = cache;
     this.health = health;
     this.idClaims = idClaims;
+    this.rollCall = rollCall;
     log = new ControllerLog(loop, leadership, cache);
-    placer = new Placer(health::canTakeReplicas);
+    placer = new Placer(node -> health.canTakeReplicas(node) && rollCall.isPresent(node));
     mover = new ReplicaMover(loop, health, placer, rebuildAfterNanos);
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
@@ -164,6 +167,10 @@ public final class Controller {
       } else if ((archiver.isBehind() && addsAuditRecords(next.request()))
           || (throttled && addsPartitions(next.request()))) {
         next.reply().accept(new ControllerReply.NotNow());
+      } else if (next.request() instanceof ControllerRequest.Submit submit
+          && rollCall.isNeededFor(submit.command())
+          && !(next.checked() && rollCall.allows(submit.command()))) {
+        awaitNodes(next, submit.command());
       } else {
         answers.add(new Answer(logic.decide(next.request()), next.reply()));
       }
@@ -180,6 +187,19 @@ public final class Controller {
     } else {
       busy = false;
     }
+  }
+
+  private void awaitNodes(Waiting request, Command command) {
+    if (request.checked()) {
+      request.reply().accept(new ControllerReply.NotNow());
+      return;
+    }
+    rollCall.call(
+        command,
+        () -> {
+          waiting.add(new Waiting(request.request(), request.reply(), true));
+          step.ask();
+        });
   }
 
   private static boolean addsPartitions(ControllerRequest request) {

@@ -14,6 +14,7 @@ import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.IdClaims;
+import dev.keelson.cluster.controller.RollCall;
 import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.gossip.Rings;
@@ -82,6 +83,8 @@ public final class ClusterMember implements Cluster {
   private final Recoveries recoveries;
   private final AuditLog audit;
   private final LoadSurvey survey;
+  private final AddressFinder addresses;
+  private final CleanupBarrier cleanupBarrier;
   private @Nullable Controller controller;
   private List<Integer> down = List.of();
   private boolean caughtUp;
@@ -132,6 +135,8 @@ public final class ClusterMember implements Cluster {
     recoveries =
         new RecoveryCoordinator(peers, this, replicaManager.recovery(), controllerRecovery);
     audit = new NodeAuditLog(loop, this, partitions);
+    addresses = new AddressFinder(loop, peers, this, settings.peer());
+    cleanupBarrier = new CleanupBarrier(loop, peers, partitions, this);
     partitions.onLeadership(this::leadershipBegan);
     peers
         .rpc()
@@ -210,7 +215,10 @@ public final class ClusterMember implements Cluster {
       loop.runOrFail(
           () ->
               CommandSplitter.submit(
-                  actor, command, (part, then) -> client.submit(actor, part, then), done));
+                  actor,
+                  command,
+                  (part, then) -> client.submit(actor, part, then),
+                  cleanupBarrier.guard(command, done)));
     }
   }
 
@@ -227,6 +235,7 @@ public final class ClusterMember implements Cluster {
   private void start(Founding founding) {
     reconciler.recover(firstMetadata(founding));
     warnIfOverloaded();
+    addresses.start();
     loop.schedule(CONTROLLER_PATIENCE_NANOS, () -> awaitingController = false);
     loop.every(NodeHealth.CHECK_NANOS, this::check);
     check();
@@ -333,6 +342,7 @@ public final class ClusterMember implements Cluster {
               cache,
               gossip.health(),
               idClaims,
+              new RollCall(loop, peers, cache, gossip.health()),
               survey,
               partitionId -> gossip.leaders().announced(partitionId) != null,
               settings.rebuildAfterNanos());

@@ -9,6 +9,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.schema.Feature;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +66,11 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   public List<Integer> replicasOf(long partitionId) {
     Placement placement = cluster.metadata().placement(partitionId);
     return placement == null ? List.of() : placement.replicas();
+  }
+
+  @Override
+  public boolean isOn(Feature feature) {
+    return cluster.metadata().isOn(feature);
   }
 
   @Override

@@ -43,6 +43,7 @@ public final class LocalLeader implements LeaderHandle {
   private final ProduceService produce;
 
   private final Replica replica;
+  private final Cleanup cleanup;
   private final int epoch;
   private final LeaderEpochs epochs;
   private final StoredLog.Recent recent;
@@ -61,11 +62,13 @@ public final class LocalLeader implements LeaderHandle {
   public LocalLeader(
       Loop loop,
       Replica replica,
+      Cleanup cleanup,
       LeaderAppender appender,
       ProduceService produce,
       ColdReadThrottle coldReads) {
     this.loop = loop;
     this.replica = replica;
+    this.cleanup = cleanup;
     this.appender = appender;
     this.produce = produce;
 
@@ -113,7 +116,8 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public long startOffset() {
-    return Math.max(startOffset, recent.startOffset());
+    // What this log lacks and another has is unavailable for now, but not out of range.
+    return Math.max(startOffset, Math.min(recent.startOffset(), replica.lowestHeldOffset()));
   }
 
   @Override
@@ -316,6 +320,11 @@ public final class LocalLeader implements LeaderHandle {
   @Override
   public void append(ByteBuffer batch, Consumer<Outcome> done) {
     write(Entry.Kind.DATA, Payload.of(Partitions.NO_PRODUCER, batch), done);
+  }
+
+  @Override
+  public void confirmCleanupIsSettled(Consumer<Boolean> done) {
+    onShard(reply -> reply.accept(!over && cleanup.isSettled()), done);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.keelson.partition.host;
 
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ final class LateDirectory implements Directory {
   @Override
   public int leaderOf(long partitionId) {
     return real == null ? -1 : real.leaderOf(partitionId);
+  }
+
+  @Override
+  public boolean isOn(Feature feature) {
+    return real != null && real.isOn(feature);
   }
 
   @Override

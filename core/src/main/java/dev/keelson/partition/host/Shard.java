@@ -129,7 +129,7 @@ final class Shard {
     replication = new Replication(loop, node.store, links, node.events);
     balancer = new LeaderBalancer(loop, links, node.directory, node.events);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
-    repairs = new DamageRepair(loop, node.store, links, this::replica, node.events);
+    repairs = new DamageRepair(loop, node.store, links, node.directory, this::replica, node.events);
     conflicts = new CommitConflicts(loop, node.events);
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
@@ -338,6 +338,7 @@ final class Shard {
     cleanupTurn = (cleanupTurn + 1) % turns;
     for (int i = cleanupTurn; i < all.size(); i += turns) {
       all.get(i).cleanup.review();
+      repairs.lookForHole(all.get(i).replica);
     }
   }
 
@@ -535,7 +536,7 @@ final class Shard {
         }
       }
       if (leadership == null && raft.isEstablished()) {
-        leadership = new LocalLeader(loop, replica, appender, produce, node.coldReads);
+        leadership = new LocalLeader(loop, replica, cleanup, appender, produce, node.coldReads);
         if (handedLeadership) {
           balancer.onHandedHere(replica.partitionId());
         } else {

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The leader first finds what is due, then has the controller confirm that its settings are
  *       current, and only then proposes. So nothing goes by settings that had been replaced before
  *       it fell due.
+ *   <li>A change of settings that keeps more is not answered as done while a leader says that it
+ *       {@linkplain #isSettled is not settled}.
  *   <li>A message expires once it is too old on any replica, since a new replica takes all its
  *       messages for young.
  *   <li>A tombstone goes once every replica has been without the values before it for {@code
@@ -55,6 +57,9 @@ public final class Cleanup {
   private final Map<Integer, CleanupReport> reports = new HashMap<>();
   private long proposedIndex;
 
+  /** Whether {@link #proposedIndex} deletes nothing, and only shows that commits go on. */
+  private boolean hasAwaitedACommit;
+
   private boolean awaitsController;
 
   private CleanupOffsets earlierDue = CleanupOffsets.NONE;
@@ -76,7 +81,7 @@ public final class Cleanup {
     }
     if (replica.raft().isLeader()) {
       if (replica.log().commitIndex() >= proposedIndex) {
-        decide(withReports(due()));
+        decideOnceCommitsFlow(withReports(due()));
       }
     } else if (node.links.isUp(leader)) {
       if (node.links.wireVersionWith(leader) >= CleanupReport.WIRE_VERSION) {
@@ -92,6 +97,7 @@ public final class Cleanup {
       term = replica.raft().term();
       reports.clear();
       proposedIndex = 0;
+      hasAwaitedACommit = false;
     }
   }
 
@@ -122,6 +128,34 @@ public final class Cleanup {
       }
     }
     return new CleanupOffsets(startOffset, compactBelow, purgeBelow);
+  }
+
+  /**
+   * A proposal cannot be taken back, however long it waits for a majority of the disks, and the
+   * settings may change meanwhile. So messages are expired only just after a commit.
+   */
+  private void decideOnceCommitsFlow(CleanupOffsets due) {
+    long startOffset = replica.log().allowed().startOffset();
+    if (due.startOffset() <= startOffset || hasAwaitedACommit) {
+      hasAwaitedACommit = false;
+      decide(due);
+    } else if (!awaitsController && replica.raft().isAccepting()) {
+      hasAwaitedACommit = true;
+      if (replica.log().commitIndex() == replica.log().lastIndex()) {
+        replica.raft().propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(0).encode());
+      }
+      proposedIndex = replica.log().lastIndex();
+    }
+  }
+
+  /**
+   * Whether this replica leads, and its log has no deletion that is yet to be committed. An entry
+   * of an earlier term might be one.
+   */
+  public boolean isSettled() {
+    noteTerm();
+    return replica.raft().isEstablished()
+        && (hasAwaitedACommit || replica.log().commitIndex() >= proposedIndex);
   }
 
   /** The wait has no limit: a full disk only refuses publishes, and a deletion cannot be undone. */

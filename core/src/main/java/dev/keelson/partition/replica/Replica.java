@@ -93,6 +93,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private volatile @Nullable Assignment assignment;
   private Membership lastMembership;
   private int lastEntryBytes;
+  private volatile long lowestHeldOffset;
   private boolean deleted;
   private boolean takesPart;
 
@@ -209,6 +210,18 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** The log starts later than the state only if the replica has expired segments by itself. */
   public long startOffset() {
     return Math.max(state.startOffset(), log.startOffset());
+  }
+
+  /**
+   * The lowest offset that a replica within reach was last found to hold, or 0 if they have not
+   * been asked. That matters only if this log has a hole. Any loop may ask.
+   */
+  public long lowestHeldOffset() {
+    return lowestHeldOffset;
+  }
+
+  public void setLowestHeldOffset(long offset) {
+    lowestHeldOffset = offset;
   }
 
   public void assign(Assignment next) {
@@ -449,6 +462,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public void changed() {
     noteMembers();
+    if (raft.isLeader() && log.allowed().exceeds(state.cleanup())) {
+      log.allow(state.cleanup()); // A follower may still need what an earlier leader let go.
+    }
     listener.onChanged();
   }
 

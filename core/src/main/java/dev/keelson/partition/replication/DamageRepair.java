@@ -3,6 +3,7 @@ package dev.keelson.partition.replication;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.LoopLinks;
@@ -55,12 +56,14 @@ public final class DamageRepair {
   private final LongFunction<@Nullable Replica> replicas;
   private final Consumer<NodeEvent> events;
   private final RetainedDataCopier copier;
+  private final HoleRepair holes;
   private final Set<Long> underWay = new HashSet<>();
 
   public DamageRepair(
       Loop loop,
       Store store,
       LoopLinks links,
+      Directory directory,
       LongFunction<@Nullable Replica> replicas,
       Consumer<NodeEvent> events) {
     this.loop = loop;
@@ -68,12 +71,18 @@ public final class DamageRepair {
     this.replicas = replicas;
     this.events = events;
     this.copier = new RetainedDataCopier(loop, store, links, replicas);
+    this.holes = new HoleRepair(loop, links, directory, replicas, copier);
     links
         .rpc()
         .respond(
             Service.REPAIR,
             in -> new Request(in.getLong(), in.getLong()),
             (_, request, reply) -> serve(request.partitionId, request.index, reply));
+  }
+
+  /** Called a few times a second for each replica. See {@link HoleRepair}. */
+  public void lookForHole(Replica replica) {
+    holes.review(replica);
   }
 
   public int count() {

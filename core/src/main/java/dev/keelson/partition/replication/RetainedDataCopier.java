@@ -99,6 +99,18 @@ final class RetainedDataCopier {
     }
   }
 
+  /** As {@link #copy}, for the messages from {@code offset} up to the start of the log. */
+  void refill(Replica replica, long offset, int source, IntConsumer done) {
+    Rebuild rebuild = store.refill(replica.partitionId(), offset, BatchFilter.INSTANCE);
+    if (rebuild == null) {
+      done.accept(-1);
+    } else {
+      var copy = new Copy(replica, rebuild, done);
+      copy.source = source;
+      enqueue(copy);
+    }
+  }
+
   private void enqueue(Copy copy) {
     waiting.addLast(copy);
     drain();

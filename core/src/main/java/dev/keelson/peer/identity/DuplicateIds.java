@@ -8,11 +8,13 @@ import dev.keelson.peer.Founder;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.transport.BootstrapRpc;
+import dev.keelson.peer.transport.HandshakeMessage;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.peer.transport.PeerTable;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -135,7 +137,40 @@ public final class DuplicateIds {
     if (known == null || known.equals(caller.address())) {
       return true;
     }
-    if (probing.add(node)) {
+    follow(caller);
+    return false;
+  }
+
+  /**
+   * Asks who is at an address. If that is another node of this cluster, it is from now on looked
+   * for at the address that it advertises, and {@code onMember} gets its id.
+   */
+  public void lookAt(Address address, IntConsumer onMember) {
+    bootstrapRpc.exchangeHellos(
+        address,
+        helloTo.apply(HandshakeMessage.ANY_SEED),
+        PROBE_TIMEOUT_NANOS,
+        answer -> {
+          if (answer != null && isInSameCluster.test(answer) && answer.node() != settings.node()) {
+            follow(answer);
+            onMember.accept(answer.node());
+          }
+        });
+  }
+
+  /** Where the node is looked for now, which the metadata may not yet say. */
+  public @Nullable Address addressOf(int node) {
+    return table.addressOf(node);
+  }
+
+  /** Takes a node's new address from its hello, unless another process holds the old one. */
+  private void follow(Hello caller) {
+    int node = caller.node();
+    Address known = table.addressOf(node);
+    if (known != null
+        && !known.equals(caller.address())
+        && !table.isUp(node)
+        && probing.add(node)) {
       // A node to which a link is kept would have that link by now if it were alive.
       boolean missed = table.isKept(node);
       probe(
@@ -150,7 +185,6 @@ public final class DuplicateIds {
             }
           });
     }
-    return false;
   }
 
   /** {@code done} gets the hello of this cluster's {@code node}, or null if it is not there. */

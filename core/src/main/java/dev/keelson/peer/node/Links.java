@@ -212,6 +212,11 @@ public final class Links implements Peers {
   }
 
   @Override
+  public @Nullable Integer incarnationOf(int node) {
+    return of(loop).incarnationOf(node);
+  }
+
+  @Override
   public int wireVersionWith(int node) {
     return of(loop).wireVersionWith(node);
   }

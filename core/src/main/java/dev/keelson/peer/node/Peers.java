@@ -69,6 +69,9 @@ public interface Peers {
 
   boolean isUp(int node);
 
+  /** The incarnation under which a node's link was opened; null if that is down. */
+  @Nullable Integer incarnationOf(int node);
+
   /** The nodes whose links are up, in ascending order. */
   List<Integer> up();
 

@@ -52,7 +52,12 @@ final class Relays {
    * need no order.
    */
   static final Set<Service> RELAYED =
-      EnumSet.of(Service.FORWARD, Service.READ, Service.FIND_BY_TIME, Service.CONTROLLER);
+      EnumSet.of(
+          Service.CLEANUP_BARRIER,
+          Service.FORWARD,
+          Service.READ,
+          Service.FIND_BY_TIME,
+          Service.CONTROLLER);
 
   private static final List<Service> SERVICES = List.of(Service.values());
 

@@ -25,7 +25,10 @@ public enum Service {
   LOAD,
   PING,
   RETAINED_DATA(0),
-  CLEANUP(0);
+  CLEANUP(0),
+  LOG_RANGE(0),
+  CLEANUP_BARRIER,
+  ADDRESSES;
 
   private final int partitionIdAt;
 

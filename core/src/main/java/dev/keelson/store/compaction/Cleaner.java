@@ -142,6 +142,17 @@ public final class Cleaner {
       return null;
     }
     state.setRebuilding(true);
-    return new RetainedCopy(context, checkpoint, log, format, replaced);
+    return new RetainedCopy(context, checkpoint, log, format, replaced, -1);
+  }
+
+  /** See {@link dev.keelson.store.Store#refill}. */
+  public @Nullable Rebuild refill(DiskLog log, long fromOffset, RecordFormat format) {
+    LogState state = log.state();
+    if (state.isRebuilding() || state.retained().isMissing() || fromOffset >= log.startOffset()) {
+      return null;
+    }
+    state.setRebuilding(true);
+    return new RetainedCopy(
+        context, checkpoint, log, format, state.retained().segments(), fromOffset);
   }
 }

@@ -36,6 +36,7 @@ final class RetainedCopy implements Rebuild {
   /**
    * @param replaced consecutive segments that will not grow. If the retained data is missing, they
    *     are the first of the Raft log, or none.
+   * @param fromOffset where to begin, if that is before the log's start; otherwise -1
    * @param checkpoint runs its argument once a checkpoint of the store as it is now is durable
    */
   RetainedCopy(
@@ -43,7 +44,8 @@ final class RetainedCopy implements Rebuild {
       Consumer<Runnable> checkpoint,
       DiskLog log,
       RecordFormat format,
-      List<Segment> replaced) {
+      List<Segment> replaced,
+      long fromOffset) {
     this.context = context;
     this.checkpoint = checkpoint;
     this.log = log;
@@ -52,8 +54,11 @@ final class RetainedCopy implements Rebuild {
     this.replaced = replaced;
     boolean isMissing = state.retained().isMissing();
     this.toOffset = replaced.isEmpty() ? log.base().offset() : replaced.getLast().end().offset();
-    this.nextOffset = isMissing ? state.startOffset() : replaced.getFirst().firstOffset();
-    this.marks = isMissing ? CleanerMarks.EMPTY : state.marks();
+    this.nextOffset =
+        fromOffset >= 0
+            ? fromOffset
+            : isMissing ? state.startOffset() : replaced.getFirst().firstOffset();
+    this.marks = isMissing || fromOffset >= 0 ? CleanerMarks.EMPTY : state.marks();
     this.replacement = newReplacement();
   }
 
@@ -163,7 +168,9 @@ final class RetainedCopy implements Rebuild {
 
   @Override
   public boolean isStale() {
-    return log.state() != state || !state.holds(replaced);
+    boolean wouldLeaveAGap =
+        replaced.isEmpty() && !state.retained().isMissing() && log.base().offset() != toOffset;
+    return log.state() != state || !state.holds(replaced) || wouldLeaveAGap;
   }
 
   private void giveUp(Runnable whenOver) {

@@ -244,6 +244,13 @@ public final class DiskStore implements Store {
   }
 
   @Override
+  public @Nullable Rebuild refill(long logId, long fromOffset, RecordFormat format) {
+    ShardStore shard = shardOf(logId);
+    DiskLog log = shard.contents.log(logId);
+    return log == null ? null : shard.cleaner.refill(log, fromOffset, format);
+  }
+
+  @Override
   public byte @Nullable [] note(String key) {
     return node.notes().get(key);
   }

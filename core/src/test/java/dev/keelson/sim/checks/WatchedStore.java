@@ -104,6 +104,11 @@ public final class WatchedStore implements Store {
   }
 
   @Override
+  public @Nullable Rebuild refill(long logId, long fromOffset, RecordFormat format) {
+    return store.refill(logId, fromOffset, format);
+  }
+
+  @Override
   public void putNote(String key, byte[] value, Runnable whenDurable) {
     List<byte @Nullable []> values = notes.computeIfAbsent(key, _ -> new ArrayList<>());
     if (values.isEmpty()) {

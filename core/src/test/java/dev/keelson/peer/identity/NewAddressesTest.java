@@ -1,0 +1,34 @@
+package dev.keelson.peer.identity;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every node starts at a new address, with its disk. */
+class NewAddressesTest {
+  /** In the last, no seed has a replica of the controller. */
+  @ParameterizedTest
+  @CsvSource({"3,1,0", "3,1,20", "6,1,0", "6,1,20", "6,4,0"})
+  void clusterFormsAgainWithAllItsMessages(int nodes, int firstSeed, int gapSeconds) {
+    var cluster = Simulation.ofNodes(nodes).withStream("scans");
+    cluster.await("the publish", cluster.publish("scans", "parcel")::isSaved);
+    cluster.runFor(seconds(3));
+    List<SimNode> all = cluster.nodes();
+    all.forEach(node -> cluster.readdress(node, 10 + node.id()));
+    cluster.useSeedsFrom(10 + firstSeed);
+
+    for (SimNode node : all.reversed()) {
+      node.start();
+      cluster.runFor(seconds(gapSeconds));
+    }
+    cluster.runFor(seconds(30));
+
+    assertThat(all).allMatch(node -> node.core().cluster().isReady());
+    assertThat(cluster.readAll("scans")).containsExactly("parcel");
+  }
+}

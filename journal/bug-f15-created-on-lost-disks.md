@@ -1,0 +1,14 @@
+# F15: A stream that is created on lost disks never gets a leader
+
+**How it showed.** Two of five nodes lost their disks, and a stream was created before anyone had noticed. The partitions that were put on both never elected.
+
+**Cause.** A partition's first voters are the disks that its nodes last registered. Afterwards nothing can tell such a partition from one that lost saved messages with its majority.
+
+**Fix.** Before it creates partitions the controller calls the nodes (`RollCall`), and places nothing on those that do not answer with their registered disk. It does not wait for the last ones if they are too few to be a majority,
+so one slow node delays no stream of three replicas. If a partition could have no majority of nodes that are present, also by hand, the answer is "try again".
+
+**Still open.** A cluster of more than 32 nodes is not called, since that would take too many links. It goes by gossip, which needs over a second to notice. `keelson recover` is the way out.
+
+**Test.** `CreationOnLostDisksTest`, of which `thatHoldsInALargeClusterToo` is expected to fail.
+
+**Cost.** A round trip for each batch of creations, and links from the controller to every node while they last. A second more if too many nodes are silent.

@@ -1,0 +1,12 @@
+# F21: A cluster whose addresses all change never forms again
+
+**How it showed.** Three nodes started at new addresses, with their disks and the right seeds. Each said that it could reach no peer, and only a recovery, which lost messages, got them out.
+
+**Cause.** Only the controller spreads addresses, and its replicas looked for each other at the old ones.
+
+**Fix.** A replica of the controller that is not where the metadata says links to the seeds once a second, and asks them where the other replicas are (`AddressFinder`).
+A new address is taken only after the usual probe of the old one, so a second process still cannot take a running node's id. Once a controller is elected, every node registers as usual.
+
+**Test.** `NewAddressesTest`.
+
+**Cost.** A new call, `ADDRESSES`, at wire version 3. It is needed only if the controller's replicas are not the seeds.
