@@ -210,9 +210,12 @@ public final class RecoveryRun {
       publishFor(millis(random.nextInt(3) * 20L));
     }
     cluster.network().heal();
+    List<SimNode> seeds = cluster.nodes().subList(0, 3);
+    boolean wipesSeeds = victims.containsAll(seeds) && random.nextInt(3) == 0;
     for (SimNode node : victims) {
       // At least one node stays, with its metadata.
-      switch (node.equals(nodes.getLast()) ? 0 : random.nextInt(4)) {
+      int fate = wipesSeeds && seeds.contains(node) ? 1 : random.nextInt(4);
+      switch (node.equals(nodes.getLast()) ? 0 : fate) {
         case 0 -> node.restartOnCopyOf(node.disk().backup());
         case 1 -> {
           node.wipe();

@@ -126,8 +126,17 @@ public final class LocalNode {
     command.environment().put(name, value);
   }
 
-  /** Starts the node and waits until it listens. It may not yet have reached the others. */
+  /**
+   * Starts the node and waits until it listens. It may not yet have reached the others. A new
+   * cluster is founded once its last seed has been started.
+   */
   public void start() {
+    startWithoutFounding();
+    foundCluster.run();
+  }
+
+  /** As {@link #start}, but a new cluster waits for {@link #awaitReady} or {@code keelson init}. */
+  public void startWithoutFounding() {
     launch();
     awaitLog("is listening");
   }

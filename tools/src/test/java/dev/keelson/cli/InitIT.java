@@ -24,7 +24,7 @@ class InitIT {
     var plan =
         LocalCluster.ofNodes(2).flags("--security", secrets.resolve("nodes/127.0.0.1").toString());
     try (var cluster = plan.build()) {
-      cluster.nodes().forEach(LocalNode::start);
+      cluster.nodes().forEach(LocalNode::startWithoutFounding);
       LocalNode second = cluster.node(2);
       second.awaitLog("keelson init --server " + second.http());
 

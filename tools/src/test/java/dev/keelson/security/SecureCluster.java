@@ -53,7 +53,7 @@ public final class SecureCluster implements AutoCloseable {
     nodes = plan.flags("--security", secrets, "--faults").build();
     try {
       for (LocalNode node : nodes.nodes()) {
-        node.start();
+        node.startWithoutFounding();
         watcher.listening(node);
       }
       nodes.startAll();
