@@ -14,9 +14,13 @@ import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out which nodes still have their disks, before partitions are put on them. A partition's
@@ -24,13 +28,16 @@ import java.util.Set;
  * elect, and nothing can show later that it had saved nothing. It belongs to the control loop.
  */
 public final class RollCall {
-  /** A larger cluster would need too many links, and goes by what gossip says of its nodes. */
+  /** A larger cluster would need too many calls, and goes by what gossip says of its nodes. */
   private static final int MAX_NODES_TO_CALL = 32;
 
   private static final long ANSWER_WITHIN_NANOS = Nanos.seconds(1);
 
   /** For how long a node that did not answer is passed over, unless it answers a later call. */
   private static final long ABSENT_FOR_NANOS = Nanos.seconds(1);
+
+  /** A call to a node with no link takes a connection, so its answer serves a run of commands. */
+  private static final long PROBE_GOOD_FOR_NANOS = Nanos.millis(200);
 
   /** What a command would create: so many replicas of each partition, on these nodes if any. */
   private record Need(int replicas, List<List<Integer>> placedOn) {}
@@ -44,6 +51,7 @@ public final class RollCall {
   private final List<Waiter> nextWaiters = new ArrayList<>();
   private Set<Integer> absent = Set.of();
   private long absentUntilNanos;
+  private final Map<Integer, Long> probedUntilNanos = new HashMap<>();
   private boolean isCalling;
 
   public RollCall(Loop loop, Peers peers, MetadataCache cache, NodeHealth health) {
@@ -134,36 +142,53 @@ public final class RollCall {
     void begin() {
       List<Node> active = Placer.active(cache.metadata());
       if (active.size() <= MAX_NODES_TO_CALL) {
-        active.stream().map(Node::id).filter(id -> id != peers.self()).forEach(this::call);
+        active.stream().filter(node -> node.id() != peers.self()).forEach(this::call);
       }
       endIfDone();
     }
 
-    private void call(int node) {
-      unheard.add(node);
-      if (health.isUp(node)) {
+    /** It opens no link: each would have to be watched, and would slow the next failover. */
+    private void call(Node node) {
+      int id = node.id();
+      boolean isLinked = peers.isUp(id);
+      if (!isLinked && loop.nanos() < probedUntilNanos.getOrDefault(id, 0L)) {
+        return;
+      }
+      unheard.add(id);
+      if (isLinked) {
         calls++;
         peers
             .rpc()
             .call(
-                node,
+                id,
                 Service.PROBE,
                 ByteBuffer.allocate(0),
                 ANSWER_WITHIN_NANOS,
                 ByteBuffer::remaining,
-                answer -> {
-                  calls--;
-                  if (answer != null && !isOver && hasRegisteredDisk(node)) {
-                    unheard.remove(node);
+                answer -> answered(node, answer == null ? null : peers.incarnationOf(id)));
+      } else if (health.isUp(id)) {
+        calls++;
+        peers
+            .duplicateIds()
+            .probe(
+                id,
+                node.peer(),
+                ANSWER_WITHIN_NANOS,
+                hello -> {
+                  if (hello != null && hello.incarnation() == node.incarnation()) {
+                    probedUntilNanos.put(id, loop.nanos() + PROBE_GOOD_FOR_NANOS);
                   }
-                  endIfDone();
+                  answered(node, hello == null ? null : hello.incarnation());
                 });
       }
     }
 
-    private boolean hasRegisteredDisk(int id) {
-      Node node = cache.metadata().node(id);
-      return node != null && Integer.valueOf(node.incarnation()).equals(peers.incarnationOf(id));
+    private void answered(Node node, @Nullable Integer incarnation) {
+      calls--;
+      if (!isOver && Objects.equals(incarnation, node.incarnation())) {
+        unheard.remove(node.id());
+      }
+      endIfDone();
     }
 
     private void endIfDone() {

@@ -188,7 +188,7 @@ public final class DuplicateIds {
   }
 
   /** {@code done} gets the hello of this cluster's {@code node}, or null if it is not there. */
-  private void probe(int node, Address address, long timeoutNanos, Consumer<@Nullable Hello> done) {
+  public void probe(int node, Address address, long timeoutNanos, Consumer<@Nullable Hello> done) {
     long startNanos = loop.nanos();
     bootstrapRpc.exchangeHellos(
         address,
