@@ -6,6 +6,7 @@ import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
@@ -52,6 +53,7 @@ final class CoordinatorRuntime {
 
   CoordinatorRuntime(
       Loop loop,
+      ServiceClock clock,
       Cluster cluster,
       LeaderHandle leadership,
       long stateBytes,
@@ -64,7 +66,7 @@ final class CoordinatorRuntime {
     this.leadership = leadership;
     this.state =
         new GroupStateLog(
-            loop, leadership, stateBytes, () -> cluster.metadata().isOn(Feature.SAFEGUARDS));
+            loop, clock, leadership, stateBytes, () -> cluster.metadata().isOn(Feature.SAFEGUARDS));
     this.coordinator = new GroupCoordinator(loop, cluster, leadership, state, consumers);
     this.compaction = new Compaction(state, leadership);
   }

@@ -15,6 +15,7 @@ import dev.keelson.group.state.GroupSurvey;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
@@ -62,6 +63,7 @@ public final class Groups {
   private static final long REBALANCE_TIMEOUT_NANOS = Nanos.seconds(600);
 
   private final Loop loop;
+  private final ServiceClock clock;
   private final Peers peers;
   private final Partitions partitions;
   private final Cluster cluster;
@@ -93,6 +95,7 @@ public final class Groups {
     this.forwarded = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
     this.coordinated = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
     this.loop = loop;
+    this.clock = new ServiceClock(loop, 0);
     this.peers = peers;
     this.partitions = partitions;
     this.cluster = cluster;
@@ -107,6 +110,11 @@ public final class Groups {
     partitions.onLeadership(this::coordinate);
     cluster.onChange(
         () -> List.copyOf(runtimes.values()).forEach(CoordinatorRuntime::startRequests));
+  }
+
+  /** The clock by which offsets age. */
+  ServiceClock clock() {
+    return clock;
   }
 
   /** The heap that the members and offsets of the groups coordinated here take. */
@@ -338,6 +346,7 @@ public final class Groups {
     var runtime =
         new CoordinatorRuntime(
             loop,
+            clock,
             cluster,
             leadership,
             partitionBytes,

@@ -201,6 +201,12 @@ public interface StoredLog extends Log {
   /** The store's {@link dev.keelson.loop.ServiceClock}, which carries on across restarts. */
   long serviceMillis();
 
+  /**
+   * Has every tombstone begin to age anew, so long from now. The checkpoint that stores the owner's
+   * present state stores this too.
+   */
+  void restartTombstoneClock(long delayMillis);
+
   /** The offset below which this copy's segments are older than the retention, or 0. */
   long expiredOffset();
 

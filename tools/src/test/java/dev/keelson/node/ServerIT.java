@@ -112,6 +112,8 @@ class ServerIT {
       LocalNode node = cluster.node(1);
       Process server = startWithFewFiles(node);
       try {
+        assertThat(server.inputReader().lines().anyMatch(line -> line.contains("init"))).isTrue();
+        Ran.keelson("init", "--server", node.http().toString()).output();
         assertThat(server.inputReader().lines().anyMatch(line -> line.contains("ready"))).isTrue();
         var client = new ApiClient(node.httpUri("/"));
         client.nodeStatus();

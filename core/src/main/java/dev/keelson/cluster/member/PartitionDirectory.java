@@ -59,8 +59,8 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
-  public boolean hasSafeguards() {
-    return cluster.metadata().isOn(Feature.SAFEGUARDS);
+  public boolean isOn(Feature feature) {
+    return cluster.metadata().isOn(feature);
   }
 
   @Override

@@ -39,7 +39,8 @@ public final class GroupStateLog {
   private final BooleanSupplier storesOwners;
   private final Deque<byte[]> unsent = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private ServiceClock clock;
+  private final ServiceClock clock;
+  private long clockOffsetMillis;
   private long madeChanges;
   private long changedBytes;
   private long savedChanges;
@@ -48,13 +49,13 @@ public final class GroupStateLog {
   private boolean writing;
 
   public GroupStateLog(
-      Loop loop, LeaderHandle leadership, long limitBytes, BooleanSupplier storesOwners) {
+      Loop loop, ServiceClock clock, LeaderHandle leadership, long limitBytes, BooleanSupplier storesOwners) {
     this.storesOwners = storesOwners;
     this.table = new GroupRecordTable(limitBytes);
     this.maxBacklogBytes = limitBytes / 8;
     this.loop = loop;
     this.leadership = leadership;
-    this.clock = new ServiceClock(loop, 0);
+    this.clock = clock;
   }
 
   /** Fills the table from the partition. Calls back unless the leadership ends first. */
@@ -67,7 +68,7 @@ public final class GroupStateLog {
    * latest time that it finds in the partition.
    */
   public long nowMillis() {
-    return clock.millis();
+    return clock.millis() + clockOffsetMillis;
   }
 
   /** For reading. Changes go through {@link #put}. */
@@ -122,7 +123,7 @@ public final class GroupStateLog {
       return;
     }
     if (offset >= leadership.endOffset()) {
-      clock = new ServiceClock(loop, table.latestMillis());
+      clockOffsetMillis = table.latestMillis() - clock.millis();
       done.run();
       return;
     }

@@ -91,7 +91,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private final Raft raft;
   private PartitionState state = new PartitionState();
   private volatile @Nullable Assignment assignment;
+  private Membership lastMembership;
   private int lastEntryBytes;
+  private volatile long lowestHeldOffset;
   private boolean deleted;
   private boolean takesPart;
 
@@ -125,9 +127,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     }
     state.resumeAt(log.serviceMillis(), true);
     raft = new Raft(member(), links.bootTerm(), membership, log, this, this);
+    lastMembership = membership;
     log.replay(
         entry -> {
           raft.recovered(entry);
+          noteMembers();
           state.appended(entry);
         });
     state.commit(log.commitIndex());
@@ -197,6 +201,18 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** The log starts later than the state only if the replica has expired segments by itself. */
   public long startOffset() {
     return Math.max(state.startOffset(), log.startOffset());
+  }
+
+  /**
+   * The lowest offset that a replica within reach was last found to hold, or 0 if they have not
+   * been asked. That matters only if this log has a hole. Any loop may ask.
+   */
+  public long lowestHeldOffset() {
+    return lowestHeldOffset;
+  }
+
+  public void setLowestHeldOffset(long offset) {
+    lowestHeldOffset = offset;
   }
 
   public void assign(Assignment next) {
@@ -431,7 +447,25 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void changed() {
+    noteMembers();
+    if (raft.isLeader() && log.allowed().exceeds(state.cleanup())) {
+      log.allow(state.cleanup()); // A follower may still need what an earlier leader let go.
+    }
     listener.onChanged();
+  }
+
+  /**
+   * A member that has left reports no more to the {@link Cleanup}, and may serve a deleted value
+   * until its lease ends. Either the checkpoint has the new age of the tombstones, or a restart
+   * replays the change and comes here again.
+   */
+  private void noteMembers() {
+    Membership present = raft.membership();
+    if (!present.equals(lastMembership)
+        && !present.members().containsAll(lastMembership.members())) {
+      log.restartTombstoneClock(Nanos.toMillis(Cleanup.READ_LEASE_NANOS));
+    }
+    lastMembership = present;
   }
 
   @Override

@@ -71,7 +71,7 @@ final class Replicator {
     }
 
     private List<Entry> cached(int maxBytes) {
-      return replica.cached(follower.nextIndex(), replica.log().lastIndex(), maxBytes);
+      return replica.cached(follower.nextIndex(), replica.raft().sendableIndex(), maxBytes);
     }
 
     private void send(List<Entry> entries) {
@@ -99,7 +99,7 @@ final class Replicator {
 
     private boolean hasEntriesToSend() {
       return follower.awaitsSnapshot()
-          || (follower.isStreaming() && follower.nextIndex() <= replica.log().lastIndex());
+          || (follower.isStreaming() && follower.nextIndex() <= replica.raft().sendableIndex());
     }
 
     /** Whether the partition has committed without this follower. */

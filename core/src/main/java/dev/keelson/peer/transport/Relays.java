@@ -58,7 +58,8 @@ final class Relays {
           Service.FIND_BY_TIME,
           Service.CONTROLLER,
           Service.GROUPS,
-          Service.PROBE);
+          Service.PROBE,
+ Service.CLEANUP_BARRIER);
 
   private static final List<Service> SERVICES = List.of(Service.values());
 

@@ -28,7 +28,10 @@ public enum Service {
   CLEANUP(0),
   PRODUCER_ROOM,
   FORGOTTEN_PRODUCERS(0),
-  COMPARE_LOGS(0);
+  COMPARE_LOGS(0),
+  LOG_RANGE(0),
+  CLEANUP_BARRIER,
+  ADDRESSES;
 
   private final int partitionIdAt;
 
