@@ -75,4 +75,7 @@ public interface Cluster {
 
   /** For partitions that have lost their majority, the controller's included. */
   Recoveries recoveries();
+
+  /** The nodes that this one keeps apart from, because they were recovered apart from it. */
+  List<Integer> rivals();
 }

@@ -1,5 +1,6 @@
 package dev.keelson.cluster;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,9 +9,17 @@ import org.jspecify.annotations.Nullable;
  * recovery, with or without a controller. Each call is answered once, later.
  */
 public interface Recoveries {
-  /** All partitions, those of one topic, or one partition of a topic. */
-  record Scope(@Nullable String topic, @Nullable Integer partition) {
+  /**
+   * All partitions, those of one topic, or one partition of a topic.
+   *
+   * @param overrules whether the rival histories that this node has met are to be given up
+   */
+  record Scope(@Nullable String topic, @Nullable Integer partition, boolean overrules) {
     public static final Scope ALL = new Scope(null, null);
+
+    public Scope(@Nullable String topic, @Nullable Integer partition) {
+      this(topic, partition, false);
+    }
 
     public boolean includes(String name, int number) {
       return (topic == null || topic.equals(name)) && (partition == null || partition == number);
@@ -26,6 +35,9 @@ public interface Recoveries {
   /** The plan that was confirmed is not the one that would be made now. Nothing was changed. */
   record Outdated() implements Outcome {}
 
+  /** The operator has not named all of these absent nodes as lost. Nothing was changed. */
+  record Unconfirmed(List<Integer> absent) implements Outcome {}
+
   /** Nothing was changed, and it is worth trying again. {@code why} is a sentence. */
   record NotNow(String why) implements Outcome {}
 
@@ -35,6 +47,10 @@ public interface Recoveries {
   /** Asks every node for its logs, and changes nothing. */
   void plan(Scope scope, Consumer<Outcome> done);
 
-  /** Makes the plan again, and carries it out if it still has this id. */
-  void carryOut(Actor actor, Scope scope, String planId, Consumer<Outcome> done);
+  /**
+   * Makes the plan again, and carries it out if it still has this id, and each of its absent nodes
+   * is among those that the operator has named as {@code lost}.
+   */
+  void carryOut(
+      Actor actor, Scope scope, String planId, List<Integer> lost, Consumer<Outcome> done);
 }

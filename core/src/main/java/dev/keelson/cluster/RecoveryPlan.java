@@ -1,6 +1,7 @@
 package dev.keelson.cluster;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,17 +9,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id a hash of the partitions, their survivors and what they may lose
  * @param unreachable the nodes that did not answer
+ * @param absent those of them that the operator must name as lost: the nodes with a replica that is
+ *     given up, or all if the controller is recovered
+ * @param rivals the nodes that are known to have a rival history
  * @param partitions those to recover, with the controller partition first if it is among them
  * @param skipped the partitions that have no leader, and would not be recovered
  */
 public record RecoveryPlan(
-    String id, List<Integer> unreachable, List<Partition> partitions, List<Skipped> skipped) {
+    String id,
+    List<Integer> unreachable,
+    List<Integer> absent,
+    List<Integer> rivals,
+    List<Partition> partitions,
+    List<Skipped> skipped) {
+
+  /** A node of an earlier release answers with no {@code absent} and no {@code rivals}. */
+  public RecoveryPlan {
+    absent = Objects.requireNonNullElse(absent, List.of());
+    rivals = Objects.requireNonNullElse(rivals, List.of());
+  }
 
   /** What becomes of messages that were acknowledged and are not in the survivor's log. */
   public enum Loss {
     /**
-     * Every majority includes a replica that answered with its log. So nothing is lost, unless
-     * those replicas' data folders are old copies or were damaged, which cannot be ruled out.
+     * Every majority includes a voter that answered with its own undamaged log, or a copy of it. So
+     * nothing is lost, unless those data folders are old copies, which cannot be ruled out.
      */
     NONE_KNOWN,
 
@@ -49,11 +64,11 @@ public record RecoveryPlan(
    * @param savedOffset every saved message below this offset is kept. From here to {@code
    *     endOffset} the survivor has messages that it does not know to be saved, and the missing
    *     replicas may have saved others in their place.
-   * @param endOffset the offset that the next message will get
+   * @param endOffset the end of the survivor's log. New messages get much higher offsets.
    * @param unreachable the nodes whose replicas are given up because they did not answer
    * @param empty the nodes that answered, but no longer have the logs with which they voted
    * @param replicas the nodes that are assigned to it afterwards
-   * @param minCopies the partition takes messages again once this many replicas vote
+   * @param minCopies the partition takes messages again once this many replicas vote: a majority
    */
   public record Partition(
       @Nullable String stream,

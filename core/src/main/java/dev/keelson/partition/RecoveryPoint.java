@@ -1,6 +1,7 @@
 package dev.keelson.partition;
 
 import dev.keelson.store.StoredLog;
+import java.util.List;
 
 /**
  * The point from which a partition continued, when an operator last recovered it without its
@@ -19,6 +20,9 @@ import dev.keelson.store.StoredLog;
  * @param term elections are held above this term
  * @param epoch the lowest leader epoch from now on
  * @param minVoters how many voters the partition needs before it takes messages
+ * @param resumeOffset new messages get offsets from here on, beyond any that was given up
+ * @param generations those of the slots that the recovery replaced. A log of any other is of
+ *     another history, though it may be newer. Empty if an earlier release has dropped the list.
  */
 public record RecoveryPoint(
     long version,
@@ -28,16 +32,27 @@ public record RecoveryPoint(
     long lastTerm,
     long term,
     int epoch,
-    int minVoters) {
+    int minVoters,
+    long resumeOffset,
+    List<Long> generations) {
 
   /** Of a partition that has never been recovered. */
-  public static final RecoveryPoint NONE = new RecoveryPoint(0, 0, 0, 0, 0, 0, 0, 0);
+  public static final RecoveryPoint NONE = new RecoveryPoint(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
 
   public static final long NOTHING = -1;
 
-  public RecoveryPoint at(long newVersion, long newPreviousVersion) {
+  public RecoveryPoint at(long newVersion, long newPreviousVersion, List<Long> replaced) {
     return new RecoveryPoint(
-        newVersion, newPreviousVersion, commitIndex, lastIndex, lastTerm, term, epoch, minVoters);
+        newVersion,
+        newPreviousVersion,
+        commitIndex,
+        lastIndex,
+        lastTerm,
+        term,
+        epoch,
+        minVoters,
+        resumeOffset,
+        replaced);
   }
 
   /**
@@ -47,7 +62,9 @@ public record RecoveryPoint(
    * @param stateIndex the last entry that the replica has applied
    */
   public long keptIndex(StoredLog log, long stateIndex, boolean isSurvivor) {
-    if (log.generation() < previousVersion || log.lacksRetainedData()) {
+    if (log.generation() < previousVersion
+        || !(generations.isEmpty() || generations.contains(log.generation()))
+        || log.lacksRetainedData()) {
       return NOTHING;
     } else if (isSurvivor && stateIndex <= log.lastIndex()) {
       return log.lastIndex();

@@ -1,6 +1,9 @@
 package dev.keelson.store;
 
+import dev.keelson.raft.Entry;
 import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,12 @@ public interface Store {
    * copy, or it cannot be begun yet.
    */
   @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format);
+
+  /**
+   * Reads consecutive entries from {@code index} on, out of what a recovery has set aside of a log.
+   * There may be none. They may be of any history, so the caller must compare their terms.
+   */
+  void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done);
 
   /** The newest value put under {@code key}, durable or not. */
   byte @Nullable [] note(String key);

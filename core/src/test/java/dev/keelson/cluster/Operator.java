@@ -1,6 +1,7 @@
 package dev.keelson.cluster;
 
 import static dev.keelson.loop.Nanos.seconds;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Recoveries.Outcome;
@@ -15,11 +16,16 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.sim.clients.SimConsumer;
+import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.segment.SetAsideFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** Someone who recovers a simulated cluster, and sees whether that has worked. */
 public record Operator(Simulation cluster) {
@@ -43,11 +49,15 @@ public record Operator(Simulation cluster) {
     return plan(via, Scope.ALL);
   }
 
-  /** No time passes. The list gets the outcome. */
+  /** Names the plan's absent nodes as lost. No time passes. The list gets the outcome. */
   public List<Outcome> begin(SimNode via, Scope scope, RecoveryPlan plan) {
+    return begin(via, scope, plan, plan.absent());
+  }
+
+  public List<Outcome> begin(SimNode via, Scope scope, RecoveryPlan plan, List<Integer> lost) {
     var outcomes = new ArrayList<Outcome>();
     via.<Outcome>request(
-        (core, reply) -> core.cluster().recoveries().carryOut(ACTOR, scope, plan.id(), reply),
+        (core, reply) -> core.cluster().recoveries().carryOut(ACTOR, scope, plan.id(), lost, reply),
         new Recoveries.Interrupted(),
         outcomes::add);
     return outcomes;
@@ -74,6 +84,22 @@ public record Operator(Simulation cluster) {
     Publish publish = cluster.publish(cluster.leaderOf(stream), stream, text);
     cluster.await("an answer to " + text, publish::isAnswered);
     assertThat(publish.isSaved()).as("%s got %s", text, publish.outcome()).isTrue();
+  }
+
+  /** All of a stream whose batches have one message each. */
+  public NavigableMap<Long, String> readByOffset(String stream) {
+    var texts = new TreeMap<Long, String>();
+    var reader =
+        new SimConsumer(
+                cluster,
+                cluster.partitionOf(stream),
+                batch ->
+                    SimBatches.texts(batch)
+                        .forEach(text -> texts.put(SimBatches.offsetOf(batch), text)))
+            .start();
+    cluster.await("a reader to reach the end of " + stream, reader::isAtEnd);
+    reader.stop();
+    return texts;
   }
 
   /** Runs until all nodes, which must be running, agree on the metadata, and every slot votes. */
@@ -111,7 +137,7 @@ public record Operator(Simulation cluster) {
         .forEach(
             (name, contents) -> {
               SetAsideFile file = SetAsideFile.named(name);
-              if (file != null) {
+              if (file != null && file.log() != Cluster.CONTROLLER_PARTITION) {
                 file.read(contents, entries::add);
               }
             });
@@ -120,6 +146,19 @@ public record Operator(Simulation cluster) {
         .sorted(Comparator.comparingLong(SimBatches::offsetOf))
         .flatMap(batch -> SimBatches.texts(batch).stream())
         .toList();
+  }
+
+  /** Flips a bit of the text, which must be in a file of that kind. */
+  public static void damage(SimDisk disk, SimDisk.Kind kind, String text) {
+    for (String file : disk.files(kind)) {
+      ByteBuffer contents = Objects.requireNonNull(disk.contents().get(file));
+      int at = ISO_8859_1.decode(contents.duplicate()).toString().indexOf(text);
+      if (at >= 0) {
+        disk.flipBit(file, at);
+        return;
+      }
+    }
+    throw new AssertionError("no file has " + text);
   }
 
   public static RecoveryPlan.Partition partOf(RecoveryPlan plan, String stream) {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -271,13 +272,10 @@ public final class RecoveryRun {
   private void check() {
     for (String stream : STREAMS) {
       operator.save(stream, "the end");
-      List<String> read = cluster.readAll(stream);
+      Map<Long, String> read = operator.readByOffset(stream);
       for (Sent sent : mustSurvive) {
         if (sent.stream.equals(stream) && sent.publish.outcome() instanceof Saved(long offset, _)) {
-          assertThat(read).as(stream).hasSizeGreaterThan((int) offset);
-          assertThat(read.get((int) offset))
-              .as("offset %d of %s", offset, stream)
-              .isEqualTo(sent.text);
+          assertThat(read.get(offset)).as("offset %d of %s", offset, stream).isEqualTo(sent.text);
         }
       }
     }

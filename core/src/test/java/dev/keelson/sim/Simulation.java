@@ -8,6 +8,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -205,8 +206,17 @@ public final class Simulation {
         name, _ -> Objects.requireNonNull(metadata().topic(name), "no such topic").partitionId(0));
   }
 
-  /** The newest metadata that any node has been seen to have. */
+  /**
+   * The newest metadata that any node has been seen to have. A recovery that every node has
+   * forgotten does not count, however far its version jumped.
+   */
   public Metadata metadata() {
+    long history = History.idOf(newestMetadata);
+    if (history > 0
+        && nodes.stream()
+            .allMatch(node -> node.isRunning() && History.idOf(node.metadata()) != history)) {
+      newestMetadata = nodes.getFirst().metadata();
+    }
     for (SimNode node : nodes) {
       if (node.isRunning() && node.metadata().version() >= newestMetadata.version()) {
         newestMetadata = node.metadata();

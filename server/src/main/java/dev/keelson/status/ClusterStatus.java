@@ -172,6 +172,7 @@ public record ClusterStatus(
             reports.stream()
                 .map(NodeReport::divergence)
                 .filter(not(String::isEmpty))
+                .distinct()
                 .sorted()
                 .toList(),
             sum(heard, status -> status.waiting().needRecovery()) > 0,

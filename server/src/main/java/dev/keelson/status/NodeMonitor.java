@@ -208,7 +208,11 @@ public final class NodeMonitor {
 
   private String describeDivergence() {
     List<ReplicaManager.Divergence> all = description.divergences();
-    if (all.isEmpty()) {
+    if (!cluster.rivals().isEmpty()) {
+      return ("a rival recovery has left %s with another history: run 'keelson recover --overrule'"
+              + " at a node of the side that is to go on")
+          .formatted(Words.nodes(cluster.rivals()));
+    } else if (all.isEmpty()) {
       return "";
     }
     String others = all.size() == 1 ? "" : " (and of %,d more)".formatted(all.size() - 1);

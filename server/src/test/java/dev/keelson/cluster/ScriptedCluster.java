@@ -170,6 +170,11 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
+  public List<Integer> rivals() {
+    return List.of();
+  }
+
+  @Override
   public Recoveries recoveries() {
     throw new UnsupportedOperationException("a scripted cluster has no logs");
   }

@@ -63,6 +63,20 @@ final class RecoverCommand implements Callable<Integer> {
   @Nullable String confirmed;
 
   @Option(
+      names = "--lost",
+      split = ",",
+      paramLabel = "NODE",
+      description =
+          "Your word that these nodes are stopped and may be given up. A plan needs it for each node that it does without.")
+  List<Integer> lost = new ArrayList<>();
+
+  @Option(
+      names = "--overrule",
+      description =
+          "After rival recoveries, go on with the history of the node that is asked. The other side sets its messages aside.")
+  boolean overrule;
+
+  @Option(
       names = "--restored",
       paramLabel = "DIR",
       description =
@@ -90,22 +104,36 @@ final class RecoverCommand implements Callable<Integer> {
     String path =
         "/v1/recovery?"
             + (stream == null ? "" : "stream=" + ApiClient.escape(stream) + "&")
-            + (partition == null ? "" : "partition=" + partition + "&");
+            + (partition == null ? "" : "partition=" + partition + "&")
+            + (overrule ? "overrule=true&" : "");
     String planId = confirmed;
     if (planId == null) {
       JsonNode answer = api.persist(() -> client.get(path));
       RecoveryPlan plan = ApiClient.as(RecoveryPlan.class, answer);
       api.print(answer, describe(plan));
       if (plan.partitions().isEmpty()) {
-        return plan.skipped().isEmpty() ? 0 : NOT_RECOVERED;
-      } else if (!isTypedBack(plan.id())) {
+        return plan.skipped().isEmpty() && plan.rivals().isEmpty() ? 0 : NOT_RECOVERED;
+      }
+      String word = lost.containsAll(plan.absent()) ? "" : "--lost " + listOf(plan.absent()) + " ";
+      if (!word.isEmpty() || !isTypedBack(plan.id())) {
         api.err()
-            .println("Nothing was changed. To carry out this plan, add --confirm " + plan.id());
+            .println(
+                "Nothing was changed. To carry out this plan, add "
+                    + word
+                    + "--confirm "
+                    + plan.id());
         return NOT_RECOVERED;
       }
       planId = plan.id();
     }
-    JsonNode answer = client.send("POST", path + "plan=" + ApiClient.escape(planId), null);
+    JsonNode answer =
+        client.send(
+            "POST",
+            path
+                + "plan="
+                + ApiClient.escape(planId)
+                + (lost.isEmpty() ? "" : "&lost=" + listOf(lost)),
+            null);
     api.print(
         answer,
         "Recovered %s. Run 'keelson recover' again, to see that nothing is left to do."
@@ -152,18 +180,27 @@ final class RecoverCommand implements Callable<Integer> {
           .sorted()
           .forEach(loss -> paragraphs.add(nameOf(loss) + ": " + explain(loss)));
     }
-    if (partitions.stream().anyMatch(each -> 2 * each.minCopies() <= each.replicas().size())) {
+    if (partitions.stream().anyMatch(each -> each.stream() != null && lacksNodes(each, plan))) {
       paragraphs.add(
           """
-          Too few nodes are left for a majority of some partitions' replicas. Until nodes return or
-          are added, those partitions acknowledge messages with only the copies under MIN COPIES.""");
+          Too few nodes are left for a majority of some partitions' replicas. Those partitions can be
+          read, but take no messages until nodes return or are replaced, or you give them fewer replicas.""");
     }
-    if (partitions.stream().anyMatch(each -> !each.unreachable().isEmpty())) {
+    if (!plan.absent().isEmpty()) {
       paragraphs.add(
           """
-          First make sure that the unreachable nodes are stopped. If they are running and only cut
+          The plan does without the unreachable nodes, and needs your word for each: --lost %s
+          Start them instead if you can. If not, make sure that they are stopped. If they are only cut
           off, they can go on acknowledging messages, and those will be lost. When such a node
-          returns, the messages that it has and the survivor lacks are set aside in its data folder.""");
+          returns, the messages that it has and the survivor lacks are set aside in its data folder."""
+              .formatted(listOf(plan.absent())));
+    }
+    if (!plan.rivals().isEmpty()) {
+      paragraphs.add(
+          """
+          A rival recovery has left other nodes (%s) with another history. With --overrule the history
+          of the node that you ask goes on, and the other side sets aside the messages that only it has."""
+              .formatted(listOf(plan.rivals())));
     }
     for (Obstacle why : Obstacle.values()) {
       List<String> names =
@@ -181,6 +218,11 @@ final class RecoverCommand implements Callable<Integer> {
       }
     }
     return paragraphs.isEmpty() ? "Nothing needs a recovery." : String.join("\n\n", paragraphs);
+  }
+
+  private static boolean lacksNodes(Partition partition, RecoveryPlan plan) {
+    return partition.replicas().stream().filter(node -> !plan.unreachable().contains(node)).count()
+        < partition.minCopies();
   }
 
   private static String tableOf(List<Partition> partitions) {
@@ -236,18 +278,18 @@ final class RecoverCommand implements Callable<Integer> {
       case NONE_KNOWN ->
           """
           every saved message that these folders hold is kept. If the folders were moved
-          while their nodes were stopped, that is all of them. If they are older copies, or were
-          damaged, whatever they lack is lost.""";
+          while their nodes were stopped, that is all of them. If they are older copies,
+          whatever they lack is lost.""";
       case UNKNOWN ->
           """
           the missing replicas may have saved messages at the offset under SAFE BELOW and
           later, or for the controller, changes to streams and users. Nobody can tell how many.
-          Those that the survivor lacks will be lost, and their offsets used again.""";
+          Those that the survivor lacks will be lost. New messages get much higher offsets.""";
       case CERTAIN ->
           """
           messages beyond the end offset were saved, and no replica that answered can
-          supply them. Any from the offset under SAFE BELOW on may be lost, and their offsets used
-          again.""";
+          supply them. Any from the offset under SAFE BELOW on may be lost. New messages get much
+          higher offsets.""";
     };
   }
 

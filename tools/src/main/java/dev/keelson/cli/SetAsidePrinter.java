@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.record.RecordBatches;
@@ -45,6 +46,11 @@ final class SetAsidePrinter {
             .thenComparingLong(SetAsideFile::fromOffset)
             .thenComparingLong(SetAsideFile::serial);
     for (Path path : paths.stream().sorted(Comparator.comparing(this::fileAt, order)).toList()) {
+      if (fileAt(path).log() == Cluster.CONTROLLER_PARTITION) {
+        api.err()
+            .println("keelson: " + path + " is the controller's old log, and has no messages.");
+        continue;
+      }
       try (var channel = FileChannel.open(path)) {
         ByteBuffer contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
         int damagedBytes =

@@ -57,7 +57,8 @@ class RecoverIT {
     lost.forEach(LocalNode::kill);
     lost.forEach(LocalNode::wipe);
     lost.forEach(LocalNode::start);
-    assertThat(recover()).containsPattern("scans/0 +node " + survivor + " +3 +3 +unknown");
+    assertThat(recover())
+        .containsPattern("scans/0 +node " + survivor + " +(\\d+000001) +\\1 +unknown");
     piped("publish scans", "parcel 4\n").output();
 
     LocalNode restored = cluster.node(survivor);
@@ -91,7 +92,11 @@ class RecoverIT {
     ahead.kill();
     cluster.node(3).kill();
     survivor.start();
-    while (keelson("recover --confirm " + planId()).exitCode() != 0) {
+    while (!keelson("recover --confirm " + planId()).err().contains("add --lost 2,3")) {
+      Thread.onSpinWait();
+    }
+    assertThat(keelson("recover").err()).contains("add --lost 2,3 --confirm");
+    while (keelson("recover --lost 2,3 --confirm " + planId()).exitCode() != 0) {
       Thread.onSpinWait();
     }
     ahead.start();

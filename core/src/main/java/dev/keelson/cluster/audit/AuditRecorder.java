@@ -1,11 +1,13 @@
 package dev.keelson.cluster.audit;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Verdict;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,6 +43,25 @@ public final class AuditRecorder {
       }
     }
     add(new AuditRecord(0, nowMillis, actor, command.getClass().getSimpleName(), items));
+  }
+
+  /** Whether the metadata's value with this key is an audit record. */
+  public static boolean isRecord(String key) {
+    return key.startsWith(RecentRecords.PREFIX);
+  }
+
+  /**
+   * Puts back a record that a recovery of the controller had lost. It keeps its id and its place,
+   * unless later records may have gone to the audit topic already.
+   */
+  public void restore(ByteBuffer encoded) {
+    AuditRecord record = AuditRecord.decode(encoded.duplicate());
+    if (delta.topic(AuditLog.TOPIC) == null) {
+      lastId = Math.max(lastId, record.id());
+      delta.add(new Change.ValuePut(RecentRecords.keyOf(record.id()), encoded));
+    } else {
+      add(record);
+    }
   }
 
   /** Gives the record its id, and splits it if it is long. One with no items is left out. */

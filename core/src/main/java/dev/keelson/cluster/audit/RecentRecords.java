@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 
 /** Where the newest records are kept: among the metadata's values, in the order of their ids. */
 final class RecentRecords {
-  private static final String PREFIX = "audit/";
+  static final String PREFIX = "audit/";
 
   private RecentRecords() {}
 

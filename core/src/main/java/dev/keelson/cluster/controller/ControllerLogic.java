@@ -10,6 +10,7 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
@@ -81,6 +82,14 @@ final class ControllerLogic {
       case ControllerRequest.Register(var nodes) -> {
         List<Verdict> verdicts = nodes.stream().map(this::register).toList();
         return new ControllerReply.Decided(delta.versionSoFar(), verdicts);
+      }
+      case ControllerRequest.Merge(var snapshot) -> {
+        Metadata theirs = snapshot.toMetadata();
+        if (!delta.changes().isEmpty()) {
+          return new ControllerReply.NotNow();
+        } else if (History.isUnmerged(theirs, delta.committed())) {
+          new HistoryMerge(delta, audit, theirs).run();
+        }
       }
       case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);

@@ -5,6 +5,7 @@ import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.ChangeFormat;
+import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.RecoveryOrder;
@@ -40,6 +41,16 @@ public sealed interface ControllerRequest {
   /** See {@link Change.Prepared}. {@code raiseVersion} says which raise is meant. */
   record Prepared(int node, int incarnation, long raiseVersion) implements ControllerRequest {}
 
+  /** The metadata of a node that has changes which a recovery of the controller has undone. */
+  record Merge(MetadataUpdate.Snapshot metadata) implements ControllerRequest {
+    public static Merge of(ByteBuffer snapshot) {
+      if (MetadataUpdate.decode(snapshot) instanceof MetadataUpdate.Snapshot whole) {
+        return new Merge(whole);
+      }
+      throw new IllegalArgumentException("only a snapshot can be merged");
+    }
+  }
+
   /** A partition whose voters are now the slots that it was given at {@code version}. */
   record SettledMove(long partitionId, long version) {}
 
@@ -49,7 +60,8 @@ public sealed interface ControllerRequest {
     REGISTER,
     SETTLED,
     CHECKPOINTED,
-    PREPARED
+    PREPARED,
+    MERGE
   }
 
   /** The ordinal is sent. */
@@ -85,6 +97,7 @@ public sealed interface ControllerRequest {
               .list(moves, move -> out.number(move.partitionId).number(move.version).end());
       case Prepared(int node, int incarnation, long raiseVersion) ->
           out.constant(Kind.PREPARED).number(node).number(incarnation).number(raiseVersion);
+      case Merge(var metadata) -> out.constant(Kind.MERGE).bytes(metadata.encode());
       case Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
     }
@@ -101,6 +114,7 @@ public sealed interface ControllerRequest {
           case SETTLED ->
               new Settled(in.list(() -> in.end(new SettledMove(in.number(), in.number()))));
           case PREPARED -> new Prepared(in.integer(), in.integer(), in.number());
+          case MERGE -> Merge.of(in.bytes());
           case CHECKPOINTED -> new Checkpointed(in.integer(), in.number());
         };
     return in.end(request);

@@ -1,6 +1,7 @@
 package dev.keelson.cluster.gossip;
 
 import dev.keelson.cluster.gossip.GossipPeers.Kind;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.node.Peers;
@@ -16,6 +17,12 @@ import java.util.function.IntConsumer;
  * while it is up, so there are no periodic rounds, and a quiet cluster sends no gossip at all.
  */
 public final class Gossip implements Peers.Listener {
+  /** Decides whether this node goes over to a neighbour's history. */
+  public interface HistoryGate {
+    /** Exactly one of {@code adopt} and {@code decline} runs, at once or later. */
+    void consider(int from, Metadata theirs, Runnable adopt, Runnable decline);
+  }
+
   private static final Kind[] KINDS = Kind.values();
 
   private final GossipPeers gossipPeers;
@@ -26,7 +33,7 @@ public final class Gossip implements Peers.Listener {
   public Gossip(Loop loop, Peers peers, MetadataCache cache) {
     gossipPeers = new GossipPeers(peers);
     metadata = new MetadataGossip(loop, peers, gossipPeers, cache);
-    leaders = new LeaderGossip(loop, gossipPeers, cache);
+    leaders = new LeaderGossip(loop, peers, gossipPeers, cache);
     health = new NodeHealth(loop, peers, gossipPeers, cache);
     peers.addListener(this);
     peers.rpc().receive(Service.GOSSIP, this::decode, (from, action) -> action.accept(from));
@@ -36,6 +43,10 @@ public final class Gossip implements Peers.Listener {
             Service.GOSSIP,
             MetadataGossip::decodeFetch,
             (_, version, reply) -> reply.accept(metadata.answerFetch(version)));
+  }
+
+  public void setHistoryGate(HistoryGate gate) {
+    metadata.setHistoryGate(gate);
   }
 
   public GossipPeers gossipPeers() {

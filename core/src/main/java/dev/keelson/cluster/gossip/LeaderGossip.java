@@ -2,11 +2,13 @@ package dev.keelson.cluster.gossip;
 
 import dev.keelson.cluster.gossip.GossipPeers.Kind;
 import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.peer.node.Peers;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Who leads each partition. A leader announces itself, and a node that hears of a higher epoch
  * passes it on. Nothing is stored and the controller has no part in it.
+ *
+ * <p>The table is of one {@link History}. An epoch of another history could be higher than any in
+ * this one, and would hide the true leader for good.
  */
 public final class LeaderGossip {
   private static final long FLOOD_GAP_NANOS = Nanos.millis(4);
@@ -37,6 +42,12 @@ public final class LeaderGossip {
 
   record Announcement(long partitionId, int node, int epoch) {}
 
+  /** The first wire version in which a message says of which history its leaders are. */
+  private static final int HISTORY_WIRE_VERSION = 3;
+
+  record Announcements(List<Announcement> all, long historyId) {}
+
+  private final Peers peers;
   private final GossipPeers gossipPeers;
   private final MetadataCache cache;
   private final CoalescedTask flood;
@@ -52,8 +63,10 @@ public final class LeaderGossip {
   private long digest;
 
   private boolean informed;
+  private long historyId;
 
-  LeaderGossip(Loop loop, GossipPeers gossipPeers, MetadataCache cache) {
+  LeaderGossip(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
+    this.peers = peers;
     this.gossipPeers = gossipPeers;
     this.cache = cache;
     flood = new CoalescedTask(loop, FLOOD_GAP_NANOS, this::flood);
@@ -61,7 +74,21 @@ public final class LeaderGossip {
         node ->
             gossipPeers.send(
                 node, GossipPeers.message(Kind.LEADERS_DIGEST).bits(digest).end().written()));
-    cache.onChange(changed -> changed.partitionIds().forEach(this::forgetIfDeleted));
+    cache.onChange(
+        changed -> {
+          if (History.idOf(cache.metadata()) != historyId) {
+            startAfresh();
+          }
+          changed.partitionIds().forEach(this::forgetIfDeleted);
+        });
+  }
+
+  private void startAfresh() {
+    historyId = History.idOf(cache.metadata());
+    leaders.clear();
+    digest = 0;
+    gossipPeers.broadcastExcept(
+        SEVERAL_SOURCES, GossipPeers.message(Kind.LEADERS_WANTED).end().written());
   }
 
   /** Whether this node has received some neighbour's whole table, or found it equal to its own. */
@@ -113,21 +140,23 @@ public final class LeaderGossip {
     gossipPeers.send(to, encode(Kind.ALL_LEADERS, partitionIds));
   }
 
-  void receivedAll(int from, List<Announcement> all) {
+  void receivedAll(int from, Announcements all) {
     received(from, all);
     informed = true;
   }
 
-  void received(int from, List<Announcement> heard) {
-    heard.forEach(each -> learn(from, each.partitionId, each.node, each.epoch));
+  void received(int from, Announcements heard) {
+    if (heard.historyId == historyId || peers.wireVersionWith(from) < HISTORY_WIRE_VERSION) {
+      heard.all.forEach(each -> learn(from, each.partitionId, each.node, each.epoch));
+    }
   }
 
-  static List<Announcement> decode(Decoder in) {
+  static Announcements decode(Decoder in) {
     var heard = new ArrayList<Announcement>();
     while (in.flag()) {
       heard.add(in.end(new Announcement(in.number(), in.integer(), in.integer())));
     }
-    return heard;
+    return new Announcements(heard, in.tagged(1, in::number, 0L));
   }
 
   private void flood() {
@@ -144,7 +173,7 @@ public final class LeaderGossip {
         out.flag(true).number(partitionId).number(leader.node()).number(leader.epoch()).end();
       }
     }
-    return out.flag(false).end().written();
+    return out.flag(false).ignorable(1, historyId, 0L, out::number).end().written();
   }
 
   private void forgetIfDeleted(long partitionId) {

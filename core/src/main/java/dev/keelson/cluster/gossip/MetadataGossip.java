@@ -1,6 +1,8 @@
 package dev.keelson.cluster.gossip;
 
 import dev.keelson.cluster.gossip.GossipPeers.Kind;
+import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.loop.CoalescedTask;
@@ -43,6 +45,7 @@ final class MetadataGossip {
   private final Map<Integer, Long> lowestVersions = new TreeMap<>();
 
   private boolean fetching;
+  private Gossip.HistoryGate gate = (_, _, adopt, _) -> adopt.run();
 
   MetadataGossip(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
     this.loop = loop;
@@ -52,6 +55,10 @@ final class MetadataGossip {
     fetchIfBehind = new CoalescedTask(loop, 0, this::fetch);
     gossipPeers.onJoin(node -> gossipPeers.send(node, announcement()));
     cache.onChange(changed -> push(changed.delta()));
+  }
+
+  void setHistoryGate(Gossip.HistoryGate value) {
+    gate = value;
   }
 
   boolean isBehind() {
@@ -151,21 +158,43 @@ final class MetadataGossip {
     }
     fetching = true;
     long before = cache.version();
+    int from = ahead.get(loop.random().nextInt(ahead.size()));
+    Runnable finish =
+        () -> {
+          fetching = false;
+          loop.schedule(cache.version() > before ? 0 : FETCH_RETRY_NANOS, fetchIfBehind::ask);
+        };
     peers
         .rpc()
         .call(
-            ahead.get(loop.random().nextInt(ahead.size())),
+            from,
             Service.GOSSIP,
             new Encoder().number(before).end().written(),
             FETCH_TIMEOUT_NANOS,
             MetadataGossip::decode,
-            reply -> {
-              fetching = false;
-              if (reply != null) {
-                reply.forEach(fetched -> cache.accept(fetched.update(), fetched.bytes()));
-              }
-              loop.schedule(cache.version() > before ? 0 : FETCH_RETRY_NANOS, fetchIfBehind::ask);
-            });
+            reply -> take(from, reply == null ? List.of() : reply, finish));
+  }
+
+  /** Another history comes only as a snapshot, since a delta applies to just one version. */
+  private void take(int from, List<Fetched> updates, Runnable finish) {
+    if (updates.size() != 1
+        || !(updates.getFirst().update() instanceof MetadataUpdate.Snapshot snapshot)
+        || snapshot.version() <= cache.version()) {
+      updates.forEach(fetched -> cache.accept(fetched.update(), fetched.bytes()));
+      finish.run();
+      return;
+    }
+    Metadata theirs = snapshot.toMetadata();
+    Runnable adopt =
+        () -> {
+          cache.replace(theirs);
+          finish.run();
+        };
+    if (History.idOf(theirs) == History.idOf(cache.metadata())) {
+      adopt.run();
+    } else {
+      gate.consider(from, theirs, adopt, finish);
+    }
   }
 
   private record Fetched(MetadataUpdate update, ByteBuffer bytes) {}

@@ -18,6 +18,7 @@ import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.gossip.Rings;
 import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
@@ -26,12 +27,14 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.recovery.ControllerRecovery;
+import dev.keelson.cluster.recovery.HistoryKeeper;
 import dev.keelson.cluster.recovery.RecoveryCoordinator;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.peer.Founder;
@@ -84,6 +87,7 @@ public final class ClusterMember implements Cluster {
   private final LoadSurvey survey;
   private @Nullable Controller controller;
   private List<Integer> down = List.of();
+  private long historyId;
   private boolean caughtUp;
   private boolean isCutOff;
 
@@ -129,8 +133,12 @@ public final class ClusterMember implements Cluster {
     cache.onChange(
         _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
     var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.recovery());
+    var history = new HistoryKeeper(loop, peers, cache, client);
+    gossip.setHistoryGate(history);
+    cache.onChange(_ -> announceIfHistoryIsNew());
     recoveries =
-        new RecoveryCoordinator(peers, this, replicaManager.recovery(), controllerRecovery);
+        new RecoveryCoordinator(
+            peers, store, history, this, replicaManager.recovery(), controllerRecovery);
     audit = new NodeAuditLog(loop, this, partitions);
     partitions.onLeadership(this::leadershipBegan);
     peers
@@ -222,6 +230,29 @@ public final class ClusterMember implements Cluster {
   @Override
   public Recoveries recoveries() {
     return recoveries;
+  }
+
+  @Override
+  public List<Integer> rivals() {
+    return List.copyOf(peers.lineage().rivals().keySet());
+  }
+
+  /** A new history starts with no table of leaders. Those that keep their slots speak up again. */
+  private void announceIfHistoryIsNew() {
+    if (historyId != History.idOf(metadata())) {
+      historyId = History.idOf(metadata());
+      replicaManager.recovery().logs(logs -> logs.forEach(this::announceIfLeading));
+    }
+  }
+
+  private void announceIfLeading(LogSummary log) {
+    LeaderHandle leadership = partitions.leadership(log.partitionId());
+    Placement placement = metadata().placement(log.partitionId());
+    if (leadership != null
+        && placement != null
+        && placement.allSlots().contains(new ReplicaSlot(self(), log.generation()))) {
+      gossip.leaders().learn(self(), log.partitionId(), self(), leadership.epoch());
+    }
   }
 
   private void start(Founding founding) {

@@ -1,8 +1,8 @@
 package dev.keelson.cluster.member;
 
-import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Placement;
@@ -17,6 +17,7 @@ import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.store.Store;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -57,6 +58,8 @@ final class ReplicaReconciler {
   /** The version that {@link #wanted} reflects, or -1 before the first. */
   private long wantedVersion = -1;
 
+  private List<Long> wantedLineage = List.of();
+
   private long savedVersion;
 
   /** The generation of each slot that this node has at {@link #savedVersion}. */
@@ -93,6 +96,9 @@ final class ReplicaReconciler {
           }
           changed.partitionIds().forEach(this::refresh);
           wantedVersion = cache.version();
+          if (changed.delta() == null) {
+            wantedLineage = History.lineageOf(cache.metadata());
+          }
           checkpoint.save();
         });
   }
@@ -122,7 +128,17 @@ final class ReplicaReconciler {
     WantedReplica before = wanted.get(partitionId);
     return slot != null
         && slot.generation() <= wantedVersion
+        && !isOfARivalHistory(slot.generation())
         && (before == null || before.generation() != slot.generation());
+  }
+
+  /** Whether the version is of a history that this node has not been in, however low it is. */
+  private boolean isOfARivalHistory(long version) {
+    long history =
+        History.lineageOf(cache.metadata()).stream()
+            .filter(id -> id <= version)
+            .reduce(0L, Math::max);
+    return !wantedLineage.isEmpty() && !wantedLineage.contains(history);
   }
 
   private void refresh(long partitionId) {
@@ -131,6 +147,12 @@ final class ReplicaReconciler {
     WantedReplica before = wanted.get(partitionId);
     if (Objects.equals(replica, before)) {
       return;
+    }
+    if (before != null
+        && before.assignment().version() < historyId()
+        && (replica == null || replica.generation() != before.generation())) {
+      // The slot is of another history, which may have recovered the partition later than this one.
+      replicaManager.recovery().fence(partitionId, historyId());
     }
     countSlots(before, -1);
     countSlots(replica, 1);
@@ -151,15 +173,17 @@ final class ReplicaReconciler {
   }
 
   /**
-   * A recovered controller's log holds only what follows the recovered metadata. So a node starts
-   * its replica of that log only once the recovered metadata is in its checkpoint. Otherwise a
-   * restart could pair the new log with older metadata.
+   * A node acts on a new history only once that is in its checkpoint. Otherwise a restart could
+   * pair the logs of one history with the metadata of another.
    */
   private void assign(Assignment assignment) {
-    if (assignment.partitionId() != Cluster.CONTROLLER_PARTITION
-        || savedVersion >= assignment.recovery().version()) {
+    if (savedVersion >= historyId()) {
       replicaManager.assign(assignment);
     }
+  }
+
+  private long historyId() {
+    return History.idOf(cache.metadata());
   }
 
   private @Nullable WantedReplica wantedReplicaOf(long partitionId) {
@@ -194,11 +218,10 @@ final class ReplicaReconciler {
       long before = savedVersion;
       savedVersion = version;
       savedGenerations = generations;
-      deleteUnassigned();
-      WantedReplica controller = wanted.get(Cluster.CONTROLLER_PARTITION);
-      if (controller != null && before < controller.assignment().recovery().version()) {
-        assign(controller.assignment());
+      if (before < historyId()) {
+        wanted.values().forEach(replica -> assign(replica.assignment()));
       }
+      deleteUnassigned();
       reporter.reportSoon();
     };
   }
@@ -216,6 +239,9 @@ final class ReplicaReconciler {
   }
 
   private void deleteUnassigned() {
+    if (savedVersion < historyId()) {
+      return; // A log that is to be kept has yet to get its new slot.
+    }
     replicaManager.deleteUnassigned(
         savedVersion,
         savedGenerations,

@@ -106,7 +106,9 @@ public final class ChangeFormat {
   static void write(Encoder out, RecoveryPoint point) {
     out.number(point.version()).number(point.previousVersion());
     out.number(point.commitIndex()).number(point.lastIndex()).number(point.lastTerm());
-    out.number(point.term()).number(point.epoch()).number(point.minVoters()).end();
+    out.number(point.term()).number(point.epoch()).number(point.minVoters());
+    out.tagged(1, point.resumeOffset(), 0L, out::number);
+    out.ignorable(2, point.generations(), List.<Long>of(), all -> out.list(all, out::number)).end();
   }
 
   static Change readChange(Decoder in) {
@@ -180,7 +182,9 @@ public final class ChangeFormat {
             in.number(),
             in.number(),
             in.integer(),
-            in.integer()));
+            in.integer(),
+            in.tagged(1, in::number, 0L),
+            in.tagged(2, () -> in.list(in::number), List.of())));
   }
 
   private static Placement readPlacement(Decoder in) {

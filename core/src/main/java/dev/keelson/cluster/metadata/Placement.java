@@ -141,6 +141,11 @@ public record Placement(
         partitionId, version, slots, leaving, initialVoters, recovery, value, movingFrom, origin);
   }
 
+  public Placement withRecovery(RecoveryPoint point) {
+    return new Placement(
+        partitionId, version, slots, leaving, initialVoters, point, pinned, movingFrom, origin);
+  }
+
   /** The nodes that the move under way is adding, if there is one. */
   public List<Integer> joining() {
     if (!isMoving()) {

@@ -46,7 +46,10 @@ public record RecoveryOrder(
                 voter ->
                     new ReplicaSlot(ReplicaSlot.nodeOf(voter), version).member(voter.intValue()))
             .toList(),
-        point.at(version, previousVersion));
+        point.at(
+            version,
+            previousVersion,
+            expectedSlots.stream().map(ReplicaSlot::generation).distinct().toList()));
   }
 
   public void write(Encoder out) {

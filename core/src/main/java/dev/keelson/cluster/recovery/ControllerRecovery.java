@@ -7,6 +7,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.controller.ControllerLog;
 import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
@@ -16,6 +17,8 @@ import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaRecovery;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,10 +33,11 @@ import org.slf4j.LoggerFactory;
  * slots for the controller. Gossip spreads it like any other version. The new slots start with
  * empty logs, since the metadata holds all that the old logs said.
  *
- * <p>Nodes out of reach may have later versions of the old metadata. So the version, from which
- * slot generations are taken, and the next partition id both jump ahead by the wall clock's
- * milliseconds. No old controller can have got that far. And if a recovery dies with this node
- * before anyone hears of it, a later one on another node jumps further, and so wins.
+ * <p>This starts a new {@link History}. Nodes out of reach may have later versions of the old one.
+ * So the version, from which slot generations are taken, and the next partition id both jump ahead:
+ * further than any old controller can have got, and by a random amount, so that no rival recovery
+ * lands near. The jump includes the wall clock's milliseconds for earlier releases, which take the
+ * higher of two versions.
  */
 public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery replicaRecovery) {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerRecovery.class);
@@ -41,12 +45,27 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
   /** Enough even if the clock has never been set. */
   private static final long MIN_JUMP = 1L << 30;
 
+  private static final long MAX_RANDOM_JUMP = 1L << 40;
+
   /**
-   * Does nothing, and answers false, unless this node's metadata is at {@code plannedVersion} and
+   * What the new history starts from.
+   *
+   * @param plannedVersion of the metadata from which the plan was made
+   * @param certainOffset the log is applied below this offset. The absent voters may have committed
+   *     other changes in the place of those that follow, with the same partition ids.
+   * @param present the nodes that answered
+   * @param overruled the rival histories that the new one succeeds
+   */
+  record Start(
+      long plannedVersion, long certainOffset, List<Integer> present, List<Long> overruled) {}
+
+  /**
+   * Does nothing, and answers false, unless this node's metadata is at the planned version and
    * stays there while the log is read. A change shows that a controller or another recovery is at
    * work.
    */
-  void carryOut(Actor actor, long plannedVersion, RecoveryOrder order, Consumer<Boolean> done) {
+  void carryOut(Actor actor, Start start, RecoveryOrder order, Consumer<Boolean> done) {
+    long plannedVersion = start.plannedVersion;
     if (cache.version() != plannedVersion
         || cache.metadata().placement(CONTROLLER_PARTITION) == null) {
       done.accept(false);
@@ -56,11 +75,12 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     newest.replace(MetadataUpdate.Snapshot.of(cache.metadata()).toMetadata());
     readFrom(
         ControllerLog.offsetAfter(cache.metadata()),
+        start.certainOffset,
         newest,
         () -> {
           boolean unchanged = cache.version() == plannedVersion;
           if (unchanged) {
-            cache.replace(audited(recovered(newest.metadata(), order), actor, order));
+            cache.replace(audited(recovered(newest.metadata(), start, order), actor, order));
             LOG.warn(
                 "Recovered the controller from version {} of the metadata, as version {}",
                 newest.version(),
@@ -70,18 +90,20 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
         });
   }
 
-  /** An entry that is not known to be committed may have been, and is applied too. */
-  private void readFrom(long offset, MetadataCache into, Runnable done) {
+  private void readFrom(long offset, long endOffset, MetadataCache into, Runnable done) {
     replicaRecovery.read(
         CONTROLLER_PARTITION,
         offset,
         batches -> {
           long next = offset;
           for (ByteBuffer batch : batches) {
-            next = ControllerLog.apply(batch, into);
+            if (RecordBatches.offsetAfter(batch) <= endOffset) {
+              next = ControllerLog.apply(batch, into);
+            }
           }
           long nextOffset = next;
-          loop.schedule(0, batches.isEmpty() ? done : () -> readFrom(nextOffset, into, done));
+          loop.schedule(
+              0, next == offset ? done : () -> readFrom(nextOffset, endOffset, into, done));
         });
   }
 
@@ -94,13 +116,19 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     return metadata;
   }
 
-  private Metadata recovered(Metadata newest, RecoveryOrder order) {
+  private Metadata recovered(Metadata newest, Start start, RecoveryOrder order) {
     long jump = Math.max(MIN_JUMP, loop.wallMillis());
-    long version = newest.version() + jump;
+    if (newest.isOn(Feature.SAFEGUARDS)) {
+      jump += loop.random().nextLong(MAX_RANDOM_JUMP);
+    }
+    long version = start.overruled.stream().reduce(newest.version(), Math::max) + jump;
     var metadata =
         new Metadata(
-            newest.clusterId(), newest.nextPartitionId() + jump, newest.receiptsForgottenUpTo());
+            newest.clusterId(),
+            Math.max(newest.nextPartitionId() + jump, version),
+            newest.receiptsForgottenUpTo());
     metadata.apply(version, newest.asChanges());
+    metadata.apply(version, History.begin(version, newest, start.present, start.overruled));
 
     Change.FeatureLevel level = newest.featureLevel();
     if (level.isRising()) {

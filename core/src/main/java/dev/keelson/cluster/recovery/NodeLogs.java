@@ -12,6 +12,8 @@ import java.util.List;
  *
  * @param led the partitions whose replica on this node knows of a leader
  * @param leaderless the logs of the node's other replicas
+ * @param copiedFrom see {@link dev.keelson.store.CopiedFolder}
+ * @param holdsBack see {@link HistoryKeeper}
  */
 record NodeLogs(
     int node,
@@ -19,22 +21,34 @@ record NodeLogs(
     long metadataVersion,
     long highestTerm,
     List<Long> led,
-    List<LogSummary> leaderless) {
+    List<LogSummary> leaderless,
+    List<Integer> copiedFrom,
+    boolean holdsBack) {
   static NodeLogs of(
-      int node, int incarnation, long metadataVersion, long highestTerm, List<LogSummary> logs) {
+      int node,
+      int incarnation,
+      long metadataVersion,
+      long highestTerm,
+      List<LogSummary> logs,
+      List<Integer> copiedFrom,
+      boolean holdsBack) {
     return new NodeLogs(
         node,
         incarnation,
         metadataVersion,
         highestTerm,
         logs.stream().filter(LogSummary::hasLeader).map(LogSummary::partitionId).toList(),
-        logs.stream().filter(log -> !log.hasLeader()).toList());
+        logs.stream().filter(log -> !log.hasLeader()).toList(),
+        copiedFrom,
+        holdsBack);
   }
 
   ByteBuffer encode() {
     var out =
         new Encoder().number(node).number(incarnation).number(metadataVersion).number(highestTerm);
-    return out.list(led, out::number).list(leaderless, log -> write(out, log)).end().written();
+    out.list(led, out::number).list(leaderless, log -> write(out, log));
+    out.ignorable(1, copiedFrom, List.<Integer>of(), all -> out.list(all, out::number));
+    return out.ignorable(2, holdsBack, false, out::flag).end().written();
   }
 
   static NodeLogs decode(ByteBuffer bytes) {
@@ -46,7 +60,9 @@ record NodeLogs(
             in.number(),
             in.number(),
             in.list(in::number),
-            in.list(() -> in.end(readLog(in)))));
+            in.list(() -> in.end(readLog(in))),
+            in.tagged(1, () -> in.list(in::integer), List.of()),
+            in.tagged(2, in::flag, false)));
   }
 
   private static void write(Encoder out, LogSummary log) {

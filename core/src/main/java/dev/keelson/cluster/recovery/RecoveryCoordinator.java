@@ -5,6 +5,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.RecoveryOrder;
@@ -17,6 +18,8 @@ import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.store.CopiedFolder;
+import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,19 +46,24 @@ public final class RecoveryCoordinator implements Recoveries {
   private static final int ORDERS_PER_COMMAND = 500;
 
   /** The ordinal is sent. */
-  private enum Kind {
+  enum Kind {
     LIST_LOGS,
-    RECOVER_CONTROLLER
+    RECOVER_CONTROLLER,
+    MERGE
   }
 
   private sealed interface PeerRequest {}
 
   private record ListLogs() implements PeerRequest {}
 
-  private record RecoverController(long plannedVersion, RecoveryOrder order, Actor actor)
+  private record RecoverController(ControllerRecovery.Start start, RecoveryOrder order, Actor actor)
       implements PeerRequest {}
 
+  private record PassOn(ControllerRequest.Merge merge) implements PeerRequest {}
+
   private final Peers peers;
+  private final Store store;
+  private final HistoryKeeper history;
   private final Cluster cluster;
   private final ReplicaRecovery replicaRecovery;
   private final ControllerRecovery controllerRecovery;
@@ -65,10 +73,14 @@ public final class RecoveryCoordinator implements Recoveries {
 
   public RecoveryCoordinator(
       Peers peers,
+      Store store,
+      HistoryKeeper history,
       Cluster cluster,
       ReplicaRecovery replicaRecovery,
       ControllerRecovery controllerRecovery) {
     this.peers = peers;
+    this.store = store;
+    this.history = history;
     this.cluster = cluster;
     this.replicaRecovery = replicaRecovery;
     this.controllerRecovery = controllerRecovery;
@@ -86,13 +98,16 @@ public final class RecoveryCoordinator implements Recoveries {
   }
 
   @Override
-  public void carryOut(Actor actor, Scope scope, String planId, Consumer<Outcome> done) {
+  public void carryOut(
+      Actor actor, Scope scope, String planId, List<Integer> lost, Consumer<Outcome> done) {
     plan(
         scope,
         done,
         planned -> {
           if (!planned.plan().id().equals(planId)) {
             done.accept(new Outdated());
+          } else if (!lost.containsAll(planned.plan().absent())) {
+            done.accept(new Unconfirmed(planned.plan().absent()));
           } else if (planned.orders().isEmpty()) {
             done.accept(new Done(planned.plan()));
           } else {
@@ -121,15 +136,27 @@ public final class RecoveryCoordinator implements Recoveries {
           Metadata metadata = cluster.metadata();
           // A controller refuses an order that rests on old metadata, but there may be no
           // controller.
+          boolean hasController =
+              answers.stream()
+                  .anyMatch(
+                      answer ->
+                          !answer.holdsBack()
+                              && answer.led().contains(Cluster.CONTROLLER_PARTITION));
           boolean isBehind =
-              answers.stream().anyMatch(answer -> answer.metadataVersion() > metadata.version())
+              !hasController
                   && answers.stream()
-                      .noneMatch(answer -> answer.led().contains(Cluster.CONTROLLER_PARTITION));
-          if (isBehind || metadata.nodes().isEmpty()) {
+                      .anyMatch(answer -> answer.metadataVersion() > metadata.version());
+          if (isBehind || history.isHoldingBack() || metadata.nodes().isEmpty()) {
             refused.accept(
                 new NotNow("This node has yet to catch up with the cluster's metadata."));
           } else {
-            then.accept(new RecoveryPlanner(metadata, answers, this::announcedEpoch).plan(scope));
+            // A node that holds back waits for a controller, so it cannot help to recover one.
+            List<NodeLogs> usable =
+                answers.stream().filter(answer -> hasController || !answer.holdsBack()).toList();
+            var planner =
+                new RecoveryPlanner(
+                    metadata, usable, this::announcedEpoch, controllerRecovery.loop().random());
+            then.accept(planner.plan(scope, peers.lineage().rivals()));
           }
         });
   }
@@ -168,9 +195,13 @@ public final class RecoveryCoordinator implements Recoveries {
       submit(actor, orders, done);
       return;
     }
-    Encoder request = request(Kind.RECOVER_CONTROLLER).number(cluster.metadata().version());
+    ControllerRecovery.Start start = planned.start();
+    Encoder request = request(Kind.RECOVER_CONTROLLER).number(start.plannedVersion());
     orders.getFirst().write(request);
     actor.write(request);
+    request.ignorable(1, start.certainOffset(), Long.MAX_VALUE, request::number);
+    request.ignorable(2, start.present(), null, nodes -> request.list(nodes, request::number));
+    request.ignorable(3, start.overruled(), null, ids -> request.list(ids, request::number));
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
@@ -205,7 +236,7 @@ public final class RecoveryCoordinator implements Recoveries {
         });
   }
 
-  private static Encoder request(Kind kind) {
+  static Encoder request(Kind kind) {
     return new Encoder().constant(kind);
   }
 
@@ -221,10 +252,23 @@ public final class RecoveryCoordinator implements Recoveries {
     PeerRequest decoded =
         switch (in.constant(Kind.values())) {
           case LIST_LOGS -> new ListLogs();
-          case RECOVER_CONTROLLER ->
-              new RecoverController(in.number(), RecoveryOrder.read(in), Actor.read(in));
+          case RECOVER_CONTROLLER -> readRecoverController(in);
+          case MERGE -> new PassOn(ControllerRequest.Merge.of(in.bytes()));
         };
     return in.end(decoded);
+  }
+
+  private static RecoverController readRecoverController(Decoder in) {
+    long plannedVersion = in.number();
+    RecoveryOrder order = RecoveryOrder.read(in);
+    Actor actor = Actor.read(in);
+    var start =
+        new ControllerRecovery.Start(
+            plannedVersion,
+            in.tagged(1, in::number, Long.MAX_VALUE),
+            in.tagged(2, () -> in.list(in::integer), List.of()),
+            in.tagged(3, () -> in.list(in::number), List.of()));
+    return new RecoverController(start, order, actor);
   }
 
   private void handle(PeerRequest request, Consumer<ByteBuffer> reply) {
@@ -237,13 +281,20 @@ public final class RecoveryCoordinator implements Recoveries {
             logs ->
                 reply.accept(
                     NodeLogs.of(
-                            peers.self(), incarnation, version, replicaRecovery.highestTerm(), logs)
+                            peers.self(),
+                            incarnation,
+                            version,
+                            replicaRecovery.highestTerm(),
+                            logs,
+                            CopiedFolder.originalsOf(store),
+                            history.isHoldingBack())
                         .encode()));
       }
-      case RecoverController(long plannedVersion, var order, var actor) ->
+      case PassOn(var merge) -> history.passOn(merge, () -> reply.accept(ByteBuffer.allocate(0)));
+      case RecoverController(var start, var order, var actor) ->
           controllerRecovery.carryOut(
               actor,
-              plannedVersion,
+              start,
               order,
               recovered -> reply.accept(new Encoder().flag(recovered).end().written()));
     }

@@ -18,14 +18,18 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.raft.Membership;
+import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongToIntFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -42,11 +46,22 @@ final class RecoveryPlanner {
 
   /**
    * How far the term jumps, for the same reason. Terms already jump by about 2^20 at each restart.
+   * As much again is added at random, so that rival recoveries do not give one term to different
+   * entries.
    */
   private static final long TERM_GAP = 1 << 24;
 
-  /** The orders are those of the plan's partitions, in the same order. */
-  record Planned(RecoveryPlan plan, List<RecoveryOrder> orders) {}
+  /**
+   * The offsets jump too, by one to two thousand of these steps. Readers may have got beyond the
+   * survivor's end, and would pass over new messages that took the same offsets.
+   */
+  private static final long OFFSET_STEP = 1_000_000;
+
+  /**
+   * The orders are those of the plan's partitions, in the same order. {@code start} counts only if
+   * the controller is among them.
+   */
+  record Planned(RecoveryPlan plan, List<RecoveryOrder> orders, ControllerRecovery.Start start) {}
 
   private final Metadata metadata;
   private final LongToIntFunction announcedEpoch;
@@ -57,13 +72,20 @@ final class RecoveryPlanner {
   private final List<RecoveryPlan.Partition> partitions = new ArrayList<>();
   private final List<RecoveryPlan.Skipped> skipped = new ArrayList<>();
   private final List<RecoveryOrder> orders = new ArrayList<>();
+  private final RandomGenerator random;
+  private long certainOffset;
   private long highestTerm;
   private long digest;
 
   /**
    * {@code announcedEpoch} gives the highest leader epoch of a partition that gossip has told of.
    */
-  RecoveryPlanner(Metadata metadata, List<NodeLogs> heard, LongToIntFunction announcedEpoch) {
+  RecoveryPlanner(
+      Metadata metadata,
+      List<NodeLogs> heard,
+      LongToIntFunction announcedEpoch,
+      RandomGenerator random) {
+    this.random = random;
     this.metadata = metadata;
     this.announcedEpoch = announcedEpoch;
     for (NodeLogs answer : heard) {
@@ -77,7 +99,24 @@ final class RecoveryPlanner {
   }
 
   /** The controller is always considered, because every other recovery is one of its decisions. */
-  Planned plan(Recoveries.Scope scope) {
+  Planned plan(Recoveries.Scope scope, Map<Integer, List<Long>> rivals) {
+    List<Long> overruled =
+        scope.overrules()
+            ? rivals.values().stream().flatMap(List::stream).distinct().toList()
+            : List.of();
+    if (!overruled.isEmpty() && led.contains(CONTROLLER_PARTITION)) {
+      // Only a new history can succeed both. The metadata has what the working controller decided.
+      Placement controller = requireNonNull(metadata.placement(CONTROLLER_PARTITION));
+      List<LogSummary> logs =
+          controller.allSlots().stream()
+              .map(slot -> answers.get(slot.node()))
+              .filter(Objects::nonNull)
+              .map(RecoveryPlanner::emptyControllerLog)
+              .toList();
+      if (!logs.isEmpty()) {
+        include(controller, logs, null, 0);
+      }
+    }
     consider(CONTROLLER_PARTITION, null, 0);
     for (Topic topic : metadata.topics()) {
       for (int partition = 0; partition < topic.partitions(); partition++) {
@@ -88,8 +127,25 @@ final class RecoveryPlanner {
     }
     List<Integer> unreachable =
         metadata.nodes().stream().map(Node::id).filter(id -> !answers.containsKey(id)).toList();
-    String id = HexFormat.of().toHexDigits(digest);
-    return new Planned(new RecoveryPlan(id, unreachable, partitions, skipped), orders);
+    var absent = new TreeSet<Integer>();
+    for (RecoveryPlan.Partition each : partitions) {
+      absent.addAll(each.unreachable());
+      if (each.stream() == null) {
+        absent.addAll(unreachable); // Any node may have newer metadata, and replicas that need it.
+      }
+    }
+    String id = HexFormat.of().toHexDigits(overruled.stream().reduce(digest, Hash::of));
+    return new Planned(
+        new RecoveryPlan(
+            id,
+            unreachable,
+            List.copyOf(absent),
+            List.copyOf(rivals.keySet()),
+            partitions,
+            skipped),
+        orders,
+        new ControllerRecovery.Start(
+            metadata.version(), certainOffset, List.copyOf(answers.keySet()), overruled));
   }
 
   private void consider(long partitionId, @Nullable String topic, int partition) {
@@ -128,6 +184,12 @@ final class RecoveryPlanner {
             ? Membership.initial(placement.initialVoters())
             : survivor.membership();
     List<Integer> voters = membership.voters().stream().map(ReplicaSlot::nodeOf).toList();
+    if (topic == null) {
+      certainOffset =
+          holdsAllThatWasSaved(survivor, membership, logs)
+              ? survivor.endOffset()
+              : survivor.savedOffset();
+    }
     var described =
         new RecoveryPlan.Partition(
             topic,
@@ -141,8 +203,10 @@ final class RecoveryPlanner {
                 .distinct()
                 .sorted()
                 .toList(),
-            voters.stream()
-                .filter(node -> answers.containsKey(node) && !hasEntries(node, logs))
+            membership.voters().stream()
+                .filter(voter -> !hasItsLog(voter, logs))
+                .map(ReplicaSlot::nodeOf)
+                .filter(answers::containsKey)
                 .distinct()
                 .sorted()
                 .toList(),
@@ -231,26 +295,41 @@ final class RecoveryPlanner {
         CONTROLLER_PARTITION, 0, member, false, true, 0, 0, 0, 0, 0, 0, Membership.NONE);
   }
 
-  private static Loss lossOf(LogSummary survivor, Membership membership, List<LogSummary> logs) {
+  private Loss lossOf(LogSummary survivor, Membership membership, List<LogSummary> logs) {
     if (logs.stream().anyMatch(log -> log.savedOffset() > survivor.endOffset())) {
       return Loss.CERTAIN;
     }
-    // Half of the voters are not enough: the other half may be a majority of the next membership.
-    return survivor.lastIndex() > 0
-            && membership.isMajority(voter -> hasEntries(ReplicaSlot.nodeOf(voter), logs))
-        ? Loss.NONE_KNOWN
-        : Loss.UNKNOWN;
+    return holdsAllThatWasSaved(survivor, membership, logs) ? Loss.NONE_KNOWN : Loss.UNKNOWN;
   }
 
-  private static boolean hasEntries(int node, List<LogSummary> logs) {
+  /** Half of the voters are not enough: the other half may be a majority of the next membership. */
+  private boolean holdsAllThatWasSaved(
+      LogSummary survivor, Membership membership, List<LogSummary> logs) {
+    return survivor.lastIndex() > 0 && membership.isMajority(voter -> hasItsLog(voter, logs));
+  }
+
+  /**
+   * Whether the log with which the voter voted has answered, or a copy of it. Any other log on its
+   * node has been cut by damage or is being refilled, and says nothing of what the voter saved.
+   */
+  private boolean hasItsLog(long voter, List<LogSummary> logs) {
     return logs.stream()
-        .anyMatch(log -> log.node() == node && log.complete() && log.lastIndex() > 0);
+        .filter(log -> log.complete() && log.lastIndex() > 0)
+        .anyMatch(
+            log ->
+                log.member() == voter
+                    || requireNonNull(answers.get(log.node())).copiedFrom().stream()
+                        .anyMatch(
+                            original ->
+                                new ReplicaSlot(log.node(), log.generation()).member(original)
+                                    == voter));
   }
 
   private RecoveryOrder orderFor(Placement placement, List<LogSummary> logs, LogSummary survivor) {
     List<Integer> nodes = chooseNodes(placement, logs, survivor.node());
     List<Integer> present = nodes.stream().filter(answers::containsKey).toList();
-    long term = TERM_GAP + Math.max(highestTerm, placement.recovery().term());
+    long term =
+        TERM_GAP + random.nextLong(TERM_GAP) + Math.max(highestTerm, placement.recovery().term());
     int epoch =
         EPOCH_GAP
             + logs.stream()
@@ -260,7 +339,7 @@ final class RecoveryPlanner {
                         placement.recovery().epoch(),
                         announcedEpoch.applyAsInt(placement.partitionId())),
                     Math::max);
-    int minVoters = Math.min(nodes.size() / 2 + 1, present.size());
+    int minVoters = nodes.size() / 2 + 1;
 
     // The controller starts again on empty logs, so all its nodes can vote from the start.
     boolean isController = placement.partitionId() == CONTROLLER_PARTITION;
@@ -276,7 +355,7 @@ final class RecoveryPlanner {
                         .member(requireNonNull(answers.get(node)).incarnation()))
             .toList(),
         isController
-            ? new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, minVoters)
+            ? new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, minVoters, 0, List.of())
             : new RecoveryPoint(
                 0,
                 0,
@@ -285,7 +364,22 @@ final class RecoveryPlanner {
                 survivor.lastTerm(),
                 term,
                 epoch,
-                minVoters));
+                minVoters,
+                resumeOffsetOf(placement, logs),
+                List.of()));
+  }
+
+  /** Keelson's own topics have no readers that keep an offset through a recovery. */
+  private long resumeOffsetOf(Placement placement, List<LogSummary> logs) {
+    Topic topic = requireNonNull(metadata.topicOf(placement.partitionId()));
+    if (topic.settings().internal() || !metadata.isOn(Feature.SAFEGUARDS)) {
+      return 0;
+    }
+    long highest =
+        logs.stream()
+            .mapToLong(LogSummary::endOffset)
+            .reduce(placement.recovery().resumeOffset(), Math::max);
+    return OFFSET_STEP * (highest / OFFSET_STEP + random.nextInt(1_000, 2_000));
   }
 
   /**

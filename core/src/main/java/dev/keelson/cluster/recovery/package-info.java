@@ -4,7 +4,8 @@
  *
  * <p>{@code RecoveryCoordinator} collects {@code NodeLogs} from every node, {@code RecoveryPlanner}
  * chooses the log that survives for each partition, and the controller commits the new placements.
- * If the controller itself has no majority, {@code ControllerRecovery} restores it first.
+ * If the controller itself has no majority, {@code ControllerRecovery} restores it first. That
+ * begins a new history, and {@code HistoryKeeper} decides what a node does when it meets one.
  */
 @NullMarked
 package dev.keelson.cluster.recovery;

@@ -414,6 +414,7 @@ final class Shard {
       }
       catchUpOnLinks();
       replica.raft().tick();
+      replica.skipGivenUpOffsets();
       appender.tick(leadership);
       if (replica.raft().isLeader()) {
         appender.setOutOfSpace(anyFull && quorum.isOutOfSpace(replica));

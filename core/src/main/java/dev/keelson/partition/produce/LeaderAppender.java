@@ -93,7 +93,7 @@ public final class LeaderAppender {
    */
   boolean canTake() {
     return replica.raft().isAccepting()
-        && !replica.awaitsVoters()
+        && !replica.awaitsRecovery()
         && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
         && store.roomBytes() > 0
         && replica.state().uncommittedBytes() < store.capacityBytes() / 8;

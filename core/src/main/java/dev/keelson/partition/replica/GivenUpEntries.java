@@ -41,8 +41,7 @@ final class GivenUpEntries {
     if (underWay) {
       return false;
     } else if (keptIndex == RecoveryPoint.NOTHING
-        // The controller's messages are changes to the metadata, of no use to an operator.
-        ? wholeLogIsSetAside || replica.isController() || log.startOffset() == log.endOffset()
+        ? wholeLogIsSetAside || log.startOffset() == log.endOffset()
         : keptIndex == log.lastIndex() && !point.undoes(replica.stateIndex(), keptIndex)) {
       return true;
     }

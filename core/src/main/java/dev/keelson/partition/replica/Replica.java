@@ -12,6 +12,7 @@ import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionState;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
@@ -76,6 +77,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /** The partition, and the low halves of the sending and the receiving member's ids. */
   private static final int ENVELOPE_BYTES = 16;
+
+  /** A batch counts its offsets in an int. */
+  private static final long MAX_GAP = 1 << 30;
 
   private static final byte SNAPSHOT_VERSION = 2;
 
@@ -284,6 +288,29 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && !isController()
         && raft.membership().voters().size()
             < Math.min(assignment.recovery().minVoters(), assignment.slots().size());
+  }
+
+  /**
+   * Whether the leader must take no message yet. A replica with no assignment cannot tell: a crash
+   * may have kept its recovered log, and lost the metadata that tells of the recovery.
+   */
+  public boolean awaitsRecovery() {
+    return assignment == null
+        || awaitsVoters()
+        || state.logEndOffset() < assignment.recovery().resumeOffset();
+  }
+
+  /** Fills the offsets that a recovery has given up with empty batches, which readers pass over. */
+  public void skipGivenUpOffsets() {
+    while (assignment != null
+        && state.logEndOffset() < assignment.recovery().resumeOffset()
+        && raft.isAccepting()) {
+      long from = state.logEndOffset();
+      ByteBuffer gap =
+          BatchFilter.gap(from, Math.min(assignment.recovery().resumeOffset(), from + MAX_GAP));
+      Payload.stamp(gap, from, state.logEpoch().number());
+      raft.propose(Entry.Kind.DATA, Payload.records(gap), 0, gap);
+    }
   }
 
   private StoredLog.@Nullable Compaction compactionFor(CleanupPolicy policy) {

@@ -51,6 +51,7 @@ public final class DamageRepair {
   private record PeerCopy(Base base, List<Entry> entries) implements Reply {}
 
   private final Loop loop;
+  private final Store store;
   private final LoopLinks links;
   private final LongFunction<@Nullable Replica> replicas;
   private final Consumer<NodeEvent> events;
@@ -64,6 +65,7 @@ public final class DamageRepair {
       LongFunction<@Nullable Replica> replicas,
       Consumer<NodeEvent> events) {
     this.loop = loop;
+    this.store = store;
     this.links = links;
     this.replicas = replicas;
     this.events = events;
@@ -155,7 +157,7 @@ public final class DamageRepair {
       } else {
         ask(replica, damaged, needed, peers);
       }
-    } else if (entries.isEmpty()) {
+    } else if (entries.isEmpty() || !isOfThisLog(entries.getFirst(), replica)) {
       return false;
     } else {
       // Until the copies are written, every read reports the damage again.
@@ -167,10 +169,19 @@ public final class DamageRepair {
                 events.accept(
                     new NodeEvent(
                         NodeEvent.Kind.REPAIRED, replica.partitionId(), peers.getFirst()));
-                checkFrom(replica, entries.getLast().index() + 1);
+                checkFrom(
+                    replica,
+                    entries.stream().takeWhile(entry -> isOfThisLog(entry, replica)).toList().size()
+                        + entries.getFirst().index());
               });
     }
     return true;
+  }
+
+  /** A peer may have the entry from a history that was given up, and then its term differs. */
+  private static boolean isOfThisLog(Entry entry, Replica replica) {
+    return holdsCommitted(replica, entry.index())
+        && replica.log().termAt(entry.index()) == entry.term();
   }
 
   private void checkLater(Replica replica, long index) {
@@ -198,7 +209,7 @@ public final class DamageRepair {
     // A log from before a recovery may differ from the caller's, even if it has yet to hear of
     // that.
     if (replica == null || replica.isFenced() || !replica.mayCommit()) {
-      reply.accept(ByteBuffer.allocate(0));
+      serveSetAside(partitionId, wanted, reply);
       return;
     }
     if (wanted <= replica.log().baseIndex() && hasRetainedData(replica)) {
@@ -208,7 +219,9 @@ public final class DamageRepair {
     Base base = replica.log().base();
     long index = Math.max(wanted, base.index() + 1);
     Consumer<List<Entry>> send = entries -> reply.accept(encode(base, index, entries));
-    if (!holdsCommitted(replica, index)) {
+    if (index == wanted && !holdsCommitted(replica, index)) {
+      serveSetAside(partitionId, wanted, reply);
+    } else if (!holdsCommitted(replica, index)) {
       send.accept(List.of());
     } else if (replica.log().cached(index) != null) {
       send.accept(replica.cached(index, replica.log().commitIndex(), CHUNK_BYTES));
@@ -222,6 +235,19 @@ public final class DamageRepair {
               read ->
                   send.accept(read instanceof Read.Entries found ? found.entries() : List.of()));
     }
+  }
+
+  /** A replica that a recovery has set aside whole may have the only good copy. */
+  private void serveSetAside(long partitionId, long index, Consumer<ByteBuffer> reply) {
+    store.readSetAside(
+        partitionId,
+        index,
+        CHUNK_BYTES,
+        entries ->
+            reply.accept(
+                entries.isEmpty()
+                    ? ByteBuffer.allocate(0)
+                    : encode(new Base(0, 0, 0), index, entries)));
   }
 
   private static boolean hasRetainedData(Replica replica) {

@@ -107,6 +107,11 @@ public final class BatchFilter implements RecordFormat {
 
   @Override
   public ByteBuffer placeholder(long endOffset) {
+    return gap(endOffset - 1, endOffset);
+  }
+
+  /** The payload of a batch that takes up these offsets, and has no records. */
+  public static ByteBuffer gap(long firstOffset, long endOffset) {
     var payload = ByteBuffer.allocate(HEADER_BYTES).putLong(Partitions.NO_PRODUCER);
     DefaultRecordBatch.writeEmptyHeader(
         payload,
@@ -114,7 +119,7 @@ public final class BatchFilter implements RecordFormat {
         RecordBatch.NO_PRODUCER_ID,
         RecordBatch.NO_PRODUCER_EPOCH,
         RecordBatch.NO_SEQUENCE,
-        endOffset - 1,
+        firstOffset,
         endOffset - 1,
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         TimestampType.CREATE_TIME,

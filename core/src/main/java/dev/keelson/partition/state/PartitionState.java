@@ -222,14 +222,16 @@ public final class PartitionState {
   public final class Undo {
     private final Map<Long, BatchStart> firstByProducer = new HashMap<>();
     private long seenIndex;
-    private boolean sawDeletion;
+    private boolean isInexact;
 
     public void see(Entry entry) {
       ByteBuffer payload = entry.payload();
       seenIndex = entry.index();
-      sawDeletion |=
+      isInexact |=
           entry.kind() == Entry.Kind.COMMAND
-              && !(PartitionCommand.decode(payload) instanceof PartitionCommand.ForgetProducers);
+              || (entry.kind() == Entry.Kind.DATA
+                  && Payload.producerEpoch(payload) > 0
+                  && Payload.sequence(payload) == 0);
       if (entry.kind() == Entry.Kind.DATA && producers.get(Payload.producerKey(payload)) != null) {
         firstByProducer.putIfAbsent(
             Payload.producerKey(payload),
@@ -238,11 +240,12 @@ public final class PartitionState {
     }
 
     /**
-     * False if one of the entries allowed a deletion, or if damage may hide such an entry. Messages
-     * may be gone, and this replica would lead without them.
+     * False if one of the entries destroyed what came before it, or damage hides one. A command may
+     * have deleted messages or forgotten producers, and a producer's new epoch replaces its last.
+     * This replica would lead without them.
      */
     public boolean isPossible() {
-      return !sawDeletion && (seenIndex >= appliedIndex || cleanup.equals(CleanupOffsets.NONE));
+      return !isInexact && seenIndex >= appliedIndex;
     }
 
     /** Goes back to the entry {@code index}, whose messages end at {@code offset}. */

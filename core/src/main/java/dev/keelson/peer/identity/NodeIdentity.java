@@ -38,6 +38,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
     /** The new incarnation is durable. */
     void onNewIncarnation();
+
+    /** Any link to the node must be closed, since it is of a rival history. */
+    void onRival(int node);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
@@ -54,6 +57,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   private final Bootstrap bootstrap;
   private final DuplicateIds duplicateIds;
   private final RecoveryFence fence;
+  private final Lineage lineage;
   private boolean renewing;
   private boolean withdrawn;
 
@@ -73,6 +77,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     rollbackDetector = new RollbackDetector(settings.node(), loop, store);
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
     fence = new RecoveryFence(loop.nanos());
+    lineage = new Lineage(listener::onRival);
     ceiling = new TermCeiling(store, listener::onCeilingRaised);
     IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
     compatibility = new Compatibility(loop, settings);
@@ -127,6 +132,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   public RecoveryFence recoveryFence() {
     return fence;
+  }
+
+  public Lineage lineage() {
+    return lineage;
   }
 
   public Compatibility compatibility() {
@@ -186,7 +195,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         fence.lastRecoveryVersion(),
         rollbackDetector.marksOf(to),
         settings.release(),
-        Math.max(compatibility.featureLevel(), founding == null ? 0 : founding.featureLevel()));
+        Math.max(compatibility.featureLevel(), founding == null ? 0 : founding.featureLevel()),
+        lineage.own());
   }
 
   @Override
@@ -211,7 +221,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         || hello.node() == settings.node()
         || renewing
         || withdrawn
-        || !compatibility.admits(hello)) {
+        || !compatibility.admits(hello)
+        || !lineage.admits(hello.node(), hello.lineage())) {
       return false;
     }
     if (hello.marks().stream().noneMatch(rollbackDetector::provesLoss)) {

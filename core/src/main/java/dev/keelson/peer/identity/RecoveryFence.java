@@ -85,7 +85,7 @@ public final class RecoveryFence {
     }
   }
 
-  void onTold(int node, long theirRecoveryVersion) {
+  public void onTold(int node, long theirRecoveryVersion) {
     if (theirRecoveryVersion > metadataVersion) {
       unheard.put(node, theirRecoveryVersion);
     }

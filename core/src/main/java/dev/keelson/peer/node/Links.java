@@ -14,6 +14,7 @@ import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
+import dev.keelson.peer.identity.Lineage;
 import dev.keelson.peer.identity.NodeIdentity;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
@@ -206,6 +207,11 @@ public final class Links implements Peers {
   }
 
   @Override
+  public Lineage lineage() {
+    return identity.lineage();
+  }
+
+  @Override
   public Compatibility compatibility() {
     return identity.compatibility();
   }
@@ -311,6 +317,11 @@ public final class Links implements Peers {
     public void onCeilingRaised() {
       publish(false);
       manager.sendHeartbeats();
+    }
+
+    @Override
+    public void onRival(int node) {
+      manager.close(node);
     }
 
     @Override

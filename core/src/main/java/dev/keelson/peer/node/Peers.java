@@ -6,6 +6,7 @@ import dev.keelson.peer.Network;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
+import dev.keelson.peer.identity.Lineage;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.transport.BootstrapRpc;
@@ -71,6 +72,8 @@ public interface Peers {
   RecoveryFence recoveryFence();
 
   RestartWait restartWait();
+
+  Lineage lineage();
 
   Compatibility compatibility();
 

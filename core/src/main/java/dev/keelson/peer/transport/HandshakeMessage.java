@@ -40,6 +40,7 @@ public sealed interface HandshakeMessage {
    * @param lastRecoveryVersion the metadata version of the latest recovery that the sender knows of
    * @param marks what the sender remembers of the receiver's disk
    * @param featureLevel the cluster's, as far as the sender knows
+   * @param lineage the histories that the sender's metadata succeeds, and last its own
    */
   record Hello(
       long session,
@@ -53,7 +54,8 @@ public sealed interface HandshakeMessage {
       long lastRecoveryVersion,
       List<DurableMark> marks,
       Release release,
-      int featureLevel)
+      int featureLevel,
+      List<Long> lineage)
       implements HandshakeMessage {}
 
   /**
@@ -128,6 +130,7 @@ public sealed interface HandshakeMessage {
     }
     out.number(hello.lastRecoveryVersion).list(hello.marks, mark -> write(out, mark));
     hello.release.write(out).number(hello.featureLevel);
+    out.ignorable(7, hello.lineage, List.<Long>of(), ids -> out.list(ids, out::number));
   }
 
   private static Hello readHello(Decoder in) {
@@ -143,7 +146,8 @@ public sealed interface HandshakeMessage {
         in.number(),
         in.list(() -> readMark(in)),
         Release.read(in),
-        in.integer());
+        in.integer(),
+        in.tagged(7, () -> in.list(in::number), List.of()));
   }
 
   private static void write(Encoder out, DurableMark mark) {

@@ -153,6 +153,12 @@ public final class LinkManager implements Relays.Dialer {
     relays.onFailed(node, route);
   }
 
+  public void close(int node) {
+    if (table.isUp(node)) {
+      drop(table.peer(node));
+    }
+  }
+
   /** Closes every link, including those that are still being opened. */
   public void closeAll() {
     handshaker.abandonAll();

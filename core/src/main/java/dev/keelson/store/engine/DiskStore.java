@@ -2,6 +2,7 @@ package dev.keelson.store.engine;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ShardLoop;
+import dev.keelson.raft.Entry;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.store.Rebuild;
@@ -234,6 +235,11 @@ public final class DiskStore implements Store {
     }
     shard.wal.write(new WalRecord.Create(id, generation));
     return shard.add(LogState.created(id, generation));
+  }
+
+  @Override
+  public void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done) {
+    shardOf(logId).cutter.readSetAside(logId, index, maxBytes, done);
   }
 
   @Override

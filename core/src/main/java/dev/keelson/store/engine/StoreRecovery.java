@@ -2,6 +2,7 @@ package dev.keelson.store.engine;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.schema.Range;
+import dev.keelson.store.CopiedFolder;
 import dev.keelson.store.FolderLevel;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
@@ -169,7 +170,11 @@ final class StoreRecovery {
       LOG.warn(
           "The files in {} have been copied or restored, so they may be out of date. This node keeps them, and will catch up from its peers before it votes.",
           disk);
+      int original = incarnation;
       drawIncarnation();
+      notes.put(
+          CopiedFolder.NOTE,
+          CopiedFolder.noteOfCopy(notes.get(CopiedFolder.NOTE), original, incarnation));
       // Whatever made the copy may have left it in the page cache.
       logs.values().forEach(log -> log.allSegments().forEach(old -> unsynced.add(old.fileName())));
     }

@@ -2,6 +2,7 @@ package dev.keelson.store.log;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.Disk;
@@ -83,6 +84,11 @@ public final class LogCutter {
             done.accept(cut);
           }
         });
+  }
+
+  /** See {@link dev.keelson.store.Store#readSetAside}. */
+  public void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done) {
+    worker.call(() -> SetAsideFile.find(disk, logId, index, maxBytes), done);
   }
 
   private final class Cut implements StoredLog.Cut {

@@ -2,19 +2,28 @@ package dev.keelson.store.segment;
 
 import dev.keelson.raft.Entry;
 import dev.keelson.store.disk.Checksum;
+import dev.keelson.store.disk.Disk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A segment file that holds messages which a recovery has given up. The store neither reads nor
- * deletes it. No checkpoint describes it, so its name says all that a reader needs.
+ * A segment file that holds messages which a recovery has given up. The store never deletes it, and
+ * reads it only to repair another replica. No checkpoint describes it, so its name says all that a
+ * reader needs.
  *
  * @param fromOffset the first offset that was given up. The file may begin earlier.
  */
 public record SetAsideFile(long log, long serial, long recoveryVersion, long fromOffset) {
+  private static final Logger LOG = LoggerFactory.getLogger(SetAsideFile.class);
   private static final Pattern NAME =
       Pattern.compile("stream(\\d{1,18})-(\\d{1,18})\\.set-aside-(\\d{1,18})-from-(\\d{1,18})");
 
@@ -35,12 +44,72 @@ public record SetAsideFile(long log, long serial, long recoveryVersion, long fro
   }
 
   /**
+   * The sound entries from {@code index} on, in the newest recovery's file that has that entry.
+   * This blocks. An operator may move or delete the files at any time, so an error is not fatal.
+   */
+  public static List<Entry> find(Disk disk, long log, long index, int maxBytes) throws IOException {
+    List<SetAsideFile> newestFirst =
+        disk.list().stream()
+            .map(SetAsideFile::named)
+            .filter(file -> file != null && file.log == log)
+            .sorted(
+                Comparator.comparingLong(SetAsideFile::recoveryVersion)
+                    .thenComparingLong(SetAsideFile::fromOffset)
+                    .reversed())
+            .toList();
+    for (SetAsideFile file : newestFirst) {
+      try (Disk.File open = disk.open(file.name())) {
+        List<Entry> entries = file.entriesFrom(open, index, maxBytes);
+        if (!entries.isEmpty()) {
+          return entries;
+        }
+      } catch (IOException e) {
+        LOG.warn("{} cannot be read: {}", file.name(), e.toString());
+      }
+    }
+    return List.of();
+  }
+
+  /** Steps from header to header, and reads and checks only the entries that it returns. */
+  private List<Entry> entriesFrom(Disk.File file, long index, int maxBytes) throws IOException {
+    var entries = new ArrayList<Entry>();
+    var header = ByteBuffer.allocate(Segment.RECORD_HEADER_BYTES + Long.BYTES);
+    long size = file.size();
+    for (long at = 0, bytes = 0; at + header.capacity() <= size && bytes < maxBytes; ) {
+      file.read(header.clear(), at);
+      int length = header.getInt(Integer.BYTES);
+      long found = header.getLong(Segment.RECORD_HEADER_BYTES);
+      if (length < EntryBody.HEADER_BYTES
+          || length > EntryBody.MAX_BYTES
+          || found > index + entries.size()) {
+        break;
+      } else if (found == index + entries.size()) {
+        var record = ByteBuffer.allocate(Segment.RECORD_HEADER_BYTES + length);
+        file.read(record, at);
+        if (!isSound(record.clear(), 0, length, new Checksum())) {
+          break;
+        }
+        entries.add(EntryBody.decode(record, Segment.RECORD_HEADER_BYTES, length));
+        bytes += length;
+      }
+      at += Segment.RECORD_HEADER_BYTES + length;
+    }
+    return entries;
+  }
+
+  private boolean isSound(ByteBuffer contents, int at, int length, Checksum checksum) {
+    return EntryBody.isOfKnownKind(contents, at + Segment.RECORD_HEADER_BYTES)
+        && contents.getInt(at)
+            == Segment.ofUnknownExtent(log, serial)
+                .checksum(checksum, contents, at + Integer.BYTES, Integer.BYTES + length);
+  }
+
+  /**
    * Visits the entries whose messages were given up, and passes over damage.
    *
    * @return how many bytes were damaged
    */
   public int read(ByteBuffer contents, Consumer<Entry> visitor) {
-    Segment segment = Segment.ofUnknownExtent(log, serial);
     var checksum = new Checksum();
     int at = 0;
     int soundBytes = 0;
@@ -50,9 +119,7 @@ public record SetAsideFile(long log, long serial, long recoveryVersion, long fro
       int length = contents.getInt(lengthAt);
       if (length < EntryBody.HEADER_BYTES
           || length > Math.min(EntryBody.MAX_BYTES, contents.limit() - bodyAt)
-          || !EntryBody.isOfKnownKind(contents, bodyAt)
-          || contents.getInt(at)
-              != segment.checksum(checksum, contents, lengthAt, Integer.BYTES + length)) {
+          || !isSound(contents, at, length, checksum)) {
         at++;
         continue;
       }

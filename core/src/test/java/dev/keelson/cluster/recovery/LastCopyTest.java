@@ -14,6 +14,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
@@ -29,7 +30,10 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.Publish.Sequence;
+import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.sim.clients.SimConsumer;
 import dev.keelson.store.disk.SimDisk.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -173,7 +177,102 @@ class LastCopyTest {
     sequence = SHARED.size() - 1;
     assertThat(send("a retry"))
         .hasOutcome(new Outcome.Duplicate(givenUp < 8 ? SHARED.size() - 1 : -1));
-    assertThat(send("again")).isSavedAt(SHARED.size());
+    assertThat(send("again")).isSavedAt(resumeOffset());
+  }
+
+  @Test
+  void aReplicaThatWasCutStillKnowsAProducersEarlierEpoch() {
+    save(SHARED);
+    survivor.crash();
+    assertThat(send(new Sequence(PRODUCER, 1, 0), "a new epoch").isSaved()).isTrue();
+    cluster.runFor(seconds(2));
+    loseTheOthers();
+    recoverAndLetTheOthersLead();
+
+    assertThat(send(new Sequence(PRODUCER, 0, 0), "a retry").outcome())
+        .isInstanceOf(Outcome.Duplicate.class);
+    assertThat(cluster.readAll("scans")).isEqualTo(SHARED);
+  }
+
+  @Test
+  void aReplicaThatWasCutStillKnowsAProducerWhoseLostMessagesAreDamaged() {
+    save(SHARED);
+    survivor.crash();
+    save(AHEAD);
+    cluster.runFor(seconds(10));
+    loseTheOthers();
+    for (SimNode node : others) {
+      node.rot(disk -> Operator.damage(disk, Kind.SEGMENT, AHEAD.getFirst()));
+    }
+    recoverAndLetTheOthersLead();
+
+    assertThat(send(new Sequence(PRODUCER, 0, 0), "a retry").outcome())
+        .isInstanceOf(Outcome.Duplicate.class);
+  }
+
+  @Test
+  void replicasThatAreSetAsideWholeRepairTheSurvivor() {
+    save(SHARED);
+    survivor.crash();
+    save(AHEAD);
+    cluster.trimBefore(cluster.partitionOf("scans"), 1);
+    cluster.runFor(seconds(2));
+    loseTheOthers();
+    damage(survivor);
+    operator.recover(survivor);
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(SHARED);
+    others.forEach(node -> assertThat(setAsideOn(node)).containsAll(SHARED).containsAll(AHEAD));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReaderThatWasAheadOfTheSurvivorMissesNoNewMessage(boolean compacts) {
+    start(Simulation.ofNodes(3), compacts ? compacted() : TopicSettings.DEFAULT);
+    save(keyedTexts(0, 20));
+    survivor.crash();
+    save(keyedTexts(20, 40));
+    loseTheOthers();
+    recoverAndLetTheOthersLead();
+    keyedTexts(40, 70).forEach(text -> operator.save("scans", text));
+    cluster.runFor(seconds(5));
+
+    var read = new ArrayList<String>();
+    var reader =
+        new SimConsumer(
+            cluster, cluster.partitionOf("scans"), batch -> read.addAll(SimBatches.texts(batch)));
+    reader.seek(40);
+    cluster.await("the end", reader.start()::isAtEnd);
+
+    assertThat(read).isEqualTo(keyedTexts(40, 70));
+  }
+
+  /**
+   * The survivor led last, and its unsaved messages have the offsets of saved ones that are lost.
+   */
+  @Test
+  @KnownBug(id = "W13", failsWith = "the reader's messages.*unsaved")
+  void aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad() {
+    save(SHARED.subList(0, 1));
+    survivor = cluster.leaderOf("scans");
+    others = cluster.followersOf("scans");
+    survivor.host().isolate();
+    cluster.publish(survivor, "scans", "unsaved");
+    cluster.runFor(seconds(3));
+    save(AHEAD.subList(0, 1));
+    others.forEach(SimNode::cutPower);
+    survivor.host().rejoin();
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    var read = new ArrayList<>(List.of(SHARED.getFirst(), AHEAD.getFirst()));
+    read.addAll(operator.readByOffset("scans").tailMap(2L).values());
+
+    assertThat(read).as("the reader's messages").containsAll(cluster.readAll("scans"));
   }
 
   /** Groups trim once they have copied their records, and the copies may be given up too. */
@@ -210,7 +309,7 @@ class LastCopyTest {
   }
 
   @Test
-  void aStreamThatTheRecoveredControllerNeverKnewIsSetAside() {
+  void aStreamWhoseNameTheRecoveredControllerHasGivenAwayIsSetAside() {
     survivor.host().isolate();
     cluster.runFor(seconds(3));
     cluster.submit(others.getFirst(), new Command.CreateTopics(List.of(NewTopic.named("lost"))));
@@ -219,6 +318,9 @@ class LastCopyTest {
     others.forEach(SimNode::cutPower);
     survivor.host().rejoin();
     operator.recover(survivor);
+    cluster.submit(
+        survivor,
+        new Command.CreateTopics(List.of(new NewTopic("lost", 1, 1, TopicSettings.DEFAULT))));
 
     others.forEach(SimNode::start);
     operator.awaitWhole();
@@ -340,6 +442,18 @@ class LastCopyTest {
     cluster.runFor(seconds(2));
   }
 
+  private void recoverAndLetTheOthersLead() {
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    survivor.crash();
+  }
+
+  private long resumeOffset() {
+    Placement placement = cluster.metadata().placement(cluster.partitionOf("scans"));
+    return requireNonNull(placement).recovery().resumeOffset();
+  }
+
   private void loseTheSurvivorAsTheOthersReturn() {
     others.forEach(SimNode::start);
     long version = survivor.metadata().lastRecoveryVersion();
@@ -402,9 +516,11 @@ class LastCopyTest {
   }
 
   private Publish send(String text) {
-    Publish publish =
-        cluster.publish(
-            cluster.leaderOf("scans"), "scans", new Sequence(PRODUCER, 0, sequence++), text);
+    return send(new Sequence(PRODUCER, 0, sequence++), text);
+  }
+
+  private Publish send(Sequence numbered, String text) {
+    Publish publish = cluster.publish(cluster.leaderOf("scans"), "scans", numbered, text);
     cluster.await("an answer", publish::isAnswered);
     return publish;
   }

@@ -6,6 +6,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
@@ -17,9 +18,12 @@ import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.cluster.RecoveryPlan.Obstacle;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.raft.Raft;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.store.disk.SimDisk.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +31,8 @@ import org.junit.jupiter.api.Test;
 class RecoveryTest {
   private Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private Operator operator = new Operator(cluster);
-  private final SimNode survivor = cluster.node(3);
-  private final List<SimNode> others = List.of(cluster.node(1), cluster.node(2));
+  private SimNode survivor = cluster.node(3);
+  private List<SimNode> others = List.of(cluster.node(1), cluster.node(2));
 
   @Test
   void twoOfThreeDisksAreLost() {
@@ -166,11 +170,108 @@ class RecoveryTest {
   }
 
   @Test
+  void noMessageIsSavedOnTheSurvivorAloneWhenNoOtherNodeIsLeft() {
+    loseTheOthersAfter(() -> {});
+    RecoveryPlan plan = operator.recover(survivor);
+
+    Publish publish = cluster.publish(cluster.leaderOf("scans"), "scans", "on one disk");
+    cluster.await("an answer", publish::isAnswered);
+
+    assertThat(publish.isSaved()).isFalse();
+    assertThat(partOf(plan, "scans").minCopies()).isEqualTo(2);
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 1");
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    operator.save("scans", "on a majority");
+  }
+
+  @Test
+  void aRecoveryNeedsTheOperatorsWordForEachAbsentNode() {
+    loseTheOthersAfter(() -> {});
+    RecoveryPlan plan = operator.plan(survivor);
+
+    List<Outcome> outcomes = operator.begin(survivor, Scope.ALL, plan, List.of(1));
+    cluster.await("an answer", () -> !outcomes.isEmpty());
+
+    assertThat(outcomes).containsExactly(new Recoveries.Unconfirmed(List.of(1, 2)));
+    assertThat(survivor.metadata().lastRecoveryVersion()).isZero();
+  }
+
+  /** The operator's word is wrong, and nothing tells either side: see the journal. */
+  @Test
+  @KnownBug(id = "L15", failsWith = "COMMITTED_NEVER_CHANGES")
+  void anOldMajorityThatIsOnlyCutOffAcknowledgesNothingAfterARecovery() {
+    saveEverywhere("parcel 1");
+    survivor.host().isolate();
+    cluster.runFor(seconds(3));
+    operator.recover(survivor);
+    cluster.runFor(seconds(1));
+
+    Publish publish = cluster.publish(others.getFirst(), "scans", "doomed");
+    cluster.await("an answer", publish::isAnswered);
+
+    assertThat(publish.isSaved()).isFalse();
+  }
+
+  @Test
+  void lossIsUnknownIfAVotersNodeHasOnlyBegunToRefillItsLog() {
+    saveEverywhere("parcel 1");
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode lagging = cluster.followersOf("scans").getFirst();
+    SimNode emptied = cluster.followersOf("scans").getLast();
+    lagging.crash();
+    for (int i = 0; i < 400; i++) {
+      operator.save("scans", "x".repeat(10_000));
+    }
+    leader.host().setBytesPerSecond(500_000);
+    lagging.start();
+    cluster.await("a part", () -> endOffsetOn(lagging) > 1);
+    emptied.wipe();
+    emptied.start();
+    cluster.await("a part", () -> endOffsetOn(emptied) > 0);
+    leader.crash();
+    cluster.runFor(seconds(3));
+
+    RecoveryPlan.Partition planned = partOf(operator.plan(lagging), "scans");
+
+    assertThat(planned.endOffset()).isLessThan(401);
+    assertThat(planned.loss()).isNotEqualTo(Loss.NONE_KNOWN);
+    assertThat(planned.empty()).containsExactly(emptied.id());
+  }
+
+  @Test
+  void lossIsUnknownIfDamageHasCutTheLogsThatAreLeft() {
+    saveEverywhere("parcel 1");
+    cluster.runFor(seconds(5));
+    for (int i = 0; i < 50; i++) {
+      operator.save("scans", "parcel " + i + " of the last " + "x".repeat(1_000));
+    }
+    cluster.nodes().forEach(SimNode::crash);
+    for (SimNode node : others) {
+      node.tamper(disk -> Operator.damage(disk, Kind.WAL, "parcel 40 of"));
+      node.start();
+    }
+    cluster.runFor(seconds(5));
+
+    RecoveryPlan.Partition planned = partOf(operator.plan(others.getFirst()), "scans");
+
+    assertThat(planned.endOffset()).isBetween(1L, 50L);
+    assertThat(planned.loss()).isEqualTo(Loss.UNKNOWN);
+  }
+
+  private long endOffsetOn(SimNode node) {
+    WatchedLog log = node.log(partitionId());
+    return log == null ? 0 : log.endOffset();
+  }
+
+  @Test
   void anOldMajorityThatRestartsTogetherDoesNotForkTheLog() {
     int incarnation = others.getFirst().store().incarnation();
     loseTheOthersAfter(() -> operator.save("scans", "lost"));
-    assertThat(partOf(operator.recover(survivor), "scans").minCopies()).isOne();
-    operator.save("scans", "parcel 2");
+    operator.recover(survivor);
+    saveOnTheSurvivorAlone("parcel 2");
+    List<Integer> all = List.of(survivor.id(), 1, 2);
+    cluster.submit(survivor, reassignment(all));
 
     survivor.host().setLagNanos(millis(100)); // Time enough to elect before the metadata comes.
     others.forEach(SimNode::start);
@@ -281,14 +382,18 @@ class RecoveryTest {
 
     assertThat(cluster.partitionOf("new")).isGreaterThan(lost[0]);
     assertThat(placement().slots()).allMatch(slot -> slot.generation() > lost[1]);
-    assertThat(others)
-        .allMatch(
-            node -> node.metadata().topic("lost") == null && node.core().raftOf(lost[0]) == null);
+    assertThat(cluster.nodes())
+        .allMatch(node -> requireNonNull(node.metadata().topic("lost")).partitionId(0) == lost[0]);
   }
 
+  /** Below feature level 3 the returning nodes' changes are not merged. */
   @Test
   void replicasThatALostChangeDeletedDoNotReturnAsEmptyVoters() {
-    cluster.withStream("returns");
+    cluster = Simulation.setup(3).releases(_ -> Release.ofThisBuild("test").limitedTo(2)).start();
+    operator = new Operator(cluster);
+    survivor = cluster.node(3);
+    others = cluster.nodes().subList(0, 2);
+    cluster.withStream("scans").withStream("returns");
     operator.save("returns", "kept");
     var id = requireNonNull(cluster.metadata().topic("returns")).id();
     loseTheOthersAfter(
@@ -362,7 +467,7 @@ class RecoveryTest {
     survivor.start();
     cluster.runFor(seconds(1));
     operator.recover(survivor);
-    operator.save("scans", "parcel 2");
+    saveOnTheSurvivorAlone("parcel 2");
 
     survivor.cutPower();
     survivor.start();
@@ -423,6 +528,16 @@ class RecoveryTest {
     others.forEach(SimNode::cutPower);
     survivor.host().rejoin();
     cluster.runFor(seconds(1));
+  }
+
+  /** Only a stream that has been given one replica calls that saved. */
+  private void saveOnTheSurvivorAlone(String text) {
+    cluster.submit(survivor, reassignment(List.of(survivor.id())));
+    operator.save("scans", text);
+  }
+
+  private Command reassignment(List<Integer> nodes) {
+    return new Command.Reassign(List.of(new Command.Reassignment(partitionId(), nodes)));
   }
 
   private void moveEveryFolder() {

@@ -25,7 +25,8 @@ public final class Handshakes {
             0,
             List.of(),
             Release.ofThisBuild("test"),
-            1)
+            1,
+            List.of())
         .encode();
   }
 }

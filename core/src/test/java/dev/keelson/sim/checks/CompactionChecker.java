@@ -101,7 +101,9 @@ public final class CompactionChecker {
     Map<Long, Message> found = SimBatches.messages(batch);
     for (long offset = fromOffset; offset < endOffset; offset++) {
       Message message = found.get(offset);
-      if (message == null && !isRemovable(offset)) {
+      if (message == null && partition.holding(offset).isGap) {
+        offset = partition.holding(offset).endOffset - 1;
+      } else if (message == null && !isRemovable(offset)) {
         throw LATEST_VALUE_SURVIVES.broken(
             "%s lacks %s at offset %d".formatted(partition, publishedAt(offset), offset));
       } else if (message != null

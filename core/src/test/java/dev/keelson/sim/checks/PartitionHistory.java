@@ -172,6 +172,7 @@ public final class PartitionHistory {
     }
     if (opensTerm) {
       noteRecovery(written, node);
+      leaveRivalsOf(written);
       checkElection(written, node);
       history.reached(Moment.ELECTION, node, partitionId);
     } else if (written.kind == Entry.Kind.MEMBERSHIP) {
@@ -193,17 +194,34 @@ public final class PartitionHistory {
     long version = placement == null ? 0 : placement.recovery().version();
     if (placement == null
         || version <= opening.recoveryVersion
-        || version < recoveryVersion
+        || (version < recoveryVersion && !mayHaveRivals())
         || Objects.requireNonNull(leader.log(partitionId)).generation() < version) {
       return;
     }
     opening.recoveryVersion = version;
     opening.membership = Membership.initial(placement.initialVoters());
     while (version > recoveryVersion && !opening.includes(lastCommitted())) {
-      compaction.givenUp(lastCommitted());
-      answers.givenUp(committed.removeLast());
+      giveUpLastCommitted();
     }
     recoveryVersion = version;
+  }
+
+  private void giveUpLastCommitted() {
+    compaction.givenUp(lastCommitted());
+    answers.givenUp(committed.removeLast());
+  }
+
+  boolean mayHaveRivals() {
+    return history.mayHaveRivals;
+  }
+
+  /** Leaves a rival recovery's branch, and never one of the entry's own recovery. */
+  private void leaveRivalsOf(WrittenEntry entry) {
+    if (mayHaveRivals() && lastCommitted().recoveryVersion != entry.recoveryVersion) {
+      while (!entry.includes(lastCommitted())) {
+        giveUpLastCommitted();
+      }
+    }
   }
 
   /** True also if a recovery has since given that entry up. */
@@ -280,6 +298,7 @@ public final class PartitionHistory {
     if (entry.isCommitted()) {
       return;
     }
+    leaveRivalsOf(entry);
     if (!entry.includes(lastCommitted()) || entry.index <= lastCommitted().index) {
       throw COMMITTED_NEVER_CHANGES.broken(
           "%s commits %s of %s, but %s is committed".formatted(node, entry, this, lastCommitted()));
@@ -304,7 +323,7 @@ public final class PartitionHistory {
     }
     boolean first = lastCommitted().term != entry.term;
     var fresh = new ArrayList<WrittenEntry>();
-    for (WrittenEntry at = entry; !at.isCommitted(); at = at.previous()) {
+    for (WrittenEntry at = entry; at.index > lastCommitted().index; at = at.previous()) {
       fresh.add(at);
     }
     for (WrittenEntry next : fresh.reversed()) {

@@ -251,6 +251,7 @@ public final class ResponseChecker {
           offset < found;
           offset = partition.holding(offset).endOffset) {
         if (partition.holding(offset).timeMillis >= timeMillis
+            && !partition.holding(offset).isGap
             && !LongStream.range(offset, partition.holding(offset).endOffset)
                 .allMatch(partition.compaction::isRemovable)) {
           throw NOTHING_VANISHES.broken(
@@ -296,7 +297,7 @@ public final class ResponseChecker {
   /** A leadership begins inside the commit of its leader's first entry. */
   public void leadershipBegan(SimNode node, LeaderHandle leadership, long term) {
     Integer leader = leaderByEpoch.putIfAbsent(leadership.epoch(), node.id());
-    if (leader != null && leader != node.id()) {
+    if (leader != null && leader != node.id() && !partition.mayHaveRivals()) {
       throw EPOCHS_NEVER_FALL.broken(
           "n%d and %s both led epoch %d of %s"
               .formatted(leader, node, leadership.epoch(), partition));
@@ -329,8 +330,9 @@ public final class ResponseChecker {
   private void checkEpoch(long term, int epoch) {
     var before = epochByTerm.floorEntry(term);
     var after = epochByTerm.ceilingEntry(term);
-    if ((before != null && before.getValue() > epoch)
-        || (after != null && after.getValue() < epoch)) {
+    if (!partition.mayHaveRivals()
+        && ((before != null && before.getValue() > epoch)
+            || (after != null && after.getValue() < epoch))) {
       throw EPOCHS_NEVER_FALL.broken(
           "term %d of %s has epoch %d, between %s and %s"
               .formatted(term, partition, epoch, before, after));

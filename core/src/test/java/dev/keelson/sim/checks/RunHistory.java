@@ -19,6 +19,12 @@ public final class RunHistory {
   /** The size of all the publishes that have been sent, and not yet answered. */
   public long unansweredBytes;
 
+  /**
+   * Whether an operator has recovered two sides of the cluster apart. What is committed is then the
+   * branch that committed last.
+   */
+  public boolean mayHaveRivals;
+
   private final Map<Long, PartitionHistory> partitions = new TreeMap<>();
   private final Map<Long, Publish> publishes = new HashMap<>();
   private final Map<Integer, Long> ceilings = new HashMap<>();

@@ -2,6 +2,11 @@ package dev.keelson.sim.checks;
 
 import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 
+import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.raft.Entry;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.store.Rebuild;
@@ -16,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +110,11 @@ public final class WatchedStore implements Store {
   }
 
   @Override
+  public void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done) {
+    store.readSetAside(logId, index, maxBytes, done);
+  }
+
+  @Override
   public void putNote(String key, byte[] value, Runnable whenDurable) {
     List<byte @Nullable []> values = notes.computeIfAbsent(key, _ -> new ArrayList<>());
     if (values.isEmpty()) {
@@ -124,9 +135,29 @@ public final class WatchedStore implements Store {
     }
   }
 
+  /**
+   * Whether a recovery of the controller gives the node a slot from before it, whose log the node
+   * no longer has. It has then forgotten that member's votes, though its disk is sound.
+   */
+  private boolean isHandedBackASlot() {
+    Metadata metadata = node.metadata();
+    for (Placement placement : metadata.placements()) {
+      ReplicaSlot slot = placement.slotOf(node.id());
+      WatchedLog log = node.log(placement.partitionId());
+      if (slot != null
+          && slot.generation() < History.idOf(metadata)
+          && (log == null || log.generation() > slot.generation())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   @Override
   public void renewIncarnation(Runnable whenDurable) {
-    node.promises.requireTamperedWith();
+    if (!isHandedBackASlot()) {
+      node.promises.requireTamperedWith();
+    }
     renewing = true;
     store.renewIncarnation(
         () -> {

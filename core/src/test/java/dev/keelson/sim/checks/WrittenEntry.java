@@ -1,5 +1,6 @@
 package dev.keelson.sim.checks;
 
+import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
@@ -20,6 +21,9 @@ public final class WrittenEntry {
   final Entry.Kind kind;
   final int records;
   final long timeMillis;
+
+  /** Whether it only fills offsets that a recovery has given up. */
+  final boolean isGap;
 
   /** An upper bound on the bytes that a store needs for the log up to this entry. */
   public final long endBytes;
@@ -70,6 +74,7 @@ public final class WrittenEntry {
     records = 0;
     endBytes = 0;
     timeMillis = 0;
+    isGap = false;
     endOffset = 0;
     startOffset = 0;
     author = 0;
@@ -88,6 +93,10 @@ public final class WrittenEntry {
     records = entry.records();
     endBytes = previous.endBytes + MAX_HEADER_BYTES + entry.payload().remaining();
     timeMillis = entry.timeMillis();
+    isGap =
+        kind == Entry.Kind.DATA
+            && recoveryVersion > 0
+            && BatchFilter.INSTANCE.isPlaceholder(entry.payload());
     endOffset = previous.endOffset + records;
     startOffset =
         kind == Entry.Kind.COMMAND

@@ -11,6 +11,8 @@ import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Plans and carries out the recovery of partitions that have lost their majority. These routes work
@@ -38,17 +40,28 @@ public record RecoveryRoutes(Cluster cluster) {
             exchange.actor(),
             scopeOf(exchange.request()),
             plan,
+            lostNodes(exchange.request()),
             outcome -> answer(exchange, outcome));
   }
 
+  private static List<Integer> lostNodes(Request request) {
+    String lost = request.parameter("lost");
+    return lost == null || lost.isEmpty()
+        ? List.of()
+        : Stream.of(lost.split(",", -1))
+            .map(node -> (int) Request.number("lost", node, 0, Integer.MAX_VALUE))
+            .toList();
+  }
+
   private Recoveries.Scope scopeOf(Request request) {
+    boolean overrules = "true".equals(request.parameter("overrule"));
     String name = request.parameter("stream");
     String partition = request.parameter("partition");
     if (name == null) {
       if (partition != null) {
         throw Problem.badRequest("A partition needs its stream.");
       }
-      return Recoveries.Scope.ALL;
+      return new Recoveries.Scope(null, null, overrules);
     }
     Topic topic = cluster.metadata().topic(name);
     if (topic == null) {
@@ -59,13 +72,23 @@ public record RecoveryRoutes(Cluster cluster) {
         name,
         partition == null
             ? null
-            : (int) Request.number("partition", partition, 0, topic.partitions() - 1));
+            : (int) Request.number("partition", partition, 0, topic.partitions() - 1),
+        overrules);
   }
 
   private static void answer(Exchange exchange, Recoveries.Outcome outcome) {
     switch (outcome) {
       case Recoveries.Done(var plan) -> exchange.replyFromWorker(() -> Response.json(plan));
       case Recoveries.NotNow(String why) -> exchange.fail(Problem.unavailable(why));
+      case Recoveries.Unconfirmed(var absent) -> {
+        String nodes = absent.stream().map(String::valueOf).collect(Collectors.joining(","));
+        exchange.fail(
+            new Problem(
+                Problem.Kind.CONFLICT,
+                ("Nothing changed: the plan gives up nodes that did not answer (%1$s). Start them if you"
+                        + " can. If they are stopped and lost, add --lost %1$s, or over HTTP &lost=%1$s")
+                    .formatted(nodes)));
+      }
       case Recoveries.Outdated() ->
           exchange.fail(
               new Problem(

@@ -616,6 +616,7 @@ paths:
     parameters:
       - {name: stream, in: query, description: "Only this stream, which may be an internal one.", schema: {type: string}}
       - {name: partition, in: query, description: Only this partition of it., schema: {type: integer, minimum: 0}}
+      - {name: overrule, in: query, description: "Go on with this node's history, and give up those of its rivals.", schema: {type: boolean}}
     get:
       operationId: planRecovery
       summary: Show what a recovery would keep and give up. Nothing changes.
@@ -630,10 +631,11 @@ paths:
     post:
       operationId: recover
       summary: Carry out a plan. This can lose messages that were saved.
-      description: The answer is 409 if the plan no longer holds. After a 504, a new plan has what is left to do.
+      description: The answer is 409 if the plan no longer holds, or if `lost` leaves out one of its absent nodes. After a 504, a new plan has what is left to do.
       x-needs: ALTER on the cluster
       parameters:
         - {name: plan, in: query, required: true, description: The plan's id., schema: {type: string}}
+        - {name: lost, in: query, description: "Your word that these nodes are stopped and may be given up: the plan's `absent`, with commas between.", schema: {type: string}}
       responses: *recoveryPlan
 
   /v1/nodes/{id}/fault:
@@ -791,6 +793,8 @@ components:
       properties:
         id: {type: string, description: "Changes if the partitions, their survivors or what they may lose do."}
         unreachable: &nodeIds {type: array, items: {type: integer}}
+        absent: {type: array, items: {type: integer}, description: The unreachable nodes that must be named in `lost`.}
+        rivals: {type: array, items: {type: integer}, description: Nodes that a rival recovery has left with another history.}
         partitions:
           type: array
           items:
@@ -800,10 +804,10 @@ components:
               partition: {type: integer}
               survivor: {type: integer, description: The node whose log goes on.}
               savedOffset: {type: integer, description: Every saved message below this offset is kept.}
-              endOffset: {type: integer, description: The offset that the next message will get.}
+              endOffset: {type: integer, description: "The end of the survivor's log. New messages get much higher offsets."}
               loss:
                 enum: [none_known, unknown, certain]
-                description: Whether saved messages are lost. With `none_known` they are only if the folders are old copies, or damaged.
+                description: Whether saved messages are lost. With `none_known` they are only if the folders are old copies.
               unreachable: *nodeIds
               empty: {type: array, items: {type: integer}, description: Nodes that answered without the logs with which they voted.}
               replicas: *nodeIds

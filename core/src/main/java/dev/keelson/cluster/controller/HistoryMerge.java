@@ -1,0 +1,189 @@
+package dev.keelson.cluster.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.audit.AuditRecorder;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.RecoveryPoint;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes back changes that a recovery of the controller has undone, from a node that returns with
+ * them. It is a three-way merge: a fact that only the earlier history has changed since the {@link
+ * History.Fork} is changed here too, and one that this history has changed stays as it is.
+ */
+final class HistoryMerge {
+  private final MetadataDelta delta;
+  private final AuditRecorder audit;
+  private final Metadata ours;
+  private final Metadata theirs;
+  private final History.Fork fork;
+  private final Map<String, Long> ourFacts;
+  private final Map<String, Long> theirFacts;
+
+  /** The delta must be empty, and {@code theirs} {@linkplain History#isUnmerged unmerged}. */
+  HistoryMerge(MetadataDelta delta, AuditRecorder audit, Metadata theirs) {
+    this.delta = delta;
+    this.audit = audit;
+    this.theirs = theirs;
+    ours = delta.committed();
+    fork = requireNonNull(History.forkFrom(History.idOf(theirs), ours));
+    ourFacts = History.factsOf(ours);
+    theirFacts = History.factsOf(theirs);
+  }
+
+  void run() {
+    for (Node node : theirs.nodes()) {
+      if (ours.node(node.id()) == null && ours.removedNode(node.id()) == null) {
+        delta.add(new Change.NodePut(node));
+      }
+    }
+    ours.topics().stream()
+        .filter(this::isDeletedForGood)
+        .forEach(topic -> delta.add(new Change.TopicDeleted(topic.id())));
+    theirs.topics().forEach(this::merge);
+    var keys = new TreeSet<>(theirs.values("").keySet());
+    keys.addAll(ours.values("").keySet());
+    keys.stream().filter(key -> isTheirChange(History.valueFact(key))).forEach(this::takeValue);
+    delta.add(History.Fork.at(theirs, fork.present()).storedFor(History.idOf(theirs)));
+    delta.invalidateLayouts();
+  }
+
+  private boolean isTheirChange(String fact) {
+    Long atFork = fork.hashOf(fact);
+    return Objects.equals(ourFacts.get(fact), atFork)
+        && !Objects.equals(theirFacts.get(fact), atFork);
+  }
+
+  /**
+   * A deletion is repeated only if the topic cannot have saved a message since: too few of its
+   * replicas were left for a majority, and none of its partitions has been recovered.
+   */
+  private boolean isDeletedForGood(Topic topic) {
+    return theirs.topic(topic.id()) == null
+        && isTheirChange(History.topicFact(topic))
+        && theirs.pendingDeletions().of(topic.name()).isEmpty()
+        && topic.partitionIds().stream()
+            .allMatch(
+                id -> requireNonNull(ours.placement(id)).recovery().version() <= fork.version());
+  }
+
+  private void merge(Topic their) {
+    Topic our = ours.topic(their.id());
+    boolean hasMorePartitions = isTheirChange(History.topicFact(their));
+    if (our == null && (!hasMorePartitions || delta.topic(their.name()) != null)) {
+      return; // This history has deleted it, or has given its name to another topic.
+    }
+    List<Long> partitionIds =
+        our == null || hasMorePartitions ? their.partitionIds() : our.partitionIds();
+    for (long partitionId : partitionIds) {
+      Placement placement = theirs.placement(partitionId);
+      if (placement != null && isTheirChange(History.placementFact(partitionId))) {
+        take(placement, ours.placement(partitionId));
+      }
+    }
+    TopicSettings settings = our == null ? their.settings() : mergedSettings(our, their);
+    if (our != null && !settings.cleanupPolicy().equals(our.settings().cleanupPolicy())) {
+      our.partitionIds().forEach(this::keepOldLogsWhole);
+    }
+    var merged = new Topic(their.name(), their.id(), partitionIds, settings);
+    if (!merged.equals(our)) {
+      delta.add(new Change.TopicPut(merged));
+    }
+  }
+
+  /**
+   * A partition that this history has recovered may have deleted messages by the settings that the
+   * merge replaces. A returning replica would follow it, so it is set aside whole and not cut.
+   */
+  private void keepOldLogsWhole(long partitionId) {
+    Placement placement = requireNonNull(delta.placement(partitionId));
+    RecoveryPoint point = placement.recovery();
+    if (point.version() >= History.idOf(ours)) {
+      delta.add(
+          new Change.Placed(
+              placement.withRecovery(
+                  point.at(point.version(), point.version(), point.generations()))));
+    }
+  }
+
+  private TopicSettings mergedSettings(Topic our, Topic their) {
+    var edits = new ArrayList<SettingEdit>();
+    for (TopicSetting setting : TopicSetting.values()) {
+      if (isTheirChange(History.settingFact(their, setting))) {
+        edits.add(
+            their.settings().overridden().contains(setting)
+                ? SettingEdit.set(setting, their.settings().text(setting))
+                : SettingEdit.reset(setting));
+      }
+    }
+    return edits.isEmpty() ? our.settings() : our.settings().with(edits);
+  }
+
+  /**
+   * The replicas that this history has may vote, so they leave as in any move. A recovery of the
+   * partition is not taken over, since those replicas may have saved messages without knowing of
+   * it.
+   */
+  private void take(Placement their, @Nullable Placement our) {
+    if (our != null && our.recovery().version() != their.recovery().version()) {
+      return;
+    }
+    var leaving = new ArrayList<ReplicaSlot>();
+    their.leaving().forEach(slot -> leaving.add(usable(slot, our)));
+    if (our != null) {
+      our.allSlots().stream()
+          .filter(slot -> their.slotOf(slot.node()) == null)
+          .forEach(leaving::add);
+    }
+    delta.add(
+        new Change.Placed(
+            new Placement(
+                    their.partitionId(),
+                    delta.version(),
+                    their.slots().stream().map(slot -> usable(slot, our)).toList(),
+                    List.copyOf(leaving),
+                    their.initialVoters(),
+                    their.recovery())
+                .withPinned(their.pinned())));
+  }
+
+  /**
+   * A node that took part in the recovery has only the replicas that this history gave it. If it
+   * once had another, it has forgotten that one's votes, and must be a new member.
+   */
+  private ReplicaSlot usable(ReplicaSlot slot, @Nullable Placement our) {
+    if (!fork.present().contains(slot.node())) {
+      return slot;
+    }
+    ReplicaSlot held = our == null ? null : our.slotOf(slot.node());
+    return held != null ? held : new ReplicaSlot(slot.node(), delta.version());
+  }
+
+  private void takeValue(String key) {
+    ByteBuffer value = theirs.value(key);
+    if (AuditRecorder.isRecord(key)) {
+      if (value != null) {
+        audit.restore(value);
+      }
+    } else {
+      delta.add(value == null ? new Change.ValueDeleted(key) : new Change.ValuePut(key, value));
+    }
+  }
+}

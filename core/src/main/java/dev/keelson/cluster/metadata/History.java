@@ -1,0 +1,176 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.partition.ReplicaManager;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Feature;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which history a copy of the metadata belongs to. Each recovery of the controller starts a new
+ * one, whose id is the version at which it starts. That version is drawn at random, so no two
+ * histories have a version, a slot's generation or a partition id in common, beyond what they have
+ * from a common ancestor. The first history's id is 0.
+ *
+ * <p>The metadata has one value for its own history, and one for each that it succeeds.
+ */
+public final class History {
+  private static final String PREFIX = "history/";
+
+  /** A fork takes room in proportion to the metadata, so only the newest few are kept. */
+  private static final int MAX_FORKS = 3;
+
+  /**
+   * How much of an earlier history is in this one. A node that was absent from the recovery may
+   * return with a later version, and the fork tells which side has changed each fact since.
+   *
+   * @param version the last version of the earlier history that this one includes
+   * @param present the nodes that took part in the recovery
+   * @param hashes of each fact's name, and of the fact, as of {@code version}
+   */
+  public record Fork(long version, List<Integer> present, Map<Long, Long> hashes) {
+    public static Fork at(Metadata metadata, List<Integer> present) {
+      var hashes = new HashMap<Long, Long>();
+      factsOf(metadata).forEach((name, hash) -> hashes.put(Hash.of(name), hash));
+      return new Fork(metadata.version(), present, hashes);
+    }
+
+    /** The hash that the fact had, or null if there was no such fact. */
+    public @Nullable Long hashOf(String fact) {
+      return hashes.get(Hash.of(fact));
+    }
+
+    public Change storedFor(long historyId) {
+      var out = new Encoder().number(version);
+      out.list(present, out::number);
+      out.list(
+          new TreeMap<>(hashes).entrySet(), fact -> out.bits(fact.getKey()).bits(fact.getValue()));
+      return new Change.ValuePut(PREFIX + historyId, ByteBuffer.wrap(out.end().toArray()));
+    }
+  }
+
+  private History() {}
+
+  public static long idOf(Metadata metadata) {
+    Placement controller = metadata.placement(ReplicaManager.CONTROLLER_PARTITION);
+    return controller == null ? 0 : controller.recovery().version();
+  }
+
+  /**
+   * The ids of the histories that this one succeeds, and last its own. Empty for the first history,
+   * and for one that an earlier release began.
+   */
+  public static List<Long> lineageOf(Metadata metadata) {
+    return metadata.value(PREFIX + idOf(metadata)) == null ? List.of() : storedIds(metadata);
+  }
+
+  private static List<Long> storedIds(Metadata metadata) {
+    return metadata.values(PREFIX).keySet().stream()
+        .map(key -> Long.valueOf(key.substring(PREFIX.length())))
+        .sorted()
+        .toList();
+  }
+
+  /** Null if nothing more of that history is taken into this one. */
+  public static @Nullable Fork forkFrom(long historyId, Metadata metadata) {
+    ByteBuffer value = metadata.value(PREFIX + historyId);
+    if (value == null || !value.hasRemaining()) {
+      return null;
+    }
+    var in = new Decoder(value);
+    var fork = new Fork(in.number(), in.list(in::integer), new HashMap<>());
+    in.list(() -> Map.entry(in.bits(), in.bits()))
+        .forEach(fact -> fork.hashes.put(fact.getKey(), fact.getValue()));
+    return in.end(fork);
+  }
+
+  /**
+   * Whether {@code earlier} has changes that {@code later}, of a later history, has yet to merge.
+   */
+  public static boolean isUnmerged(Metadata earlier, Metadata later) {
+    Fork fork = idOf(earlier) == idOf(later) ? null : forkFrom(idOf(earlier), later);
+    return fork != null && fork.version < earlier.version();
+  }
+
+  /** The changes that begin the history {@code id}, after {@code parent} and overruled rivals. */
+  public static List<Change> begin(
+      long id, Metadata parent, List<Integer> present, List<Long> overruled) {
+    var changes = new ArrayList<Change>();
+    List<Long> known = storedIds(parent);
+    for (long rival : overruled) {
+      if (!known.contains(rival)) {
+        changes.add(withoutFork(rival));
+      }
+    }
+    Fork fork = Fork.at(parent, present);
+    boolean fits = parent.sizeBytes() + 16L * fork.hashes.size() <= Room.MAX_METADATA_BYTES;
+    known.reversed().stream()
+        .filter(ancestor -> forkFrom(ancestor, parent) != null)
+        .skip(MAX_FORKS - 1)
+        .forEach(ancestor -> changes.add(withoutFork(ancestor)));
+    changes.add(
+        parent.isOn(Feature.SAFEGUARDS) && fits
+            ? fork.storedFor(idOf(parent))
+            : withoutFork(idOf(parent)));
+    changes.add(withoutFork(id));
+    return changes;
+  }
+
+  private static Change withoutFork(long historyId) {
+    return new Change.ValuePut(PREFIX + historyId, ByteBuffer.allocate(0));
+  }
+
+  /** What a merge compares: a hash of each value, topic, setting and placement, by a name. */
+  public static Map<String, Long> factsOf(Metadata metadata) {
+    var facts = new HashMap<String, Long>();
+    for (Map.Entry<String, ByteBuffer> value : metadata.values("").entrySet()) {
+      if (!value.getKey().startsWith(PREFIX)) {
+        facts.put(valueFact(value.getKey()), hashOf(value.getValue()));
+      }
+    }
+    for (Topic topic : metadata.topics()) {
+      facts.put(topicFact(topic), (long) topic.partitions());
+      for (TopicSetting setting : topic.settings().overridden()) {
+        facts.put(settingFact(topic, setting), Hash.of(topic.settings().text(setting)));
+      }
+    }
+    for (Placement placement : metadata.placements()) {
+      long hash = placement.recovery().version();
+      for (var slot : placement.slots()) {
+        hash = Hash.of(Hash.of(hash, slot.node()), slot.generation());
+      }
+      facts.put(placementFact(placement.partitionId()), hash);
+    }
+    return facts;
+  }
+
+  private static long hashOf(ByteBuffer bytes) {
+    long hash = bytes.remaining();
+    for (int at = bytes.position(); at < bytes.limit(); at++) {
+      hash = Hash.of(hash, bytes.get(at));
+    }
+    return hash;
+  }
+
+  public static String valueFact(String key) {
+    return "value " + key;
+  }
+
+  public static String topicFact(Topic topic) {
+    return "topic " + topic.id();
+  }
+
+  public static String settingFact(Topic topic, TopicSetting setting) {
+    return "setting " + topic.id() + " " + setting.key();
+  }
+
+  public static String placementFact(long partitionId) {
+    return "placement " + partitionId;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.controller.ControllerClient;
+import dev.keelson.cluster.controller.ControllerRequest.Merge;
+import dev.keelson.cluster.gossip.Gossip;
+import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataUpdate;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Encoder;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what this node does when a neighbour's metadata is of another {@link History}.
+ *
+ * <p>It never adopts a rival's. It adopts a successor's only once the new controller has merged the
+ * changes that this node has and the recovery lacked. Until then it holds back, with its {@code
+ * RecoveryFence} shut, so that no stream is deleted or expired by settings that are out of date.
+ */
+public final class HistoryKeeper implements Gossip.HistoryGate {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryKeeper.class);
+  private static final long OFFER_TIMEOUT_NANOS = Nanos.seconds(30);
+  private static final long RETRY_NANOS = Nanos.seconds(1);
+  private static final int NOBODY = -1;
+
+  private final Loop loop;
+  private final Peers peers;
+  private final MetadataCache cache;
+  private final ControllerClient client;
+
+  /** The neighbour whose history this node has put off adopting. */
+  private int heldBackFrom = NOBODY;
+
+  public HistoryKeeper(Loop loop, Peers peers, MetadataCache cache, ControllerClient client) {
+    this.loop = loop;
+    this.peers = peers;
+    this.cache = cache;
+    this.client = client;
+    cache.onChange(
+        changed -> {
+          if (changed.delta() == null) {
+            heldBackFrom = NOBODY;
+            peers.lineage().set(History.lineageOf(cache.metadata()));
+          }
+        });
+  }
+
+  boolean isHoldingBack() {
+    return heldBackFrom != NOBODY && peers.isUp(heldBackFrom);
+  }
+
+  @Override
+  public void consider(int from, Metadata theirs, Runnable adopt, Runnable decline) {
+    if (!peers.lineage().admits(from, History.lineageOf(theirs))) {
+      decline.run();
+    } else if (!History.isUnmerged(cache.metadata(), theirs)) {
+      adopt.run();
+    } else if (foundsControllerOf(theirs)) {
+      // The controller that would merge the changes may need this node's vote.
+      var merge = new Merge(MetadataUpdate.Snapshot.of(cache.metadata()));
+      adopt.run();
+      submit(merge);
+    } else {
+      holdBack(from, theirs, decline);
+    }
+  }
+
+  private boolean foundsControllerOf(Metadata theirs) {
+    return requireNonNull(theirs.placement(CONTROLLER_PARTITION)).initialVoters().stream()
+        .anyMatch(voter -> ReplicaSlot.nodeOf(voter) == peers.self());
+  }
+
+  /** The neighbour passes the metadata on, since this node does not know the new controller. */
+  private void holdBack(int from, Metadata theirs, Runnable askAgain) {
+    if (heldBackFrom == NOBODY) {
+      LOG.warn(
+          "The controller was recovered without changes that this node has, up to version {}. This"
+              + " node takes no part until the controller has merged them.",
+          cache.version());
+    }
+    heldBackFrom = from;
+    if (peers.isUp(from)) {
+      peers.recoveryFence().onTold(from, theirs.lastRecoveryVersion());
+    }
+    Encoder request = RecoveryCoordinator.request(RecoveryCoordinator.Kind.MERGE);
+    peers
+        .rpc()
+        .call(
+            from,
+            Service.RECOVERY,
+            request.bytes(cache.snapshot()).end().written(),
+            OFFER_TIMEOUT_NANOS,
+            ByteBuffer::remaining,
+            _ -> askAgain.run());
+  }
+
+  /** Answers once this node's metadata has the merge, or the controller has failed to answer. */
+  void passOn(Merge merge, Runnable done) {
+    client.send(merge, _ -> done.run());
+  }
+
+  private void submit(Merge merge) {
+    client.send(
+        merge,
+        result -> {
+          if (!(result instanceof CommandResult.Decided)) {
+            loop.schedule(RETRY_NANOS, () -> submit(merge));
+          }
+        });
+  }
+}

@@ -1,0 +1,295 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.cluster.Operator.setAsideOn;
+import static dev.keelson.cluster.metadata.SettingEdit.set;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nodes that meet after a recovery of the controller, each with a history of its own. */
+class HistoryTest {
+  private Simulation cluster = Simulation.ofNodes(5);
+  private Operator operator = new Operator(cluster);
+
+  /** The first side is behind, so the second side's commit index covers what it goes on to save. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "2, -36000000"})
+  void rivalsKeepTheirOwnUntilOneIsOverruled(int chosen, long secondClockMillis) {
+    cluster.history.mayHaveRivals = true;
+    create("scans", List.of(2, 3, 1));
+    save("scans", "before", 2);
+    cluster.node(1).crash();
+    save("scans", "ahead", 20);
+    crash(2, 3, 5);
+    start(1);
+    recover(1);
+    save("scans", "first", 30);
+    crash(1, 4);
+    start(2, 5);
+    nodes(2, 5).forEach(node -> node.loop().jumpWallClock(secondClockMillis));
+    recover(2);
+    save("scans", "second", 3);
+    long second = History.idOf(cluster.node(2).metadata());
+
+    start(1, 4);
+    cluster.runFor(seconds(10));
+    assertThat(History.idOf(cluster.node(2).metadata())).isEqualTo(second);
+    assertThat(cluster.node(1).core().cluster().rivals()).contains(2);
+    assertThat(cluster.node(2).core().cluster().rivals()).contains(1);
+
+    operator.recover(cluster.node(chosen), new Scope(null, null, true));
+    start(3);
+    operator.awaitWhole();
+    save("scans", "after", 1);
+
+    List<String> kept = chosen == 1 ? texts("first", 30) : texts("second", 3);
+    List<String> givenUp = chosen == 1 ? texts("second", 3) : texts("first", 30);
+    assertThat(cluster.readAll("scans")).containsAll(kept).doesNotContainAnyElementsOf(givenUp);
+    assertThat(setAsideOn(cluster.node(3 - chosen))).containsAll(givenUp);
+    assertThat(cluster.nodes()).allMatch(node -> node.core().cluster().rivals().isEmpty());
+    assertThat(cluster.nodes())
+        .allMatch(
+            node ->
+                requireNonNull(node.core().cluster().leaderOf(cluster.partitionOf("scans"))).node()
+                    == cluster.leaderOf("scans").id());
+  }
+
+  @Test
+  void aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs() {
+    ofNodes(6);
+    SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    List<SimNode> rest = cluster.nodes().stream().filter(node -> !node.equals(cutOff)).toList();
+    cutOff.host().isolate();
+    cutOff.core().cluster().submit(Operator.ACTOR, creation("public", List.of(4, 5, 6)), _ -> {});
+    cluster.runFor(seconds(3));
+    cluster.submit(cluster.node(4), creation("payroll", List.of(4, 5, 6)));
+    save("payroll", "salary", 2);
+    cluster.runFor(seconds(26));
+    rest.forEach(SimNode::crash);
+    cutOff.host().rejoin();
+    recover(cutOff.id());
+
+    rest.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.metadata().topic("public")).isNull();
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+  }
+
+  @Test
+  void aStreamThatOnlyTheAbsentNodesKnewComesBackWithThem() {
+    ofNodes(7);
+    recoverWithout(
+        () -> {
+          create("scans", List.of(4, 5, 6));
+          create("shared", List.of(7, 4, 5));
+          save("scans", "parcel", 3);
+          save("shared", "parcel", 3);
+        });
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(cluster.readAll("shared")).isEqualTo(texts("parcel", 3));
+  }
+
+  @Test
+  void aRetentionThatWasLiftedDeletesNothing() {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    alter(set(RETENTION_MS, 5_000), set(SEGMENT_MS, 1_000));
+    recoverWithout(
+        () -> {
+          alter(set(RETENTION_MS, -1));
+          save("scans", "parcel", 3);
+          cluster.runFor(seconds(10));
+        });
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+  }
+
+  @Test
+  void whatTheSurvivorExpiresByARetentionThatWasLiftedIsSetAsideOnThoseThatReturn() {
+    ofNodes(7);
+    create("scans", List.of(7, 4, 5));
+    alter(set(RETENTION_MS, 20_000), set(SEGMENT_MS, 1_000));
+    save("scans", "parcel", 3);
+    loseTheController(() -> alter(set(RETENTION_MS, -1)));
+    cluster.runFor(seconds(20));
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEmpty();
+    assertThat(setAsideOn(cluster.node(4))).isEqualTo(texts("parcel", 3));
+  }
+
+  @Test
+  void aChangeSinceTheRecoveryStandsAndOthersAreMergedBesideIt() {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    loseTheController(() -> alter(set(RETENTION_MS, -1), set(SEGMENT_MS, 1_000)));
+    alter(set(SEGMENT_MS, 2_000));
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
+    assertThat(topic("scans").settings().number(SEGMENT_MS)).isEqualTo(2_000);
+  }
+
+  @Test
+  void ofNodesThatReturnOneByOneTheNewestChangeWins() {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    loseTheController(
+        () -> {
+          alter(set(RETENTION_MS, 1_000_000));
+          cluster.runFor(seconds(2));
+          cluster.node(4).crash();
+          alter(set(RETENTION_MS, 2_000_000));
+        });
+    for (int node = 4; node <= 6; node++) {
+      start(node);
+      cluster.runFor(seconds(5));
+    }
+
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(2_000_000);
+  }
+
+  /** The simulator fails a run in which a node with a sound disk gives up its incarnation. */
+  @Test
+  void aStreamThatWasDeletedStaysSoAndTakesNoOtherDown() {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    create("other", List.of(4, 5, 6));
+    save("scans", "parcel", 3);
+    recoverWithout(() -> cluster.submit(new Command.DeleteTopics(List.of(topic("other").id()))));
+
+    assertThat(cluster.metadata().topic("other")).isNull();
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+  }
+
+  @Test
+  void aUserWhoWasDeletedStaysSoAndTheAuditLogSaysSo() {
+    ofNodes(7);
+    cluster.submit(new Command.PutValue("user/eve", ByteBuffer.allocate(8), false));
+    var records = new ArrayList<AuditRecord>();
+    recoverWithout(
+        () -> {
+          var results = new ArrayList<CommandResult>();
+          Cluster via = cluster.node(4).core().cluster();
+          via.submit(Operator.ACTOR, new Command.DeleteValue("user/eve"), results::add);
+          cluster.await("the deletion", () -> !results.isEmpty());
+          records.addAll(via.audit().newest(1));
+        });
+
+    assertThat(cluster.nodes()).allMatch(node -> node.metadata().value("user/eve") == null);
+    assertThat(records).extracting(AuditRecord::action).containsExactly("DeleteValue");
+    assertThat(cluster.node(7).core().cluster().audit().newest(100)).containsAll(records);
+  }
+
+  @Test
+  void theControllersOldLogIsSetAside() {
+    create("scans", List.of(1, 2, 3));
+    crash(2, 3);
+    recover(1);
+    cluster.runFor(seconds(2));
+
+    assertThat(cluster.node(1).disk().contents().keySet())
+        .anyMatch(name -> name.matches("stream0-.*set-aside.*"));
+  }
+
+  private void recoverWithout(Runnable unseen) {
+    loseTheController(unseen);
+    start(4, 5, 6);
+    operator.awaitWhole();
+  }
+
+  /** Node 7 misses some changes, and is then the only node within reach that has any metadata. */
+  private void loseTheController(Runnable unseen) {
+    cluster.runFor(seconds(2));
+    cluster.node(7).crash();
+    unseen.run();
+    cluster.runFor(seconds(2));
+    nodes(1, 2, 3).forEach(SimNode::wipe);
+    crash(4, 5, 6);
+    start(7);
+    cluster.runFor(seconds(2));
+    recover(7);
+    for (SimNode seed : nodes(1, 2, 3)) {
+      seed.start();
+      cluster.runFor(seconds(5));
+    }
+  }
+
+  private void ofNodes(int count) {
+    cluster = Simulation.ofNodes(count);
+    operator = new Operator(cluster);
+    cluster.runFor(seconds(5));
+  }
+
+  private void recover(int via) {
+    cluster.runFor(seconds(3));
+    operator.recover(cluster.node(via));
+  }
+
+  private void create(String name, List<Integer> nodes) {
+    cluster.submit(creation(name, nodes));
+    cluster.runFor(seconds(1));
+  }
+
+  private static Command creation(String name, List<Integer> nodes) {
+    return new Command.CreateTopics(
+        List.of(new NewTopic(name, 1, 3, TopicSettings.DEFAULT, List.of(nodes))));
+  }
+
+  private void alter(SettingEdit... edits) {
+    cluster.submit(new Command.AlterSettings(topic("scans").id(), List.of(edits)));
+  }
+
+  private Topic topic(String name) {
+    return requireNonNull(cluster.metadata().topic(name));
+  }
+
+  private void save(String stream, String name, int count) {
+    texts(name, count).forEach(text -> operator.save(stream, text));
+    cluster.runFor(seconds(2));
+  }
+
+  private static List<String> texts(String name, int count) {
+    return IntStream.range(0, count).mapToObj(i -> name + " " + i).toList();
+  }
+
+  private void crash(int... ids) {
+    nodes(ids).forEach(SimNode::crash);
+  }
+
+  private void start(int... ids) {
+    nodes(ids).forEach(SimNode::start);
+  }
+
+  private List<SimNode> nodes(int... ids) {
+    return IntStream.of(ids).mapToObj(cluster::node).toList();
+  }
+}

@@ -1,0 +1,14 @@
+# L10: One stream serves another's messages
+
+**How it showed.** A controller was cut off with the creation of a stream in its log. Its successor created another stream, which took messages. The controller was then recovered from the first node,
+and when the rest returned, the stream that had never been created served the other's messages.
+
+**Cause.** The recovery applied the whole of the survivor's log, committed or not. The entry that never committed had the same version and partition id as the one that took its place.
+
+**Fix.** Entries beyond the survivor's commit index are applied only if a majority of the voters have answered with their own logs, or copies of them. Then Raft's election rule holds, and no other entry can have
+been committed in their place. Otherwise they stay in the old log, which is [set aside](bug-l11-recovery-undoes-changes.md).
+
+**Test.** `HistoryTest.aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs`. `RecoveryTest.aChangeThatIsOnlyInTheControllersLogIsKept` holds the other side.
+
+**Cost.** If most of the controller's disks are lost, and the survivor crashed within a moment of the last change, that change may be dropped though the survivor has it.
+The rule trusts those voters' logs: if they are old copies, and the nodes with the newer metadata have been named as lost, it can still be fooled.

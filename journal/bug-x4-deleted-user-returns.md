@@ -1,0 +1,12 @@
+# X4: A recovery brings a deleted user back
+
+**How it showed.** A user was deleted while one node was stopped, and the controller was recovered from that node. The two nodes that knew returned, and forgot the deletion and its audit records.
+
+**Cause.** A returning node dropped its metadata for the recovered one.
+
+**Fix.** The controller [merges](bug-l11-recovery-undoes-changes.md) what a returning node knows, which includes users, rules and the audit records that are still in the metadata.
+Such a record keeps its id, unless the audit stream exists, in which case it is added at the end with its old time.
+
+**Test.** `HistoryTest.aUserWhoWasDeletedStaysSoAndTheAuditLogSaysSo`.
+
+**Cost.** As for L11. Until a node that knows returns, nothing can know of the deletion, so the user is back: check the users after such a recovery.
