@@ -11,11 +11,12 @@ deleted all of a stream's messages, a new stream was gone, and an undone deletio
 - If such a node returns after all, with a version beyond the point at which the histories forked, it holds back and offers its metadata to the new controller. `HistoryMerge` takes over each stream, setting, placement
   and value that only the old history has changed. For that the recovery stores a hash of each as of the fork, and each merge moves the fork forward, so nodes can return in any order.
 - A deletion is repeated only if the stream cannot have saved anything since. If a recovered partition may have expired messages by settings that the merge replaces, the returning replicas are set aside whole.
+- A node that is handed back a slot which it had dropped asks for a new slot (`ForgottenSlots`). It used to draw a new incarnation, which cost it its vote in every partition.
 - The controller's old log is set aside like any other.
 
 To treat the returning nodes as rivals would have been less code. But they may be the old majority, which must stop and not go on by itself.
 
-**Test.** `HistoryTest`, and `RecoveryTest.aRecoveryNeedsTheOperatorsWordForEachAbsentNode`.
+**Test.** `HistoryTest`, `RandomHistoryTest`, and `RecoveryTest.aRecoveryNeedsTheOperatorsWordForEachAbsentNode`.
 
 **Cost.** A script that confirms plans must now name the absent nodes. A node with unmerged changes serves nothing until there is a controller. The fork takes 16 bytes for each stream, setting, partition and value,
 is kept for the last three recoveries, needs feature level 3, and is left out if the metadata has no room for it. A recovery of a *partition* that only the lost nodes knew of is not merged: its messages are set aside.

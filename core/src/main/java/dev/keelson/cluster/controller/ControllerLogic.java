@@ -91,6 +91,9 @@ final class ControllerLogic {
           new HistoryMerge(delta, audit, theirs).run();
         }
       }
+      case ControllerRequest.RenewSlots(int node, var slots) ->
+          slots.forEach(
+              slot -> renew(slot.partitionId(), new ReplicaSlot(node, slot.generation())));
       case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
       case ControllerRequest.Checkpointed(int node, long version) -> {
@@ -512,6 +515,13 @@ final class ControllerLogic {
       delta.add(new Change.NodePut(node.withState(state)));
     }
     return Verdict.DONE;
+  }
+
+  private void renew(long partitionId, ReplicaSlot slot) {
+    Placement placement = delta.placement(partitionId);
+    if (placement != null && slot.equals(placement.slotOf(slot.node()))) {
+      delta.add(new Change.Placed(placement.renewed(slot, delta.version())));
+    }
   }
 
   private void settle(ControllerRequest.SettledMove move) {

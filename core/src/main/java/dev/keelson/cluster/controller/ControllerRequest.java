@@ -51,6 +51,11 @@ public sealed interface ControllerRequest {
     }
   }
 
+  /** Asks that slots whose replicas the node may have deleted get a new generation. */
+  record RenewSlots(int node, List<ForgottenSlot> slots) implements ControllerRequest {}
+
+  record ForgottenSlot(long partitionId, long generation) {}
+
   /** A partition whose voters are now the slots that it was given at {@code version}. */
   record SettledMove(long partitionId, long version) {}
 
@@ -61,7 +66,8 @@ public sealed interface ControllerRequest {
     SETTLED,
     CHECKPOINTED,
     PREPARED,
-    MERGE
+    MERGE,
+    RENEW_SLOTS
   }
 
   /** The ordinal is sent. */
@@ -97,6 +103,10 @@ public sealed interface ControllerRequest {
               .list(moves, move -> out.number(move.partitionId).number(move.version).end());
       case Prepared(int node, int incarnation, long raiseVersion) ->
           out.constant(Kind.PREPARED).number(node).number(incarnation).number(raiseVersion);
+      case RenewSlots(int node, var slots) ->
+          out.constant(Kind.RENEW_SLOTS)
+              .number(node)
+              .list(slots, slot -> out.number(slot.partitionId).number(slot.generation).end());
       case Merge(var metadata) -> out.constant(Kind.MERGE).bytes(metadata.encode());
       case Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
@@ -114,6 +124,9 @@ public sealed interface ControllerRequest {
           case SETTLED ->
               new Settled(in.list(() -> in.end(new SettledMove(in.number(), in.number()))));
           case PREPARED -> new Prepared(in.integer(), in.integer(), in.number());
+          case RENEW_SLOTS ->
+              new RenewSlots(
+                  in.integer(), in.list(() -> in.end(new ForgottenSlot(in.number(), in.number()))));
           case MERGE -> Merge.of(in.bytes());
           case CHECKPOINTED -> new Checkpointed(in.integer(), in.number());
         };

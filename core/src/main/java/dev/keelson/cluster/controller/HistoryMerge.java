@@ -54,14 +54,21 @@ final class HistoryMerge {
         delta.add(new Change.NodePut(node));
       }
     }
-    ours.topics().stream()
-        .filter(this::isDeletedForGood)
-        .forEach(topic -> delta.add(new Change.TopicDeleted(topic.id())));
+    var nextFork = History.Fork.at(theirs, fork.present());
+    for (Topic topic : ours.topics()) {
+      if (theirs.topic(topic.id()) == null && isTheirChange(History.topicFact(topic))) {
+        if (hasSavedNothingSinceItsDeletion(topic)) {
+          delta.add(new Change.TopicDeleted(topic.id()));
+        } else {
+          nextFork.keep(History.topicFact(topic), fork); // A later version may show that.
+        }
+      }
+    }
     theirs.topics().forEach(this::merge);
     var keys = new TreeSet<>(theirs.values("").keySet());
     keys.addAll(ours.values("").keySet());
     keys.stream().filter(key -> isTheirChange(History.valueFact(key))).forEach(this::takeValue);
-    delta.add(History.Fork.at(theirs, fork.present()).storedFor(History.idOf(theirs)));
+    delta.add(nextFork.storedFor(History.idOf(theirs)));
     delta.invalidateLayouts();
   }
 
@@ -75,10 +82,8 @@ final class HistoryMerge {
    * A deletion is repeated only if the topic cannot have saved a message since: too few of its
    * replicas were left for a majority, and none of its partitions has been recovered.
    */
-  private boolean isDeletedForGood(Topic topic) {
-    return theirs.topic(topic.id()) == null
-        && isTheirChange(History.topicFact(topic))
-        && theirs.pendingDeletions().of(topic.name()).isEmpty()
+  private boolean hasSavedNothingSinceItsDeletion(Topic topic) {
+    return theirs.pendingDeletions().of(topic.name()).isEmpty()
         && topic.partitionIds().stream()
             .allMatch(
                 id -> requireNonNull(ours.placement(id)).recovery().version() <= fork.version());

@@ -2,6 +2,7 @@ package dev.keelson.cluster.member;
 
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.controller.ControllerRequest.ForgottenSlot;
 import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
@@ -15,6 +16,7 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +49,8 @@ final class ReplicaReconciler {
   private final ReplicaManager replicaManager;
   private final MetadataCache cache;
   private final ControllerReporter reporter;
+  private final ForgottenSlots forgotten;
+  private final ControllerReporter renewals;
   private final Runnable coReplicasChanged;
 
   /** The replicas that the metadata assigns to this node, by partition id. */
@@ -57,8 +61,6 @@ final class ReplicaReconciler {
 
   /** The version that {@link #wanted} reflects, or -1 before the first. */
   private long wantedVersion = -1;
-
-  private List<Long> wantedLineage = List.of();
 
   private long savedVersion;
 
@@ -78,6 +80,8 @@ final class ReplicaReconciler {
     this.cache = cache;
     this.coReplicasChanged = coReplicasChanged;
     reporter = new ControllerReporter(loop, client, this::nextDeletionReport);
+    forgotten = new ForgottenSlots(store);
+    renewals = new ControllerReporter(loop, client, () -> forgotten.request(self, this::isWanted));
     checkpoint = new MetadataCheckpoint(loop, store, cache, this::deletionAsOfNow);
     var deletion = new CoalescedTask(loop, DELETION_GAP_NANOS, this::deleteUnassigned);
     replicaManager.onSetAside(
@@ -88,7 +92,11 @@ final class ReplicaReconciler {
         });
     cache.onChange(
         changed -> {
-          if (changed.partitionIds().stream().anyMatch(this::returnsOldSlot)) {
+          List<Long> returned =
+              changed.partitionIds().stream().filter(this::returnsOldSlot).toList();
+          if (cache.metadata().isOn(Feature.SAFEGUARDS)) {
+            forgotten.addAll(returned.stream().map(this::slotIn).toList());
+          } else if (!returned.isEmpty()) {
             LOG.warn(
                 "A recovery of the controller has undone changes that this node had acted on."
                     + " It keeps its data, and rejoins every partition as a learner.");
@@ -96,9 +104,6 @@ final class ReplicaReconciler {
           }
           changed.partitionIds().forEach(this::refresh);
           wantedVersion = cache.version();
-          if (changed.delta() == null) {
-            wantedLineage = History.lineageOf(cache.metadata());
-          }
           checkpoint.save();
         });
   }
@@ -128,17 +133,17 @@ final class ReplicaReconciler {
     WantedReplica before = wanted.get(partitionId);
     return slot != null
         && slot.generation() <= wantedVersion
-        && !isOfARivalHistory(slot.generation())
         && (before == null || before.generation() != slot.generation());
   }
 
-  /** Whether the version is of a history that this node has not been in, however low it is. */
-  private boolean isOfARivalHistory(long version) {
-    long history =
-        History.lineageOf(cache.metadata()).stream()
-            .filter(id -> id <= version)
-            .reduce(0L, Math::max);
-    return !wantedLineage.isEmpty() && !wantedLineage.contains(history);
+  private ForgottenSlot slotIn(long partitionId) {
+    return new ForgottenSlot(
+        partitionId, Objects.requireNonNull(wantedReplicaOf(partitionId)).generation());
+  }
+
+  private boolean isWanted(ForgottenSlot slot) {
+    WantedReplica replica = wanted.get(slot.partitionId());
+    return replica != null && replica.generation() == slot.generation();
   }
 
   private void refresh(long partitionId) {
@@ -160,7 +165,7 @@ final class ReplicaReconciler {
       wanted.remove(partitionId);
     } else {
       wanted.put(partitionId, replica);
-      assign(replica.assignment());
+      assign(replica);
     }
     coReplicasChanged.run();
   }
@@ -176,8 +181,10 @@ final class ReplicaReconciler {
    * A node acts on a new history only once that is in its checkpoint. Otherwise a restart could
    * pair the logs of one history with the metadata of another.
    */
-  private void assign(Assignment assignment) {
-    if (savedVersion >= historyId()) {
+  private void assign(WantedReplica replica) {
+    Assignment assignment = replica.assignment();
+    if (savedVersion >= historyId()
+        && !forgotten.contains(assignment.partitionId(), replica.generation())) {
       replicaManager.assign(assignment);
     }
   }
@@ -219,10 +226,15 @@ final class ReplicaReconciler {
       savedVersion = version;
       savedGenerations = generations;
       if (before < historyId()) {
-        wanted.values().forEach(replica -> assign(replica.assignment()));
+        wanted.values().forEach(this::assign);
       }
       deleteUnassigned();
       reporter.reportSoon();
+      forgotten.retain(
+          slot ->
+              isWanted(slot)
+                  || generations.getOrDefault(slot.partitionId(), -1L) == slot.generation());
+      renewals.reportSoon();
     };
   }
 
@@ -272,7 +284,7 @@ final class ReplicaReconciler {
   private void takeNewSlot(long partitionId) {
     WantedReplica replica = wanted.get(partitionId);
     if (replica != null) {
-      assign(replica.assignment());
+      assign(replica);
     }
   }
 }

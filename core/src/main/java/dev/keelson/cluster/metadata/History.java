@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,11 @@ public final class History {
     /** The hash that the fact had, or null if there was no such fact. */
     public @Nullable Long hashOf(String fact) {
       return hashes.get(Hash.of(fact));
+    }
+
+    /** Leaves a fact, which {@code earlier} has, for a later merge. */
+    public void keep(String fact, Fork earlier) {
+      hashes.put(Hash.of(fact), Objects.requireNonNull(earlier.hashOf(fact)));
     }
 
     public Change storedFor(long historyId) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,22 @@ public record Placement(
   public Placement withPinned(boolean value) {
     return new Placement(
         partitionId, version, slots, leaving, initialVoters, recovery, value, movingFrom, origin);
+  }
+
+  /** Makes the slot's node a new member of the partition. */
+  public Placement renewed(ReplicaSlot old, long newVersion) {
+    UnaryOperator<ReplicaSlot> renew =
+        slot -> slot.equals(old) ? new ReplicaSlot(old.node(), newVersion) : slot;
+    return new Placement(
+        partitionId,
+        newVersion,
+        slots.stream().map(renew).toList(),
+        leaving.stream().map(renew).toList(),
+        initialVoters,
+        recovery,
+        pinned,
+        movingFrom,
+        origin);
   }
 
   public Placement withRecovery(RecoveryPoint point) {

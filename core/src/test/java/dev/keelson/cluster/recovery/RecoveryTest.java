@@ -409,6 +409,27 @@ class RecoveryTest {
     assertThat(cluster.readAll("returns")).containsExactly("kept");
   }
 
+  /** The simulator fails a run in which a node with a sound disk gives up its incarnation. */
+  @Test
+  void replicasThatALostDeletionTookReturnAsNewMembers() {
+    cluster.withStream("returns");
+    saveEverywhere("returns", "kept");
+    var id = requireNonNull(cluster.metadata().topic("returns")).id();
+    long partitionId = cluster.partitionOf("returns");
+    loseTheOthersAfter(
+        () -> cluster.submit(cluster.node(1), new Command.DeleteTopics(List.of(id))));
+    operator.recover(survivor, new Scope("scans", 0));
+    // The topic has changed since, so its deletion is not repeated.
+    cluster.submit(survivor, new Command.AddPartitions(id, 2, List.of(), false));
+
+    others.forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    assertThat(cluster.currentLeaderOf(partitionId)).isNull();
+
+    operator.recover(survivor);
+    assertThat(cluster.readAll("returns")).containsExactly("kept");
+  }
+
   @Test
   void spareNodesTakeTheSlotsOfThoseThatAreGone() {
     cluster = Simulation.ofNodes(6).withStreams("s", 12);

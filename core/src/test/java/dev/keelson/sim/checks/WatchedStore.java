@@ -2,10 +2,6 @@ package dev.keelson.sim.checks;
 
 import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 
-import dev.keelson.cluster.metadata.History;
-import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Entry;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
@@ -135,29 +131,9 @@ public final class WatchedStore implements Store {
     }
   }
 
-  /**
-   * Whether a recovery of the controller gives the node a slot from before it, whose log the node
-   * no longer has. It has then forgotten that member's votes, though its disk is sound.
-   */
-  private boolean isHandedBackASlot() {
-    Metadata metadata = node.metadata();
-    for (Placement placement : metadata.placements()) {
-      ReplicaSlot slot = placement.slotOf(node.id());
-      WatchedLog log = node.log(placement.partitionId());
-      if (slot != null
-          && slot.generation() < History.idOf(metadata)
-          && (log == null || log.generation() > slot.generation())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   @Override
   public void renewIncarnation(Runnable whenDurable) {
-    if (!isHandedBackASlot()) {
-      node.promises.requireTamperedWith();
-    }
+    node.promises.requireTamperedWith();
     renewing = true;
     store.renewIncarnation(
         () -> {
