@@ -91,7 +91,9 @@ final class HistoryMerge {
 
   private void merge(Topic their) {
     Topic our = ours.topic(their.id());
-    boolean hasMorePartitions = isTheirChange(History.topicFact(their));
+    boolean hasMorePartitions =
+        isTheirChange(History.topicFact(their))
+            && their.partitionIds().stream().allMatch(id -> isFreeOrOf(our, id));
     if (our == null && (!hasMorePartitions || delta.topic(their.name()) != null)) {
       return; // This history has deleted it, or has given its name to another topic.
     }
@@ -111,6 +113,13 @@ final class HistoryMerge {
     if (!merged.equals(our)) {
       delta.add(new Change.TopicPut(merged));
     }
+  }
+
+  /**
+   * The recovery may have applied an entry that gave the id to another topic, and never committed.
+   */
+  private boolean isFreeOrOf(@Nullable Topic our, long partitionId) {
+    return ours.placement(partitionId) == null || Objects.equals(ours.topicOf(partitionId), our);
   }
 
   /**

@@ -141,7 +141,7 @@ public final class History {
       }
     }
     for (Topic topic : metadata.topics()) {
-      facts.put(topicFact(topic), (long) topic.partitions());
+      facts.put(topicFact(topic), topic.partitionIds().stream().reduce(0L, Hash::of));
       for (TopicSetting setting : topic.settings().overridden()) {
         facts.put(settingFact(topic, setting), Hash.of(topic.settings().text(setting)));
       }

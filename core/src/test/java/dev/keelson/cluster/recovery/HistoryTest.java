@@ -22,6 +22,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,10 +35,13 @@ class HistoryTest {
   private Simulation cluster = Simulation.ofNodes(5);
   private Operator operator = new Operator(cluster);
 
-  /** The first side is behind, so the second side's commit index covers what it goes on to save. */
+  /**
+   * The first side is behind, so the second side's commit index covers what it goes on to save. The
+   * second side's clock is wrong by enough to decide which history has the higher versions.
+   */
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 0", "2, -36000000"})
-  void rivalsKeepTheirOwnUntilOneIsOverruled(int chosen, long secondClockMillis) {
+  @CsvSource({"1, -40", "1, 40", "2, -40", "2, 40"})
+  void rivalsKeepTheirOwnUntilOneIsOverruled(int chosen, int secondClockYears) {
     cluster.history.mayHaveRivals = true;
     create("scans", List.of(2, 3, 1));
     save("scans", "before", 2);
@@ -49,7 +53,9 @@ class HistoryTest {
     save("scans", "first", 30);
     crash(1, 4);
     start(2, 5);
-    nodes(2, 5).forEach(node -> node.loop().jumpWallClock(secondClockMillis));
+    nodes(2, 5)
+        .forEach(
+            node -> node.loop().jumpWallClock(Duration.ofDays(365L * secondClockYears).toMillis()));
     recover(2);
     save("scans", "second", 3);
     long second = History.idOf(cluster.node(2).metadata());

@@ -185,6 +185,7 @@ class LastCopyTest {
     save(SHARED);
     survivor.crash();
     assertThat(send(new Sequence(PRODUCER, 1, 0), "a new epoch").isSaved()).isTrue();
+    operator.save("scans", "which stores that the new epoch is committed");
     cluster.runFor(seconds(2));
     loseTheOthers();
     recoverAndLetTheOthersLead();
