@@ -217,6 +217,7 @@ class LastCopyTest {
     survivor.crash();
     save(AHEAD);
     cluster.trimBefore(cluster.partitionOf("scans"), 1);
+    operator.save("scans", "which stores that the deletion is committed");
     cluster.runFor(seconds(2));
     loseTheOthers();
     damage(survivor);

@@ -554,7 +554,7 @@ class RecoveryTest {
   /** Only a stream that has been given one replica calls that saved. */
   private void saveOnTheSurvivorAlone(String text) {
     cluster.submit(survivor, reassignment(List.of(survivor.id())));
-    operator.save("scans", text);
+    saveEverywhere(text);
   }
 
   private Command reassignment(List<Integer> nodes) {
