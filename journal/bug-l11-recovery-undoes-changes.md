@@ -12,6 +12,7 @@ deleted all of a stream's messages, a new stream was gone, and an undone deletio
   and value that only the old history has changed. For that the recovery stores a hash of each as of the fork, and each merge moves the fork forward, so nodes can return in any order.
 - A deletion is repeated only if the stream cannot have saved anything since. If a recovered partition may have expired messages by settings that the merge replaces, the returning replicas are set aside whole.
 - A node that is handed back a slot which it had dropped asks for a new slot (`ForgottenSlots`). It used to draw a new incarnation, which cost it its vote in every partition.
+  The same holds if its log has a newer generation than the slot, from a version that was lost.
 - The controller's old log is set aside like any other.
 
 To treat the returning nodes as rivals would have been less code. But they may be the old majority, which must stop and not go on by itself.

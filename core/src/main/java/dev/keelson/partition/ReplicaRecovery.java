@@ -20,9 +20,9 @@ public interface ReplicaRecovery {
 
   /**
    * Stops the partition's replica, before any later call reaches it, if it is from before the
-   * recovery at that version.
+   * recovery at that version, and is not of the generation that this node's slot has.
    */
-  void fence(long partitionId, long recoveryVersion);
+  void fence(long partitionId, long recoveryVersion, long slotGeneration);
 
   /**
    * Draws a new incarnation, which makes this node a new member of every partition. For a node that

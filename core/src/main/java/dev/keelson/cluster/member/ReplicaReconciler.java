@@ -62,6 +62,12 @@ final class ReplicaReconciler {
   /** The version that {@link #wanted} reflects, or -1 before the first. */
   private long wantedVersion = -1;
 
+  /**
+   * The generation of each log that this process found, until the metadata has caught up with it. A
+   * crash can keep a log's new generation, and lose the version that gave it.
+   */
+  private final Map<Long, Long> generationsAtStart = new HashMap<>();
+
   private long savedVersion;
 
   /** The generation of each slot that this node has at {@link #savedVersion}. */
@@ -80,6 +86,7 @@ final class ReplicaReconciler {
     this.cache = cache;
     this.coReplicasChanged = coReplicasChanged;
     reporter = new ControllerReporter(loop, client, this::nextDeletionReport);
+    store.logs().forEach(log -> generationsAtStart.put(log.id(), log.generation()));
     forgotten = new ForgottenSlots(store);
     renewals = new ControllerReporter(loop, client, () -> forgotten.request(self, this::isWanted));
     checkpoint = new MetadataCheckpoint(loop, store, cache, this::deletionAsOfNow);
@@ -104,6 +111,7 @@ final class ReplicaReconciler {
           }
           changed.partitionIds().forEach(this::refresh);
           wantedVersion = cache.version();
+          generationsAtStart.values().removeIf(generation -> generation <= wantedVersion);
           checkpoint.save();
         });
   }
@@ -131,9 +139,13 @@ final class ReplicaReconciler {
     Placement placement = cache.metadata().placement(partitionId);
     ReplicaSlot slot = placement == null ? null : placement.slotOf(self);
     WantedReplica before = wanted.get(partitionId);
-    return slot != null
-        && slot.generation() <= wantedVersion
-        && (before == null || before.generation() != slot.generation());
+    if (slot == null) {
+      return false;
+    }
+    long found = generationsAtStart.getOrDefault(partitionId, -1L);
+    return (slot.generation() < found && found <= cache.version())
+        || (slot.generation() <= wantedVersion
+            && (before == null || before.generation() != slot.generation()));
   }
 
   private ForgottenSlot slotIn(long partitionId) {
@@ -147,17 +159,16 @@ final class ReplicaReconciler {
   }
 
   private void refresh(long partitionId) {
-    replicaManager.recovery().fence(partitionId, recoveryOf(partitionId).version());
     WantedReplica replica = wantedReplicaOf(partitionId);
+    // The history that this node leaves may have recovered the partition later than the new one.
+    long recovered =
+        Math.max(recoveryOf(partitionId).version(), wantedVersion < historyId() ? historyId() : 0);
+    replicaManager
+        .recovery()
+        .fence(partitionId, recovered, replica == null ? -1 : replica.generation());
     WantedReplica before = wanted.get(partitionId);
     if (Objects.equals(replica, before)) {
       return;
-    }
-    if (before != null
-        && before.assignment().version() < historyId()
-        && (replica == null || replica.generation() != before.generation())) {
-      // The slot is of another history, which may have recovered the partition later than this one.
-      replicaManager.recovery().fence(partitionId, historyId());
     }
     countSlots(before, -1);
     countSlots(replica, 1);

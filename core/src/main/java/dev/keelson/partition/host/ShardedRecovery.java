@@ -82,12 +82,14 @@ record ShardedRecovery(Loops loops, Links links, List<Shard> shards) implements 
   }
 
   @Override
-  public void fence(long partitionId, long recoveryVersion) {
+  public void fence(long partitionId, long recoveryVersion, long slotGeneration) {
     if (recoveryVersion > 0) {
       onShard(
           partitionId,
           replica -> {
-            if (replica != null && replica.log().generation() < recoveryVersion) {
+            if (replica != null
+                && replica.log().generation() < recoveryVersion
+                && replica.log().generation() != slotGeneration) {
               replica.fence();
             }
           });

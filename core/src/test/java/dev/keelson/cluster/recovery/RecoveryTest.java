@@ -17,6 +17,8 @@ import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.cluster.RecoveryPlan.Obstacle;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Raft;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
@@ -24,6 +26,7 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.store.disk.SimDisk.Kind;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -428,6 +431,39 @@ class RecoveryTest {
 
     operator.recover(survivor);
     assertThat(cluster.readAll("returns")).containsExactly("kept");
+  }
+
+  /** The second recovery of the controller undoes the first recovery of the stream. */
+  @Test
+  void aLogThatALostRecoveryRenamedDoesNotReturnAsAnEmptyVoter() {
+    cluster = Simulation.ofNodes(5);
+    operator = new Operator(cluster);
+    var onTheRest = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(3, 4, 5)));
+    cluster.withTopics(List.of(onTheRest));
+    saveEverywhere("parcel 1");
+    SimNode renamed = cluster.node(5);
+    long generation = requireNonNull(placement().slotOf(5)).generation();
+    List.of(cluster.node(3), cluster.node(4)).forEach(SimNode::crash);
+    cluster.runFor(seconds(3));
+    RecoveryPlan plan = operator.plan(renamed);
+    operator.begin(renamed, Scope.ALL, plan);
+    // A checkpoint that has just been written keeps the next one back.
+    while (requireNonNull(renamed.log(partitionId())).generation() == generation) {
+      cluster.submit(renamed, new Command.PutValue("any", ByteBuffer.allocate(1), false));
+    }
+    cluster.runFor(millis(10));
+    cluster.nodes().forEach(SimNode::crash);
+    List.of(cluster.node(1), cluster.node(2)).forEach(SimNode::wipe);
+    renamed.start();
+    cluster.runFor(seconds(3));
+    assertThat(requireNonNull(renamed.metadata().placement(partitionId())).slotOf(5))
+        .isEqualTo(new ReplicaSlot(5, generation));
+
+    operator.recover(renamed, new Scope("none", null));
+    cluster.runFor(seconds(3));
+
+    assertThat(requireNonNull(renamed.log(partitionId())).generation()).isGreaterThan(generation);
+    assertThat(Operator.setAsideOn(renamed)).containsExactly("parcel 1");
   }
 
   @Test
