@@ -36,9 +36,6 @@ public interface ReplicaManager {
     /** The id of the first partition of this partition's stream, or its own if that is unknown. */
     long streamOf(long partitionId);
 
-    /** Whether the cluster is known to be at feature level 3. */
-    boolean hasSafeguards();
-
     /**
      * Whether the cluster believes the node to be running, whether or not this one can reach it.
      */

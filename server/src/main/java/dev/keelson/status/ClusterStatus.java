@@ -173,6 +173,7 @@ public record ClusterStatus(
             reports.stream()
                 .map(NodeReport::divergence)
                 .filter(not(String::isEmpty))
+                .distinct()
                 .sorted()
                 .toList(),
             reports.stream()

@@ -11,6 +11,7 @@ import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.AccountKeys;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
@@ -88,6 +89,17 @@ final class ControllerLogic {
         List<Verdict> verdicts = nodes.stream().map(this::register).toList();
         return new ControllerReply.Decided(delta.versionSoFar(), verdicts);
       }
+      case ControllerRequest.Merge(var snapshot) -> {
+        Metadata theirs = snapshot.toMetadata();
+        if (!delta.changes().isEmpty()) {
+          return new ControllerReply.NotNow();
+        } else if (History.isUnmerged(theirs, delta.committed())) {
+          new HistoryMerge(delta, audit, theirs).run();
+        }
+      }
+      case ControllerRequest.RenewSlots(int node, var slots) ->
+          slots.forEach(
+              slot -> renew(slot.partitionId(), new ReplicaSlot(node, slot.generation())));
       case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
       case ControllerRequest.Checkpointed report -> deletions.checkpointed(report);
@@ -550,6 +562,13 @@ final class ControllerLogic {
       delta.add(new Change.NodePut(node.withState(state)));
     }
     return Verdict.DONE;
+  }
+
+  private void renew(long partitionId, ReplicaSlot slot) {
+    Placement placement = delta.placement(partitionId);
+    if (placement != null && slot.equals(placement.slotOf(slot.node()))) {
+      delta.add(new Change.Placed(placement.renewed(slot, delta.version())));
+    }
   }
 
   private void settle(ControllerRequest.SettledMove move) {

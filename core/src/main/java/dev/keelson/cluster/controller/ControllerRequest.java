@@ -5,6 +5,7 @@ import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.ChangeFormat;
+import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.RecoveryOrder;
@@ -52,6 +53,21 @@ public sealed interface ControllerRequest {
   /** See {@link Change.Prepared}. {@code raiseVersion} says which raise is meant. */
   record Prepared(int node, int incarnation, long raiseVersion) implements ControllerRequest {}
 
+  /** The metadata of a node that has changes which a recovery of the controller has undone. */
+  record Merge(MetadataUpdate.Snapshot metadata) implements ControllerRequest {
+    public static Merge of(ByteBuffer snapshot) {
+      if (MetadataUpdate.decode(snapshot) instanceof MetadataUpdate.Snapshot whole) {
+        return new Merge(whole);
+      }
+      throw new IllegalArgumentException("only a snapshot can be merged");
+    }
+  }
+
+  /** Asks that slots whose replicas the node may have deleted get a new generation. */
+  record RenewSlots(int node, List<ForgottenSlot> slots) implements ControllerRequest {}
+
+  record ForgottenSlot(long partitionId, long generation) {}
+
   /** A partition whose voters are now the slots that it was given at {@code version}. */
   record SettledMove(long partitionId, long version) {}
 
@@ -61,7 +77,9 @@ public sealed interface ControllerRequest {
     REGISTER,
     SETTLED,
     CHECKPOINTED,
-    PREPARED
+    PREPARED,
+    MERGE,
+    RENEW_SLOTS
   }
 
   /** The ordinal is sent. */
@@ -105,6 +123,11 @@ public sealed interface ControllerRequest {
               .list(moves, move -> out.number(move.partitionId).number(move.version).end());
       case Prepared(int node, int incarnation, long raiseVersion) ->
           out.constant(Kind.PREPARED).number(node).number(incarnation).number(raiseVersion);
+      case RenewSlots(int node, var slots) ->
+          out.constant(Kind.RENEW_SLOTS)
+              .number(node)
+              .list(slots, slot -> out.number(slot.partitionId).number(slot.generation).end());
+      case Merge(var metadata) -> out.constant(Kind.MERGE).bytes(metadata.encode());
       case Checkpointed(int node, long version, var incarnation) ->
           out.constant(Kind.CHECKPOINTED)
               .number(node)
@@ -130,6 +153,10 @@ public sealed interface ControllerRequest {
           case SETTLED ->
               new Settled(in.list(() -> in.end(new SettledMove(in.number(), in.number()))));
           case PREPARED -> new Prepared(in.integer(), in.integer(), in.number());
+          case RENEW_SLOTS ->
+              new RenewSlots(
+                  in.integer(), in.list(() -> in.end(new ForgottenSlot(in.number(), in.number()))));
+          case MERGE -> Merge.of(in.bytes());
           case CHECKPOINTED ->
               new Checkpointed(in.integer(), in.number(), in.tagged(1, in::integer));
         };

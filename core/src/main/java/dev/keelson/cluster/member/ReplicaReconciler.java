@@ -1,8 +1,9 @@
 package dev.keelson.cluster.member;
 
-import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.controller.ControllerRequest.ForgottenSlot;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Placement;
@@ -15,8 +16,10 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -48,6 +51,8 @@ final class ReplicaReconciler {
   private final ReplicaManager replicaManager;
   private final MetadataCache cache;
   private final ControllerReporter reporter;
+  private final ForgottenSlots forgotten;
+  private final ControllerReporter renewals;
   private final Runnable coReplicasChanged;
 
   /** The replicas that the metadata assigns to this node, by partition id. */
@@ -58,6 +63,12 @@ final class ReplicaReconciler {
 
   /** The version that {@link #wanted} reflects, or -1 before the first. */
   private long wantedVersion = -1;
+
+  /**
+   * The generation of each log that this process found, until the metadata has caught up with it. A
+   * crash can keep a log's new generation, and lose the version that gave it.
+   */
+  private final Map<Long, Long> generationsAtStart = new HashMap<>();
 
   private long savedVersion;
 
@@ -82,6 +93,9 @@ final class ReplicaReconciler {
     this.cache = cache;
     this.coReplicasChanged = coReplicasChanged;
     reporter = new ControllerReporter(loop, client, this::nextDeletionReport);
+    store.logs().forEach(log -> generationsAtStart.put(log.id(), log.generation()));
+    forgotten = new ForgottenSlots(store);
+    renewals = new ControllerReporter(loop, client, () -> forgotten.request(self, this::isWanted));
     checkpoint = new MetadataCheckpoint(loop, self, store, cache, this::deletionAsOfNow);
     var deletion = new CoalescedTask(loop, DELETION_GAP_NANOS, this::deleteUnassigned);
     replicaManager.onSetAside(
@@ -92,7 +106,11 @@ final class ReplicaReconciler {
         });
     cache.onChange(
         changed -> {
-          if (changed.partitionIds().stream().anyMatch(this::returnsOldSlot)) {
+          List<Long> returned =
+              changed.partitionIds().stream().filter(this::returnsOldSlot).toList();
+          if (cache.metadata().isOn(Feature.SAFEGUARDS)) {
+            forgotten.addAll(returned.stream().map(this::slotIn).toList());
+          } else if (!returned.isEmpty()) {
             LOG.warn(
                 "A recovery of the controller has undone changes that this node had acted on."
                     + " It keeps its data, and rejoins every partition as a learner.");
@@ -100,6 +118,7 @@ final class ReplicaReconciler {
           }
           changed.partitionIds().forEach(this::refresh);
           wantedVersion = cache.version();
+          generationsAtStart.values().removeIf(generation -> generation <= wantedVersion);
           checkpoint.save();
         });
   }
@@ -127,14 +146,33 @@ final class ReplicaReconciler {
     Placement placement = cache.metadata().placement(partitionId);
     ReplicaSlot slot = placement == null ? null : placement.slotOf(self);
     WantedReplica before = wanted.get(partitionId);
-    return slot != null
-        && slot.generation() <= wantedVersion
-        && (before == null || before.generation() != slot.generation());
+    if (slot == null) {
+      return false;
+    }
+    long found = generationsAtStart.getOrDefault(partitionId, -1L);
+    return (slot.generation() < found && found <= cache.version())
+        || (slot.generation() <= wantedVersion
+            && (before == null || before.generation() != slot.generation()));
+  }
+
+  private ForgottenSlot slotIn(long partitionId) {
+    return new ForgottenSlot(
+        partitionId, Objects.requireNonNull(wantedReplicaOf(partitionId)).generation());
+  }
+
+  private boolean isWanted(ForgottenSlot slot) {
+    WantedReplica replica = wanted.get(slot.partitionId());
+    return replica != null && replica.generation() == slot.generation();
   }
 
   private void refresh(long partitionId) {
-    replicaManager.recovery().fence(partitionId, recoveryOf(partitionId).version());
     WantedReplica replica = wantedReplicaOf(partitionId);
+    // The history that this node leaves may have recovered the partition later than the new one.
+    long recovered =
+        Math.max(recoveryOf(partitionId).version(), wantedVersion < historyId() ? historyId() : 0);
+    replicaManager
+        .recovery()
+        .fence(partitionId, recovered, replica == null ? -1 : replica.generation());
     WantedReplica before = wanted.get(partitionId);
     if (Objects.equals(replica, before)) {
       return;
@@ -145,7 +183,7 @@ final class ReplicaReconciler {
       wanted.remove(partitionId);
     } else {
       wanted.put(partitionId, replica);
-      assign(replica.assignment());
+      assign(replica);
     }
     coReplicasChanged.run();
   }
@@ -158,15 +196,19 @@ final class ReplicaReconciler {
   }
 
   /**
-   * A recovered controller's log holds only what follows the recovered metadata. So a node starts
-   * its replica of that log only once the recovered metadata is in its checkpoint. Otherwise a
-   * restart could pair the new log with older metadata.
+   * A node acts on a new history only once that is in its checkpoint. Otherwise a restart could
+   * pair the logs of one history with the metadata of another.
    */
-  private void assign(Assignment assignment) {
-    if (assignment.partitionId() != Cluster.CONTROLLER_PARTITION
-        || savedVersion >= assignment.recovery().version()) {
+  private void assign(WantedReplica replica) {
+    Assignment assignment = replica.assignment();
+    if (savedVersion >= historyId()
+        && !forgotten.contains(assignment.partitionId(), replica.generation())) {
       replicaManager.assign(assignment);
     }
+  }
+
+  private long historyId() {
+    return History.idOf(cache.metadata());
   }
 
   private @Nullable WantedReplica wantedReplicaOf(long partitionId) {
@@ -201,11 +243,15 @@ final class ReplicaReconciler {
       long before = savedVersion;
       savedVersion = version;
       savedGenerations = generations;
-      deleteUnassigned();
-      WantedReplica controller = wanted.get(Cluster.CONTROLLER_PARTITION);
-      if (controller != null && before < controller.assignment().recovery().version()) {
-        assign(controller.assignment());
+      if (before < historyId()) {
+        wanted.values().forEach(this::assign);
       }
+      deleteUnassigned();
+      forgotten.retain(
+          slot ->
+              isWanted(slot)
+                  || generations.getOrDefault(slot.partitionId(), -1L) == slot.generation());
+      renewals.reportSoon();
     };
   }
 
@@ -222,6 +268,9 @@ final class ReplicaReconciler {
   }
 
   private void deleteUnassigned() {
+    if (savedVersion < historyId()) {
+      return; // A log that is to be kept has yet to get its new slot.
+    }
     long version = savedVersion;
     replicaManager.deleteUnassigned(
         version,
@@ -258,7 +307,7 @@ final class ReplicaReconciler {
   private void takeNewSlot(long partitionId) {
     WantedReplica replica = wanted.get(partitionId);
     if (replica != null) {
-      assign(replica.assignment());
+      assign(replica);
     }
   }
 }

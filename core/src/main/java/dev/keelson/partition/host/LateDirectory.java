@@ -37,11 +37,6 @@ final class LateDirectory implements Directory {
   }
 
   @Override
-  public boolean hasSafeguards() {
-    return real != null && real.hasSafeguards();
-  }
-
-  @Override
   public boolean isUp(int node) {
     return real != null && real.isUp(node);
   }

@@ -435,6 +435,7 @@ final class Shard {
       catchUpOnLinks();
       replica.comparison().tick();
       replica.raft().tick();
+      replica.skipGivenUpOffsets();
       appender.tick();
       if (replica.raft().isLeader()) {
         reportBehind();

@@ -1,5 +1,6 @@
 package dev.keelson.partition.produce;
 
+import dev.keelson.schema.Feature;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager.Directory;
@@ -85,7 +86,7 @@ public final class RememberedProducers {
 
   /** Whether leaders may append {@link PartitionCommand.ProducersOf}. */
   boolean mayDeclare() {
-    return directory.hasSafeguards();
+    return directory.isOn(Feature.SAFEGUARDS);
   }
 
   /** Takes room for a producer that is new to a partition which is led here, if there is any. */

@@ -39,6 +39,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
     /** The new incarnation is durable. */
     void onNewIncarnation();
+
+    /** Any link to the node must be closed, since it is of a rival history. */
+    void onRival(int node);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
@@ -55,6 +58,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   private final Bootstrap bootstrap;
   private final DuplicateIds duplicateIds;
   private final RecoveryFence fence;
+  private final Lineage lineage;
   private boolean renewing;
   private boolean withdrawn;
 
@@ -74,6 +78,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     rollbackDetector = new RollbackDetector(settings.node(), loop, store);
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
     fence = new RecoveryFence(loop.nanos(), settings.restartWaitNanos());
+    lineage = new Lineage(listener::onRival);
     ceiling = new TermCeiling(store, listener::onCeilingRaised);
     IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
     compatibility = new Compatibility(loop, settings);
@@ -129,6 +134,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   public RecoveryFence recoveryFence() {
     return fence;
+  }
+
+  public Lineage lineage() {
+    return lineage;
   }
 
   public Compatibility compatibility() {
@@ -198,7 +207,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         fence.lastRecoveryVersion(),
         rollbackDetector.marksOf(to),
         settings.release(),
-        Math.max(compatibility.featureLevel(), founding == null ? 0 : founding.featureLevel()));
+        Math.max(compatibility.featureLevel(), founding == null ? 0 : founding.featureLevel()),
+        lineage.own());
   }
 
   @Override
@@ -223,7 +233,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         || hello.node() == settings.node()
         || renewing
         || withdrawn
-        || !compatibility.admits(hello)) {
+        || !compatibility.admits(hello)
+        || !lineage.admits(hello.node(), hello.lineage())) {
       return false;
     }
     if (hello.marks().stream().noneMatch(rollbackDetector::provesLoss)) {

@@ -15,6 +15,7 @@ import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
+import dev.keelson.peer.identity.Lineage;
 import dev.keelson.peer.identity.NodeIdentity;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
@@ -210,6 +211,11 @@ public final class Links implements Peers {
   }
 
   @Override
+  public Lineage lineage() {
+    return identity.lineage();
+  }
+
+  @Override
   public Compatibility compatibility() {
     return identity.compatibility();
   }
@@ -330,6 +336,11 @@ public final class Links implements Peers {
     public void onCeilingRaised() {
       publish(false);
       manager.sendHeartbeats();
+    }
+
+    @Override
+    public void onRival(int node) {
+      manager.close(node);
     }
 
     @Override

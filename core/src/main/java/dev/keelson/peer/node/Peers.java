@@ -8,6 +8,7 @@ import dev.keelson.peer.Network;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
+import dev.keelson.peer.identity.Lineage;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.transport.BootstrapRpc;
@@ -89,6 +90,8 @@ public interface Peers {
   RecoveryFence recoveryFence();
 
   RestartWait restartWait();
+
+  Lineage lineage();
 
   Compatibility compatibility();
 

@@ -2,6 +2,7 @@ package dev.keelson.sim.checks;
 
 import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 
+import dev.keelson.raft.Entry;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.store.Rebuild;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +108,11 @@ public final class WatchedStore implements Store {
   @Override
   public @Nullable Rebuild refill(long logId, long fromOffset, RecordFormat format) {
     return store.refill(logId, fromOffset, format);
+  }
+
+  @Override
+  public void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done) {
+    store.readSetAside(logId, index, maxBytes, done);
   }
 
   @Override
