@@ -13,6 +13,7 @@ import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.group.state.Subscription;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.sim.SimNode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -212,6 +213,7 @@ class HostileMembersTest {
               var log =
                   new GroupStateLog(
                       node.loop(),
+                      new ServiceClock(node.loop(), 0),
                       requireNonNull(node.leadership(rig.partitionId)),
                       1 << 20,
                       () -> false);

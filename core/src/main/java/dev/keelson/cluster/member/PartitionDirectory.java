@@ -3,6 +3,7 @@ package dev.keelson.cluster.member;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;

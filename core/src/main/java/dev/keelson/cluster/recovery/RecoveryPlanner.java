@@ -309,7 +309,9 @@ final class RecoveryPlanner {
   /** Half of the voters are not enough: the other half may be a majority of the next membership. */
   private boolean holdsAllThatWasSaved(
       LogSummary survivor, Membership membership, List<LogSummary> logs) {
-    return survivor.lastIndex() > 0 && logs.stream().allMatch(log -> log.awaited().isEmpty()) && membership.isMajority(voter -> hasItsLog(voter, logs));
+    return survivor.lastIndex() > 0
+        && logs.stream().allMatch(log -> log.awaited().isEmpty())
+        && membership.isMajority(voter -> hasItsLog(voter, logs));
   }
 
   /**

@@ -49,7 +49,11 @@ public final class GroupStateLog {
   private boolean writing;
 
   public GroupStateLog(
-      Loop loop, ServiceClock clock, LeaderHandle leadership, long limitBytes, BooleanSupplier storesOwners) {
+      Loop loop,
+      ServiceClock clock,
+      LeaderHandle leadership,
+      long limitBytes,
+      BooleanSupplier storesOwners) {
     this.storesOwners = storesOwners;
     this.table = new GroupRecordTable(limitBytes);
     this.maxBacklogBytes = limitBytes / 8;

@@ -1,6 +1,5 @@
 package dev.keelson.partition.produce;
 
-import dev.keelson.schema.Feature;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager.Directory;
@@ -11,6 +10,7 @@ import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
+import dev.keelson.schema.Feature;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;

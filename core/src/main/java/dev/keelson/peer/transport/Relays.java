@@ -59,7 +59,7 @@ final class Relays {
           Service.CONTROLLER,
           Service.GROUPS,
           Service.PROBE,
- Service.CLEANUP_BARRIER);
+          Service.CLEANUP_BARRIER);
 
   private static final List<Service> SERVICES = List.of(Service.values());
 
