@@ -68,7 +68,8 @@ public record RecoveryPlan(
    * @param unreachable the nodes whose replicas are given up because they did not answer
    * @param empty the nodes that answered, but no longer have the logs with which they voted
    * @param replicas the nodes that are assigned to it afterwards
-   * @param minCopies the partition takes messages again once this many replicas vote: a majority
+   * @param minCopies the partition takes messages again once this many replicas vote, so that each
+   *     is saved on a majority of {@code replicas}
    */
   public record Partition(
       @Nullable String stream,

@@ -29,4 +29,15 @@ public record CleanupPolicy(
   public static final CleanupPolicy KEEP_ALL =
       new CleanupPolicy(
           false, false, -1, -1, 0, 0, Long.MAX_VALUE, 1, Long.MAX_VALUE, Long.MAX_VALUE, false);
+
+  /** Whether no message that {@code other} must keep may go by this policy. */
+  public boolean keepsAsMuchAs(CleanupPolicy other) {
+    // No limit is -1, which is the highest of all without a sign.
+    return Long.compareUnsigned(retentionMillis, other.retentionMillis) >= 0
+        && Long.compareUnsigned(retentionBytes, other.retentionBytes) >= 0
+        && (!compacts
+            || (other.compacts
+                && deleteRetentionMillis >= other.deleteRetentionMillis
+                && minCompactionLagMillis >= other.minCompactionLagMillis));
+  }
 }

@@ -41,6 +41,11 @@ public record RecoveryPoint(
 
   public static final long NOTHING = -1;
 
+  /** The fewest voters of which every majority is also a majority of so many replicas. */
+  public static int minVotersOf(int replicas) {
+    return Math.max(1, replicas - replicas % 2);
+  }
+
   public RecoveryPoint at(long newVersion, long newPreviousVersion, List<Long> replaced) {
     return new RecoveryPoint(
         newVersion,

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,30 @@ import org.jspecify.annotations.Nullable;
 record CommandOrder(MetadataDelta delta) {
   /** A receipt is small, so that of a command with more targets says that it may have any. */
   private static final int MAX_RECORDED_TARGETS = 500;
+
+  /** Stands for the accounts of all users. No user has this name. */
+  private static final String ALL_ACCOUNTS = account("/");
+
+  /** The receipt for a change that no client has asked for, and that may alter anyone's rights. */
+  Receipt receiptForAllAccounts(long request) {
+    var footprint = new Footprint(0, List.of(hash(ALL_ACCOUNTS)));
+    return new Receipt(request, delta.version(), List.of(), footprint);
+  }
+
+  /**
+   * Tells whether a command after that version may have been aimed at a target: a stream's name, or
+   * the result of {@link #valueAt}.
+   */
+  Predicate<String> targetsAfter(long version) {
+    List<Receipt> receipts = delta.receiptsAfter(version);
+    if (delta.committed().receiptsForgottenUpTo() > version
+        || receipts.stream().anyMatch(receipt -> receipt.footprint() == null)) {
+      return _ -> true;
+    }
+    Set<Integer> targets = new HashSet<>();
+    receipts.forEach(each -> targets.addAll(Objects.requireNonNull(each.footprint()).targets()));
+    return name -> targets.contains(hash(name));
+  }
 
   /** Call this before the command is carried out. */
   List<Integer> targetsOf(Command command) {
@@ -67,6 +92,7 @@ record CommandOrder(MetadataDelta delta) {
         anyMayHaveChanged
             || isForgotten
             || recoveredAt > basis.version()
+            || changed.contains(hash(ALL_ACCOUNTS))
             || changed.contains(hash(account(actor.user())))
             || changed.contains(hash(account(AccountKeys.EVERYONE)));
     return overtaken || rightsMayDiffer
@@ -105,7 +131,7 @@ record CommandOrder(MetadataDelta delta) {
     return Stream.ofNullable(topic).map(Topic::name);
   }
 
-  private static String valueAt(String key) {
+  static String valueAt(String key) {
     String user = AccountKeys.userOf(key);
     return user == null ? "value/" + key : account(user);
   }

@@ -94,7 +94,8 @@ final class ControllerLogic {
         if (!delta.changes().isEmpty()) {
           return new ControllerReply.NotNow();
         } else if (History.isUnmerged(theirs, delta.committed())) {
-          new HistoryMerge(delta, audit, theirs).run();
+          new HistoryMerge(delta, audit, deletions, theirs).run();
+          delta.add(new CommandOrder(delta).receiptForAllAccounts(random.nextLong()));
         }
       }
       case ControllerRequest.RenewSlots(int node, var slots) ->

@@ -1,8 +1,10 @@
 package dev.keelson.cluster.controller;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.audit.AuditRecorder;
+import dev.keelson.cluster.metadata.AccountKeys;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
@@ -21,34 +23,67 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes back changes that a recovery of the controller has undone, from a node that returns with
  * them. It is a three-way merge: a fact that only the earlier history has changed since the {@link
  * History.Fork} is changed here too, and one that this history has changed stays as it is.
+ *
+ * <p>A command since the recovery may have left a fact as it was at the fork, and must not be
+ * undone either. So if one was aimed at a stream or an account, no change is taken that would
+ * delete more of the stream, or allow the user more. The same holds for all that an overruled rival
+ * has changed.
  */
 final class HistoryMerge {
   private final MetadataDelta delta;
   private final AuditRecorder audit;
+  private final DeletionRules deletions;
   private final Metadata ours;
   private final Metadata theirs;
+  private final boolean isOfRival;
   private final History.Fork fork;
+  private final Predicate<String> isDecidedHere;
   private final Map<String, Long> ourFacts;
   private final Map<String, Long> theirFacts;
 
   /** The delta must be empty, and {@code theirs} {@linkplain History#isUnmerged unmerged}. */
-  HistoryMerge(MetadataDelta delta, AuditRecorder audit, Metadata theirs) {
+  HistoryMerge(MetadataDelta delta, AuditRecorder audit, DeletionRules deletions, Metadata theirs) {
     this.delta = delta;
     this.audit = audit;
+    this.deletions = deletions;
     this.theirs = theirs;
     ours = delta.committed();
-    fork = requireNonNull(History.forkFrom(History.idOf(theirs), ours));
+    History.Fork stored = requireNonNull(History.forkFrom(History.idOf(theirs), ours));
+    isOfRival = stored.isOfRival();
+    fork =
+        isOfRival
+            ? requireNonNullElse(
+                History.forkOfRival(theirs, ours), History.Fork.at(theirs, List.of()))
+            : stored;
+    isDecidedHere = isOfRival ? _ -> true : new CommandOrder(delta).targetsAfter(fork.version());
     ourFacts = History.factsOf(ours);
     theirFacts = History.factsOf(theirs);
   }
 
   void run() {
+    History.Fork next = isOfRival ? History.Fork.ofRival(theirs.version()) : mergeLayout();
+    for (Topic their : theirs.topics()) {
+      Topic our = delta.topic(their.id());
+      if (our != null && ours.topic(their.id()) != null) {
+        mergeSettings(our, their);
+      }
+    }
+    var keys = new TreeSet<>(theirs.values("").keySet());
+    keys.addAll(ours.values("").keySet());
+    keys.stream().filter(key -> isTheirChange(History.valueFact(key))).forEach(this::takeValue);
+    delta.add(next.storedFor(History.idOf(theirs)));
+    delta.invalidateLayouts();
+  }
+
+  /** Merges nodes, topics and placements. Returns the fork for the next merge. */
+  private History.Fork mergeLayout() {
     for (Node node : theirs.nodes()) {
       if (ours.node(node.id()) == null && ours.removedNode(node.id()) == null) {
         delta.add(new Change.NodePut(node));
@@ -58,18 +93,14 @@ final class HistoryMerge {
     for (Topic topic : ours.topics()) {
       if (theirs.topic(topic.id()) == null && isTheirChange(History.topicFact(topic))) {
         if (hasSavedNothingSinceItsDeletion(topic)) {
-          delta.add(new Change.TopicDeleted(topic.id()));
+          deletions.delete(topic);
         } else {
           nextFork.keep(History.topicFact(topic), fork); // A later version may show that.
         }
       }
     }
-    theirs.topics().forEach(this::merge);
-    var keys = new TreeSet<>(theirs.values("").keySet());
-    keys.addAll(ours.values("").keySet());
-    keys.stream().filter(key -> isTheirChange(History.valueFact(key))).forEach(this::takeValue);
-    delta.add(nextFork.storedFor(History.idOf(theirs)));
-    delta.invalidateLayouts();
+    theirs.topics().forEach(this::mergePartitions);
+    return nextFork;
   }
 
   private boolean isTheirChange(String fact) {
@@ -89,7 +120,7 @@ final class HistoryMerge {
                 id -> requireNonNull(ours.placement(id)).recovery().version() <= fork.version());
   }
 
-  private void merge(Topic their) {
+  private void mergePartitions(Topic their) {
     Topic our = ours.topic(their.id());
     boolean hasMorePartitions =
         isTheirChange(History.topicFact(their))
@@ -105,11 +136,8 @@ final class HistoryMerge {
         take(placement, ours.placement(partitionId));
       }
     }
-    TopicSettings settings = our == null ? their.settings() : mergedSettings(our, their);
-    if (our != null && !settings.cleanupPolicy().equals(our.settings().cleanupPolicy())) {
-      our.partitionIds().forEach(this::keepOldLogsWhole);
-    }
-    var merged = new Topic(their.name(), their.id(), partitionIds, settings);
+    var merged =
+        new Topic(their.name(), their.id(), partitionIds, (our == null ? their : our).settings());
     if (!merged.equals(our)) {
       delta.add(new Change.TopicPut(merged));
     }
@@ -137,17 +165,27 @@ final class HistoryMerge {
     }
   }
 
-  private TopicSettings mergedSettings(Topic our, Topic their) {
-    var edits = new ArrayList<SettingEdit>();
+  private void mergeSettings(Topic our, Topic their) {
+    TopicSettings merged = our.settings();
     for (TopicSetting setting : TopicSetting.values()) {
       if (isTheirChange(History.settingFact(their, setting))) {
-        edits.add(
+        SettingEdit edit =
             their.settings().overridden().contains(setting)
                 ? SettingEdit.set(setting, their.settings().text(setting))
-                : SettingEdit.reset(setting));
+                : SettingEdit.reset(setting);
+        TopicSettings edited = merged.with(List.of(edit));
+        if (!isDecidedHere.test(our.name())
+            || edited.cleanupPolicy().keepsAsMuchAs(our.settings().cleanupPolicy())) {
+          merged = edited;
+        }
       }
     }
-    return edits.isEmpty() ? our.settings() : our.settings().with(edits);
+    if (!merged.cleanupPolicy().equals(our.settings().cleanupPolicy())) {
+      our.partitionIds().forEach(this::keepOldLogsWhole);
+    }
+    if (!merged.equals(our.settings())) {
+      delta.add(new Change.TopicPut(new Topic(our.name(), our.id(), our.partitionIds(), merged)));
+    }
   }
 
   /**
@@ -196,8 +234,17 @@ final class HistoryMerge {
       if (value != null) {
         audit.restore(value);
       }
-    } else {
+    } else if (!isDecidedHere.test(CommandOrder.valueAt(key)) || isRevocation(key, value)) {
+      if (AccountKeys.userOf(key) != null) {
+        deletions.accountChanged();
+      }
       delta.add(value == null ? new Change.ValueDeleted(key) : new Change.ValuePut(key, value));
     }
+  }
+
+  /** A new password revokes the old one. */
+  private boolean isRevocation(String key, @Nullable ByteBuffer value) {
+    return AccountKeys.userOf(key) != null
+        && (AccountKeys.isDenial(key) ? value != null : ours.value(key) != null);
   }
 }

@@ -42,6 +42,17 @@ public final class History {
       return new Fork(metadata.version(), present, hashes);
     }
 
+    /**
+     * For a rival that was overruled. What it has changed is told by a fork in its own metadata.
+     */
+    public static Fork ofRival(long version) {
+      return new Fork(version, List.of(), Map.of());
+    }
+
+    public boolean isOfRival() {
+      return hashes.isEmpty();
+    }
+
     /** The hash that the fact had, or null if there was no such fact. */
     public @Nullable Long hashOf(String fact) {
       return hashes.get(Hash.of(fact));
@@ -96,6 +107,17 @@ public final class History {
     return in.end(fork);
   }
 
+  /** Where an overruled rival left the histories that it shares with ours. Null if not known. */
+  public static @Nullable Fork forkOfRival(Metadata rival, Metadata ours) {
+    for (long id : storedIds(rival).reversed()) {
+      Fork here = forkFrom(id, ours);
+      if (here != null && !here.isOfRival()) {
+        return forkFrom(id, rival);
+      }
+    }
+    return null;
+  }
+
   /**
    * Whether {@code earlier} has changes that {@code later}, of a later history, has yet to merge.
    */
@@ -111,13 +133,16 @@ public final class History {
     List<Long> known = storedIds(parent);
     for (long rival : overruled) {
       if (!known.contains(rival)) {
-        changes.add(withoutFork(rival));
+        changes.add(
+            parent.isOn(Feature.SAFEGUARDS)
+                ? Fork.ofRival(0).storedFor(rival)
+                : withoutFork(rival));
       }
     }
     Fork fork = Fork.at(parent, present);
     boolean fits = parent.sizeBytes() + 16L * fork.hashes.size() <= Room.MAX_METADATA_BYTES;
     known.reversed().stream()
-        .filter(ancestor -> forkFrom(ancestor, parent) != null)
+        .filter(ancestor -> forkFrom(ancestor, parent) instanceof Fork kept && !kept.isOfRival())
         .skip(MAX_FORKS - 1)
         .forEach(ancestor -> changes.add(withoutFork(ancestor)));
     changes.add(

@@ -55,9 +55,15 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
    *     other changes in the place of those that follow, with the same partition ids.
    * @param present the nodes that answered
    * @param overruled the rival histories that the new one succeeds
+   * @param aboveVersion of the highest recovery that those nodes have heard of, or that is
+   *     overruled. They would take a lower version for an older recovery, and go on waiting.
    */
   record Start(
-      long plannedVersion, long certainOffset, List<Integer> present, List<Long> overruled) {}
+      long plannedVersion,
+      long certainOffset,
+      List<Integer> present,
+      List<Long> overruled,
+      long aboveVersion) {}
 
   /**
    * Does nothing, and answers false, unless this node's metadata is at the planned version and
@@ -121,7 +127,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     if (newest.isOn(Feature.SAFEGUARDS)) {
       jump += loop.random().nextLong(MAX_RANDOM_JUMP);
     }
-    long version = start.overruled.stream().reduce(newest.version(), Math::max) + jump;
+    long version = Math.max(newest.version(), start.aboveVersion) + jump;
     var metadata =
         new Metadata(
             newest.clusterId(),

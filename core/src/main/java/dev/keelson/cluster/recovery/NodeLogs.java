@@ -14,6 +14,7 @@ import java.util.List;
  * @param leaderless the logs of the node's other replicas
  * @param copiedFrom see {@link dev.keelson.store.CopiedFolder}
  * @param holdsBack see {@link HistoryKeeper}
+ * @param recoveryVersion the highest at which the node has heard of a recovery
  */
 record NodeLogs(
     int node,
@@ -23,7 +24,8 @@ record NodeLogs(
     List<Long> led,
     List<LogSummary> leaderless,
     List<Integer> copiedFrom,
-    boolean holdsBack) {
+    boolean holdsBack,
+    long recoveryVersion) {
   static NodeLogs of(
       int node,
       int incarnation,
@@ -31,7 +33,8 @@ record NodeLogs(
       long highestTerm,
       List<LogSummary> logs,
       List<Integer> copiedFrom,
-      boolean holdsBack) {
+      boolean holdsBack,
+      long recoveryVersion) {
     return new NodeLogs(
         node,
         incarnation,
@@ -40,7 +43,8 @@ record NodeLogs(
         logs.stream().filter(LogSummary::hasLeader).map(LogSummary::partitionId).toList(),
         logs.stream().filter(log -> !log.hasLeader()).toList(),
         copiedFrom,
-        holdsBack);
+        holdsBack,
+        recoveryVersion);
   }
 
   ByteBuffer encode() {
@@ -48,7 +52,8 @@ record NodeLogs(
         new Encoder().number(node).number(incarnation).number(metadataVersion).number(highestTerm);
     out.list(led, out::number).list(leaderless, log -> write(out, log));
     out.ignorable(1, copiedFrom, List.<Integer>of(), all -> out.list(all, out::number));
-    return out.ignorable(2, holdsBack, false, out::flag).end().written();
+    out.ignorable(2, holdsBack, false, out::flag);
+    return out.ignorable(3, recoveryVersion, 0L, out::number).end().written();
   }
 
   static NodeLogs decode(ByteBuffer bytes) {
@@ -62,7 +67,8 @@ record NodeLogs(
             in.list(in::number),
             in.list(() -> in.end(readLog(in))),
             in.tagged(1, () -> in.list(in::integer), List.of()),
-            in.tagged(2, in::flag, false)));
+            in.tagged(2, in::flag, false),
+            in.tagged(3, in::number, 0L)));
   }
 
   private static void write(Encoder out, LogSummary log) {

@@ -22,6 +22,7 @@ import dev.keelson.store.CopiedFolder;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -94,7 +95,7 @@ public final class RecoveryCoordinator implements Recoveries {
 
   @Override
   public void plan(Scope scope, Consumer<Outcome> done) {
-    plan(scope, false, done, planned -> done.accept(new Done(planned.plan())));
+    plan(scope, done, planned -> done.accept(new Done(planned.plan())));
   }
 
   @Override
@@ -102,7 +103,6 @@ public final class RecoveryCoordinator implements Recoveries {
       Actor actor, Scope scope, String planId, List<Integer> lost, Consumer<Outcome> done) {
     plan(
         scope,
-        true,
         done,
         planned -> {
           if (!planned.plan().id().equals(planId)) {
@@ -117,23 +117,29 @@ public final class RecoveryCoordinator implements Recoveries {
                 planned.orders().size(),
                 planId,
                 planned.plan().unreachable());
-            carryOut(
-                actor,
-                planned,
-                finished -> done.accept(finished ? new Done(planned.plan()) : new Interrupted()));
+            // Only now has the operator given up the nodes for which the others may be waiting.
+            askForLogs(
+                planned.start().present(),
+                true,
+                _ ->
+                    carryOut(
+                        actor,
+                        planned,
+                        finished ->
+                            done.accept(finished ? new Done(planned.plan()) : new Interrupted())));
           }
         });
   }
 
-  private void plan(
-      Scope scope, boolean isConfirmed, Consumer<Outcome> refused, Consumer<Planned> then) {
+  private void plan(Scope scope, Consumer<Outcome> refused, Consumer<Planned> then) {
     if (planning) {
       refused.accept(new NotNow("This node is making another plan."));
       return;
     }
     planning = true;
-    askEveryNode(
-        isConfirmed,
+    askForLogs(
+        everyNode(),
+        false,
         answers -> {
           planning = false;
           Metadata metadata = cluster.metadata();
@@ -169,13 +175,19 @@ public final class RecoveryCoordinator implements Recoveries {
     return leader == null ? 0 : leader.epoch();
   }
 
-  private void askEveryNode(boolean isConfirmed, Consumer<List<NodeLogs>> done) {
+  private Collection<Integer> everyNode() {
     // A crash may have taken a node's registration from the metadata, and left its replicas.
-    var awaited = new TreeSet<>(peers.up());
-    awaited.add(peers.self());
-    cluster.metadata().nodes().forEach(node -> awaited.add(node.id()));
+    var nodes = new TreeSet<>(peers.up());
+    nodes.add(peers.self());
+    cluster.metadata().nodes().forEach(node -> nodes.add(node.id()));
+    return nodes;
+  }
+
+  private void askForLogs(
+      Collection<Integer> nodes, boolean isConfirmed, Consumer<List<NodeLogs>> done) {
+    var awaited = new TreeSet<>(nodes);
     var answers = new ArrayList<NodeLogs>();
-    for (int node : List.copyOf(awaited)) {
+    for (int node : nodes) {
       Encoder request = request(Kind.LIST_LOGS);
       call(
           node,
@@ -206,6 +218,7 @@ public final class RecoveryCoordinator implements Recoveries {
     request.ignorable(1, start.certainOffset(), Long.MAX_VALUE, request::number);
     request.ignorable(2, start.present(), null, nodes -> request.list(nodes, request::number));
     request.ignorable(3, start.overruled(), null, ids -> request.list(ids, request::number));
+    request.ignorable(4, start.aboveVersion(), 0L, request::number);
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
@@ -271,7 +284,8 @@ public final class RecoveryCoordinator implements Recoveries {
             plannedVersion,
             in.tagged(1, in::number, Long.MAX_VALUE),
             in.tagged(2, () -> in.list(in::integer), List.of()),
-            in.tagged(3, () -> in.list(in::number), List.of()));
+            in.tagged(3, () -> in.list(in::number), List.of()),
+            in.tagged(4, in::number, 0L));
     return new RecoverController(start, order, actor);
   }
 
@@ -294,7 +308,8 @@ public final class RecoveryCoordinator implements Recoveries {
                             replicaRecovery.highestTerm(),
                             logs,
                             CopiedFolder.originalsOf(store),
-                            history.isHoldingBack())
+                            history.isHoldingBack(),
+                            peers.recoveryFence().highestRecoveryVersion())
                         .encode()));
       }
       case PassOn(var merge) -> history.passOn(merge, () -> reply.accept(ByteBuffer.allocate(0)));

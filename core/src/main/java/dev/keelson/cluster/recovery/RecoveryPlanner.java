@@ -145,7 +145,13 @@ final class RecoveryPlanner {
             skipped),
         orders,
         new ControllerRecovery.Start(
-            metadata.version(), certainOffset, List.copyOf(answers.keySet()), overruled));
+            metadata.version(),
+            certainOffset,
+            List.copyOf(answers.keySet()),
+            overruled,
+            Stream.concat(
+                    overruled.stream(), answers.values().stream().map(NodeLogs::recoveryVersion))
+                .reduce(0L, Math::max)));
   }
 
   private void consider(long partitionId, @Nullable String topic, int partition) {
@@ -345,7 +351,10 @@ final class RecoveryPlanner {
                         placement.recovery().epoch(),
                         announcedEpoch.applyAsInt(placement.partitionId())),
                     Math::max);
-    int minVoters = nodes.size() / 2 + 1;
+    int minVoters =
+        placement.partitionId() == CONTROLLER_PARTITION
+            ? nodes.size() / 2 + 1
+            : RecoveryPoint.minVotersOf(nodes.size());
 
     // The controller starts again on empty logs, so all its nodes can vote from the start.
     boolean isController = placement.partitionId() == CONTROLLER_PARTITION;

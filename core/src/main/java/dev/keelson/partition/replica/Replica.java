@@ -295,7 +295,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return assignment != null
         && !isController()
         && raft.membership().voters().size()
-            < Math.min(assignment.recovery().minVoters(), assignment.slots().size());
+            < Math.min(
+                assignment.recovery().minVoters(),
+                RecoveryPoint.minVotersOf(assignment.slots().size()));
   }
 
   /**

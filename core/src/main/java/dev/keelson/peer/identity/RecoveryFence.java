@@ -130,8 +130,14 @@ public final class RecoveryFence {
 
   /** An operator has confirmed a plan, and so has given up the nodes that do not answer. */
   public void onRecoveryConfirmed() {
-    long known = unheard.values().stream().mapToLong(Told::version).reduce(0, Math::max);
-    orderedAbove = Math.min(orderedAbove, Math.max(known, lastRecoveryVersion));
+    orderedAbove = Math.min(orderedAbove, highestRecoveryVersion());
+  }
+
+  /** Includes the recoveries that this node has only been told of. */
+  public long highestRecoveryVersion() {
+    return unheard.values().stream()
+        .mapToLong(Told::version)
+        .reduce(lastRecoveryVersion, Math::max);
   }
 
   /** Call this only after the replicas have been sent the metadata. */

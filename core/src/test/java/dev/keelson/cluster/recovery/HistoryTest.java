@@ -15,10 +15,12 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
@@ -29,9 +31,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that meet after a recovery of the controller, each with a history of its own. */
 class HistoryTest {
+  private static final String EVE = "u/eve/1";
+  private static final String EVE_MAY = "a/eve/2/3/3/3/scans";
+  private static final String EVE_MAY_NOT = "a/eve/2/3/3/2/payroll";
+
   private Simulation cluster = Simulation.ofNodes(5);
   private Operator operator = new Operator(cluster);
 
@@ -215,6 +222,127 @@ class HistoryTest {
     assertThat(cluster.node(7).core().cluster().audit().newest(100)).containsAll(records);
   }
 
+  /** The metadata is then just as at the recovery, and yet the deletion is the later command. */
+  @Test
+  void aUserWhoIsDeletedAfterTheRecoveryDoesNotReturnWithTheAbsentNodes() {
+    ofNodes(7);
+    loseTheController(() -> List.of(EVE, EVE_MAY, EVE_MAY_NOT, "u/bob/1").forEach(this::put));
+    put(EVE);
+    cluster.submit(new Command.DeleteValue(EVE));
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(cluster.metadata().values("u/")).containsOnlyKeys("u/bob/1");
+    assertThat(cluster.metadata().values("a/")).containsOnlyKeys(EVE_MAY_NOT);
+  }
+
+  @Test
+  void aRetentionThatIsSetAgainAfterTheRecoveryIsNotShortenedByTheAbsentNodes() {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    alter(set(RETENTION_MS, -1), set(SEGMENT_MS, 1_000));
+    loseTheController(() -> alter(set(RETENTION_MS, 5_000)));
+    alter(set(RETENTION_MS, 9_000_000));
+    alter(set(RETENTION_MS, -1));
+    start(4, 5, 6);
+    operator.awaitWhole();
+    save("scans", "parcel", 3);
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+  }
+
+  @Test
+  void aCommandIsAuthorizedAgainIfAMergeHasDeletedItsUser() {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    put(EVE);
+    loseTheController(() -> cluster.submit(new Command.DeleteValue(EVE)));
+    SimNode via = cluster.addNode();
+    cluster.await("the user", () -> via.isRunning() && via.metadata().value(EVE) != null);
+    cluster.runFor(seconds(3));
+    via.host().isolate();
+    var results = new ArrayList<CommandResult>();
+    var eve =
+        new Requester(
+            1,
+            via.metadata().version(),
+            via.loop().nanos(),
+            () -> true,
+            () -> via.metadata().value(EVE) != null);
+    var deletion = new Command.DeleteTopics(List.of(topic("scans").id()));
+    via.core().cluster().submit(Operator.ACTOR, eve, deletion, results::add);
+    start(4, 5, 6);
+    cluster.await("the merge", () -> cluster.metadata().value(EVE) == null);
+    assertThat(cluster.metadata().pendingDeletions().awaitedForAccounts(Long.MAX_VALUE))
+        .contains(via.id());
+
+    via.host().rejoin();
+    cluster.await("an answer", () -> !results.isEmpty());
+
+    assertThat(results)
+        .containsExactly(new CommandResult.Decided(List.of(Verdict.NO_LONGER_ALLOWED)));
+  }
+
+  @Test
+  void aRivalThatIsOverruledKeepsItsLongerRetentionAndItsRevocations() {
+    ofNodes(7);
+    cluster.history.mayHaveRivals = true;
+    create("scans", List.of(4, 5, 6));
+    alter(set(RETENTION_MS, 5_000), set(SEGMENT_MS, 1_000));
+    put(EVE);
+    cluster.runFor(seconds(2));
+    crash(1, 2, 3, 7);
+    recover(4);
+    alter(set(RETENTION_MS, -1));
+    cluster.submit(new Command.DeleteValue(EVE));
+    put("u/mallory/1");
+    save("scans", "parcel", 3);
+    crash(4, 5, 6);
+    start(1, 7);
+    recover(1);
+    cluster.submit(cluster.node(1), new Command.PutValue("u/bob/1", ByteBuffer.allocate(8), false));
+    start(4, 5, 6);
+    cluster.await("rivals", () -> !cluster.node(1).core().cluster().rivals().isEmpty());
+
+    operator.recover(cluster.node(1), new Scope(null, null, true));
+    start(2, 3);
+    operator.awaitWhole();
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(cluster.metadata().values("u/")).containsOnlyKeys("u/bob/1");
+  }
+
+  /** The second recovery's clock decides whether its version is above the one that was told of. */
+  @ParameterizedTest
+  @ValueSource(ints = {-40, 40})
+  void nodesThatHoldBackForAHistoryThatIsThenLostCanBeRecovered(int clockYears) {
+    create("scans", List.of(2, 3, 1));
+    cluster.node(5).crash();
+    create("later", List.of(2, 3, 1));
+    save("scans", "parcel", 1);
+    crash(1, 2, 3, 4);
+    start(5);
+    recover(5);
+    cluster.history.mayHaveRivals = true;
+    cluster.node(5).host().setLagNanos(seconds(1) / 10);
+    nodes(2, 3).forEach(SimNode::cutPower);
+    start(2, 3);
+    cluster.await("the news", () -> nodes(2, 3).stream().allMatch(this::isToldOfARecovery));
+    crash(5);
+    nodes(2, 3)
+        .forEach(node -> node.loop().jumpWallClock(Duration.ofDays(365L * clockYears).toMillis()));
+
+    recover(2);
+
+    save("scans", "after", 1);
+  }
+
+  private boolean isToldOfARecovery(SimNode node) {
+    return !node.core().peers().recoveryFence().state().tellers().isEmpty();
+  }
+
   @Test
   void theControllersOldLogIsSetAside() {
     create("scans", List.of(1, 2, 3));
@@ -268,6 +396,10 @@ class HistoryTest {
   private static Command creation(String name, List<Integer> nodes) {
     return new Command.CreateTopics(
         List.of(new NewTopic(name, 1, 3, TopicSettings.DEFAULT, List.of(nodes))));
+  }
+
+  private void put(String key) {
+    cluster.submit(new Command.PutValue(key, ByteBuffer.allocate(8), false));
   }
 
   private void alter(SettingEdit... edits) {

@@ -217,6 +217,7 @@ class LastCopyTest {
     survivor.crash();
     save(AHEAD);
     cluster.trimBefore(cluster.partitionOf("scans"), 1);
+    cluster.runFor(seconds(1));
     operator.save("scans", "which stores that the deletion is committed");
     cluster.runFor(seconds(2));
     loseTheOthers();
@@ -250,6 +251,46 @@ class LastCopyTest {
     cluster.await("the end", reader.start()::isAtEnd);
 
     assertThat(read).isEqualTo(keyedTexts(40, 70));
+  }
+
+  /** Together the jumps are further than an int can count. */
+  @Test
+  void compactionGoesOnAcrossTheOffsetsOfSeveralRecoveries() {
+    start(Simulation.ofNodes(3), compacted());
+    save(keyedTexts(0, 20));
+    for (int recovery = 0; recovery < 3; recovery++) {
+      others.forEach(SimNode::wipe);
+      others.forEach(SimNode::start);
+      cluster.runFor(seconds(3));
+      operator.recover(survivor);
+      operator.awaitWhole();
+    }
+    keyedTexts(0, 20).forEach(text -> operator.save("scans", text));
+    cluster.runFor(seconds(30));
+
+    assertThat(operator.readByOffset("scans").keySet())
+        .hasSize(20)
+        .allMatch(offset -> offset > Integer.MAX_VALUE);
+  }
+
+  /** Compacted data has no terms, by which the survivor could tell that it is of its own log. */
+  @Test
+  @KnownBug(id = "L14", failsWith = "waited in vain for every replica to vote")
+  void replicasThatHaveCompactedBeyondTheRecoveryRepairTheSurvivor() {
+    start(Simulation.ofNodes(3), compacted());
+    save(keyedTexts(0, 20));
+    cluster.runFor(seconds(5));
+    survivor.crash();
+    save(keyedTexts(20, 40));
+    awaitCompactionOnTheOthers();
+    loseTheOthers();
+    damage(survivor);
+    operator.recover(survivor);
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(keyedTexts(0, 20));
   }
 
   /**

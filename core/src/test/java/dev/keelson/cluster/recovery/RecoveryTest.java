@@ -203,6 +203,31 @@ class RecoveryTest {
     operator.save("scans", "on a majority");
   }
 
+  /** A majority of three voters is two. */
+  @Test
+  void noMessageIsSavedOnTwoDisksOfFive() {
+    cluster = Simulation.ofNodes(5).withStream("scans", 5);
+    operator = new Operator(cluster);
+    saveEverywhere("parcel 1");
+    cluster.nodes().subList(2, 5).forEach(SimNode::crash);
+    cluster.runFor(seconds(3));
+    operator.recover(cluster.node(1));
+    cluster.node(3).start();
+    cluster.runFor(seconds(10));
+    cluster.followersOf("scans").stream()
+        .filter(SimNode::isRunning)
+        .limit(1)
+        .forEach(SimNode::crash);
+
+    Publish publish = cluster.publish(cluster.leaderOf("scans"), "scans", "on two disks");
+    cluster.await("an answer", publish::isAnswered);
+
+    assertThat(publish.isSaved()).isFalse();
+    cluster.nodes().stream().filter(node -> !node.isRunning()).forEach(SimNode::start);
+    operator.awaitWhole();
+    operator.save("scans", "on a majority");
+  }
+
   @Test
   void aRecoveryNeedsTheOperatorsWordForEachAbsentNode() {
     loseTheOthersAfter(() -> {});
@@ -213,6 +238,9 @@ class RecoveryTest {
 
     assertThat(outcomes).containsExactly(new Recoveries.Unconfirmed(List.of(1, 2)));
     assertThat(survivor.metadata().lastRecoveryVersion()).isZero();
+    assertThat(survivor.core().peers().recoveryFence().state().orderedAbove())
+        .as("the recoveries that would end this node's wait for the others")
+        .isEqualTo(Long.MAX_VALUE);
   }
 
   /** The operator's word is wrong, and nothing tells either side: see the journal. */
