@@ -28,8 +28,8 @@ public final class SettingSources implements IDefaultValueProvider {
       Set.of(
           """
           admin bootstrap brief burst by-rate ca confirm connect-timeout connections consumers create
-          delay dir dry-run floods follow from fsync group http json keys last local logs manage
-          max-message-size monitor
+          delay dir dry-run floods follow from fsync group http json keys last local logs lost
+          manage max-message-size monitor overrule
           new-password-file no-wait nodes out partition partitions password-file patience percent
           plot prefix producer-id producers publish-rate racks rate read read-rate replay-at
           replicas request-percent request-timeout reread reset restored retention retention-size

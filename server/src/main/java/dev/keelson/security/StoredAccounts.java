@@ -1,8 +1,8 @@
 package dev.keelson.security;
 
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.metadata.AccountKeys;
 import dev.keelson.cluster.metadata.Metadata;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

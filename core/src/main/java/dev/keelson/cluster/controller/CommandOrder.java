@@ -1,10 +1,10 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.controller.ControllerRequest.Basis;
-import dev.keelson.cluster.metadata.AccountKeys;
 import dev.keelson.cluster.metadata.Change.Footprint;
 import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.cluster.metadata.Hash;

@@ -1,4 +1,4 @@
-package dev.keelson.cluster.metadata;
+package dev.keelson.cluster;
 
 import org.jspecify.annotations.Nullable;
 
