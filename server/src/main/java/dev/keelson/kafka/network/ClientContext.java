@@ -72,8 +72,12 @@ public final class ClientContext {
         requesterId,
         version,
         arrivedNanos,
-        () -> open.get() instanceof ClientContext client && TcpState.of(client.channel).isOpen(),
-        () -> open.get() instanceof ClientContext client && isAllowed.test(client));
+        () -> holds(open.get(), client -> TcpState.of(client.channel).isOpen()),
+        () -> holds(open.get(), isAllowed));
+  }
+
+  private static boolean holds(@Nullable ClientContext client, Predicate<ClientContext> test) {
+    return client != null && test.test(client);
   }
 
   /** What an API remembers of this connection, made on first use. */
