@@ -27,7 +27,7 @@ class ArchitectureTest {
 
   private static final String TOOLS =
       """
-      cli cli.bench cli.train cli.common
+      cli cli.bench cli.init cli.train cli.common
       demo
       bench bench.flood bench.load bench.socket bench.audit bench.job bench.plot bench.result
       local
@@ -98,7 +98,7 @@ class ArchitectureTest {
 
   /** The store's real files and threads, which the simulator replaces. */
   private static final String REAL_DISK =
-      "dev\\.keelson\\.store\\.disk\\.(FileDisk|FileIdentity|PacedWriteback|DiskThreads|FaultyDisk).*";
+      "dev\\.keelson\\.store\\.disk\\.(FileDisk|FileIdentity|MarkFiles|PacedWriteback|DiskThreads|FaultyDisk).*";
 
   /**
    * Wraps work for an executor that it is given in a {@code FutureTask}, to be able to cancel it.

@@ -11,6 +11,7 @@ import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.group.state.StatePacer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -43,6 +45,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out requests on the groups of one partition. It acts and answers as if every change were
@@ -50,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  * Each request names one group.
  */
 final class GroupCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
   private static final long METADATA_CHECK_TIMEOUT_NANOS = Nanos.seconds(2);
 
   private final Loop loop;
@@ -59,6 +64,10 @@ final class GroupCoordinator {
   private final GroupRecordTable table;
   private final OffsetManager offsets;
   private final ConsumerSettings consumers;
+  private final StatePacer reads;
+
+  /** Apart from {@link #reads}, so that looking at a group never delays its rebalance. */
+  private final StatePacer writes;
 
   /**
    * The groups that have members, and that have been used since this node became the leader. Only
@@ -73,6 +82,8 @@ final class GroupCoordinator {
       GroupStateLog state,
       ConsumerSettings consumers) {
     this.consumers = consumers;
+    this.reads = new StatePacer(loop);
+    this.writes = new StatePacer(loop);
     this.loop = loop;
     this.cluster = cluster;
     this.leadership = leadership;
@@ -92,6 +103,50 @@ final class GroupCoordinator {
   }
 
   void handle(Envelope envelope, GroupReply<ApiMessage> reply) {
+    String user = envelope.caller().user();
+    long waitNanos = reads.reserve(user, StatePacer.Work.COPY, bytesCopiedBy(envelope.request()));
+    if (waitNanos == StatePacer.TOO_LONG || !maySave(user, envelope)) {
+      reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    } else if (waitNanos > 0) {
+      loop.schedule(
+          waitNanos,
+          () -> {
+            if (!leadership.isOver()) {
+              carryOut(envelope, reply);
+            }
+          });
+    } else {
+      long beforeBytes = state.changedBytes();
+      carryOut(envelope, reply);
+      if (!(envelope.request() instanceof OffsetCommitRequestData)) {
+        writes.charge(user, StatePacer.Work.SAVE, state.changedBytes() - beforeBytes);
+      }
+    }
+  }
+
+  /** For the questions whose answer is all of a group. They change nothing, and so can wait. */
+  private long bytesCopiedBy(ApiMessage request) {
+    return switch (request) {
+      case DescribeGroupsRequestData asked -> table.weightBytes(asked.groups().getFirst());
+      case ConsumerGroupDescribeRequestData asked -> table.weightBytes(asked.groupIds().getFirst());
+      case OffsetFetchRequestData asked when asked.topics() == null ->
+          table.weightBytes(asked.groupId());
+      default -> 0;
+    };
+  }
+
+  /** A small change to a member, or to its assignment, saves all of its subscription again. */
+  private boolean maySave(String user, Envelope envelope) {
+    return switch (envelope.request()) {
+      case JoinGroupRequestData join -> writes.mayStart(user, table.weightBytes(join.groupId()));
+      case ConsumerGroupHeartbeatRequestData beat when beat.memberEpoch() >= 0 ->
+          (envelope.isPlainHeartbeat() && beat.rackId() == null)
+              || writes.mayStart(user, table.weightBytes(beat.groupId()));
+      default -> true;
+    };
+  }
+
+  private void carryOut(Envelope envelope, GroupReply<ApiMessage> reply) {
     switch (envelope.request()) {
       case ConsumerGroupHeartbeatRequestData beat -> consumerHeartbeat(envelope, beat, reply);
       case ConsumerGroupDescribeRequestData describe ->
@@ -111,12 +166,13 @@ final class GroupCoordinator {
       case OffsetFetchRequestData fetch ->
           fetchOffsets(fetch, reply, loop.nanos() + METADATA_CHECK_TIMEOUT_NANOS);
       case OffsetDeleteRequestData delete ->
-          withGroup(delete.groupId(), group -> deleteOffsets(group, delete, reply));
+          withGroup(delete.groupId(), group -> deleteOffsets(group, envelope, delete, reply));
       case DescribeGroupsRequestData describe ->
-          withGroup(describe.groups().getFirst(), group -> reply.answer(describe(group)));
+          withGroup(
+              describe.groups().getFirst(), group -> answerQuery(reply, () -> describe(group)));
       case DeleteGroupsRequestData delete ->
           withGroup(delete.groupsNames().getFirst(), group -> delete(group, reply));
-      case ListGroupsRequestData _ -> reply.answer(list());
+      case ListGroupsRequestData _ -> answerQuery(reply, this::list);
       default -> reply.refuse(Errors.INVALID_REQUEST);
     }
   }
@@ -180,9 +236,7 @@ final class GroupCoordinator {
     withGroup(id, _ -> {});
     if (activeGroups.get(id) instanceof ClassicGroup classic) {
       Errors error =
-          joins
-              ? ProtocolChange.upgrade(classic.members(), state, cluster.metadata())
-              : classic.members().whyNotFound(beat.instanceId());
+          joins ? upgrade(classic, envelope) : classic.members().whyNotFound(beat.instanceId());
       if (error != Errors.NONE) {
         reply.refuse(error);
         return;
@@ -193,10 +247,34 @@ final class GroupCoordinator {
         id, GroupType.CONSUMER, group -> ((ConsumerGroup) group).heartbeat(envelope, beat, reply));
   }
 
+  /** Only a stable group's subscriptions are read. */
+  private Errors upgrade(ClassicGroup classic, Envelope envelope) {
+    long bytes = classic.summary().phase() == Phase.STABLE ? classic.members().savedBytes() : 0;
+    return reads.tryStart(envelope.caller().user(), StatePacer.Work.PARSE, bytes)
+        ? ProtocolChange.upgrade(classic.members(), state, cluster.metadata())
+        : Errors.COORDINATOR_LOAD_IN_PROGRESS;
+  }
+
+  /**
+   * Answers a request that changes nothing. A failure here leaves the state sound, and must not
+   * stop the node, since the request would go on to the next coordinator and stop that too.
+   */
+  private static void answerQuery(GroupReply<ApiMessage> reply, Supplier<ApiMessage> query) {
+    ApiMessage response;
+    try {
+      response = query.get();
+    } catch (RuntimeException e) {
+      LOG.warn("A question about a group cannot be answered", e);
+      reply.refuse(Errors.UNKNOWN_SERVER_ERROR);
+      return;
+    }
+    reply.answer(response);
+  }
+
   private static void describeConsumers(Group group, GroupReply<ApiMessage> reply) {
     if (group instanceof ConsumerGroup consumerGroup) {
-      var described = List.of(consumerGroup.describeInFull());
-      reply.answer(new ConsumerGroupDescribeResponseData().setGroups(described));
+      var response = new ConsumerGroupDescribeResponseData();
+      answerQuery(reply, () -> response.setGroups(List.of(consumerGroup.describeInFull())));
     } else {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     }
@@ -269,7 +347,7 @@ final class GroupCoordinator {
   private void fetchOffsets(
       OffsetFetchRequestData request, GroupReply<ApiMessage> reply, long deadlineNanos) {
     if (cluster.isSyncedWithController()) {
-      reply.answer(offsets.fetch(request));
+      answerQuery(reply, () -> offsets.fetch(request));
     } else if (loop.nanos() < deadlineNanos && !leadership.isOver()) {
       loop.schedule(GroupStateLog.RETRY_NANOS, () -> fetchOffsets(request, reply, deadlineNanos));
     } else {
@@ -278,12 +356,18 @@ final class GroupCoordinator {
   }
 
   private void deleteOffsets(
-      Group group, OffsetDeleteRequestData request, GroupReply<ApiMessage> reply) {
+      Group group,
+      Envelope envelope,
+      OffsetDeleteRequestData request,
+      GroupReply<ApiMessage> reply) {
     if (!exists(group)) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     } else if (!group.isEmpty()
         && !group.summary().protocolType().equals(ConsumerBytes.PROTOCOL_TYPE)) {
       reply.refuse(Errors.NON_EMPTY_GROUP);
+    } else if (!reads.tryStart(
+        envelope.caller().user(), StatePacer.Work.PARSE, group.members().savedBytes())) {
+      reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else {
       reply.answer(offsets.delete(request, group.subscribedTopics()));
     }

@@ -56,6 +56,9 @@ public interface LeaderHandle {
    */
   void lastOffsetsOfProducers(int most, Consumer<List<Long>> done);
 
+  /** False if the partition still knows every producer that has ever written to it. */
+  boolean mayHaveForgottenProducers();
+
   /** The last epoch that is not after {@code epoch}, and the offset at which the next one began. */
   EpochEnd endOfEpoch(int epoch);
 
@@ -70,6 +73,12 @@ public interface LeaderHandle {
    * batch is saved, so is every earlier one that was not refused.
    */
   void append(ByteBuffer batch, Consumer<Outcome> done);
+
+  /**
+   * Whether this node still leads, and every deletion that was proposed by settings which its
+   * metadata has replaced has taken effect.
+   */
+  void confirmCleanupIsSettled(Consumer<Boolean> done);
 
   /** Moves the start offset forward, on every replica. */
   void trimBefore(long offset, Consumer<Outcome> done);

@@ -3,6 +3,7 @@ package dev.keelson.partition;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
+import dev.keelson.schema.Feature;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,22 +28,18 @@ public interface ReplicaManager {
     /** The node last known to lead the partition, or else any that has a replica; -1 if none. */
     int leaderOf(long partitionId);
 
+    boolean isOn(Feature feature);
+
     /** The nodes that the metadata gives a replica of the partition. */
     List<Integer> replicasOf(long partitionId);
+
+    /** The id of the first partition of this partition's stream, or its own if that is unknown. */
+    long streamOf(long partitionId);
 
     /**
      * Whether the cluster believes the node to be running, whether or not this one can reach it.
      */
     boolean isUp(int node);
-
-    /** Whether the controller is known to have made a version after this process started. */
-    boolean isAfterStart(long version);
-
-    /**
-     * Whether this node has applied all the metadata that the peer had when this process started.
-     * Only for the control loop.
-     */
-    boolean hasCaughtUpWith(int node);
 
     /**
      * Reports that a reassignment is complete: the committed voters are exactly the slots of {@code
@@ -143,6 +140,9 @@ public interface ReplicaManager {
 
   /** How many producers its replicas remember, together, as last counted. */
   long producers();
+
+  /** The memory that they take, counted in idle producers. */
+  long producerWeight();
 
   void onEvent(Consumer<NodeEvent> listener);
 }

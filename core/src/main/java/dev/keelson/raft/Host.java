@@ -17,6 +17,14 @@ public interface Host {
    */
   boolean canVote(long member, long term);
 
+  /**
+   * Whether this replica may vote for a log that ends there, which may be its own. A replica that
+   * may have lost entries cannot judge that by its own log alone.
+   */
+  default boolean mayElect(long lastTerm, long lastIndex) {
+    return true;
+  }
+
   /** The ceiling must be kept well above this term. */
   void sawTerm(long term);
 
@@ -41,7 +49,10 @@ public interface Host {
 
   void send(long to, Message message);
 
-  /** The follower has entries to come. The host passes them to {@link Raft#send} when it can. */
+  /**
+   * The follower has entries or a snapshot to come. The host calls {@link Raft#send} or {@link
+   * Raft#sendSnapshot} when it can.
+   */
   void replicateTo(Progress follower);
 
   /** A majority has answered {@link Raft#requestReadIndex()} for this round and all before it. */

@@ -38,6 +38,7 @@ final class Leader implements Role {
   private long commitAtLastCheck;
   private long lastIndexAtTick;
   private long commitAtTick;
+  private boolean holdsEntriesBack;
   private boolean stalled;
   private boolean commitRefused;
   private boolean readIndexRefused;
@@ -96,24 +97,37 @@ final class Leader implements Role {
     }
   }
 
-  /** Asks whether the follower has the entry before its next index. */
-  void probe(Progress follower) {
+  /**
+   * Asks whether the follower has the entry before its next index. If the log no longer has that
+   * entry, the follower needs a snapshot, which waits for the host as entries do.
+   */
+  private void probe(Progress follower) {
     follower.probed(host.nanos());
     if (follower.next > log.baseIndex()) {
       sendAppend(follower, true, List.of());
     } else {
-      long base = log.baseIndex();
-      follower.next = base + 1;
-      host.send(
-          follower.member,
-          new InstallSnapshot(
-              term,
-              base,
-              log.termAt(base),
-              raft.stateMachine.stateIndex(),
-              raft.committedMembership(),
-              raft.stateMachine.encodeState()));
+      follower.awaitsSnapshot = true;
+      host.replicateTo(follower);
     }
+  }
+
+  int sendSnapshot(Progress follower) {
+    Raft.check(follower.next <= log.baseIndex(), "a snapshot goes only where entries cannot");
+    long base = log.baseIndex();
+    follower.probed(host.nanos());
+    follower.next = base + 1;
+    ByteBuffer state = raft.stateMachine.encodeState();
+    int bytes = state.remaining();
+    host.send(
+        follower.member,
+        new InstallSnapshot(
+            term,
+            base,
+            log.termAt(base),
+            raft.stateMachine.stateIndex(),
+            raft.committedMembership(),
+            state));
+    return bytes;
   }
 
   private void probeFromEnd(Progress follower) {
@@ -181,6 +195,10 @@ final class Leader implements Role {
 
   @Override
   public void onDurable() {
+    if (holdsEntriesBack && !raft.isLeavingSoleRule()) {
+      holdsEntriesBack = false;
+      followers.stream().filter(Progress::isStreaming).forEach(host::replicateTo);
+    }
     advanceCommit();
   }
 
@@ -208,6 +226,9 @@ final class Leader implements Role {
 
   private long durableOnMajority() {
     Membership membership = raft.membership();
+    if (holdsEntriesBack) {
+      return Math.min(log.durableIndex(), reachedByMajority(log.durableIndex(), f -> f.durable));
+    }
     if (followers.size() == 2
         && membership.voters().size() == 3
         && !membership.swapping()
@@ -384,6 +405,7 @@ final class Leader implements Role {
 
   private void followMembership() {
     Membership membership = raft.membership();
+    holdsEntriesBack = raft.isLeavingSoleRule();
     for (Progress follower : List.copyOf(followers)) {
       if (!membership.contains(follower.member)) {
         release(follower);

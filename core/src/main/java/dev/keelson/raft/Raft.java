@@ -95,6 +95,14 @@ public final class Raft {
     host.changed();
   }
 
+  /** Goes on to a term in which this replica may have voted, and have forgotten that. */
+  public void assumeVotedIn(long usedTerm) {
+    if (usedTerm > term) {
+      stepDown();
+      enterTerm(usedTerm, self);
+    }
+  }
+
   /** Holds no election in this term or below. */
   public void campaignAbove(long usedTerm) {
     election.sawTerm(usedTerm);
@@ -196,7 +204,10 @@ public final class Raft {
     return isAccepting() && isEstablished() && membership().index() <= log.commitIndex();
   }
 
-  /** Proposes a membership whose voters differ from the present ones by one at most. */
+  /**
+   * Proposes a membership whose voters differ from the present ones by one at most, or that gives
+   * the only voter two more: see {@link #sendableIndex}.
+   */
   public void changeMembership(Membership next, long version) {
     check(canChangeMembership(), "one membership change at a time");
     check(next.voters().contains(self), "a leader hands over before it is removed");
@@ -205,14 +216,30 @@ public final class Raft {
     leading().append(Entry.Kind.MEMBERSHIP, 0, 0, payload.flip());
   }
 
+  /**
+   * The last entry that a leader may send. An only voter that takes two more at once has no
+   * majority in common with them. So until its own disk has that change it keeps the change to
+   * itself, and commits only what that disk has. Otherwise it could restart as the only voter,
+   * while the other two elected a leader. Once it has the change, nobody can be elected without it.
+   */
+  public long sendableIndex() {
+    return isLeavingSoleRule() ? membership().index() - 1 : log.lastIndex();
+  }
+
+  boolean isLeavingSoleRule() {
+    return committedMembership().voters().size() == 1
+        && membership().voters().size() > 2
+        && log.durableIndex() < membership().index();
+  }
+
   /** Sends a streaming follower the entries from its next index on. */
   public void send(Progress follower, List<Entry> entries) {
     leading().send(follower, entries);
   }
 
-  /** Starts again with a follower whose next entry the log no longer has. */
-  public void resynchronize(Progress follower) {
-    leading().probe(follower);
+  /** For a follower whose next entry the log no longer has. Returns the state's size in bytes. */
+  public int sendSnapshot(Progress follower) {
+    return leading().sendSnapshot(follower);
   }
 
   /** Whether the follower is answering, or has only just been asked. */

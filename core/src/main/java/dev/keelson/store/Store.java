@@ -1,6 +1,9 @@
 package dev.keelson.store;
 
+import dev.keelson.raft.Entry;
 import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * sizes. The rest is for the control loop.
  */
 public interface Store {
-  long UNKNOWN_MOUNT = 0;
-
   /**
    * A random number that changes whenever the folder may have lost something that the node had
    * acknowledged. It is drawn for an empty folder, and drawn again, durably, when recovery finds
@@ -32,11 +33,10 @@ public interface Store {
   boolean hasNewIncarnation();
 
   /**
-   * A number that is the same for two starts only if the file system stayed mounted between them
-   * and no older write-ahead log was copied in, so that nothing can have been rolled back. {@link
-   * #UNKNOWN_MOUNT} where the kernel cannot say.
+   * A random number that stays the same from one start to the next only if the later one is clean:
+   * the machine's memory shows that the log has not gone back.
    */
-  long mountId();
+  long continuity();
 
   /** The logs that exist. Only for start-up, since they belong to the shards. */
   Collection<StoredLog> logs();
@@ -50,6 +50,18 @@ public interface Store {
    * copy, or it cannot be begun yet.
    */
   @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format);
+
+  /**
+   * Begins to copy from peers what lies between {@code fromOffset} and the log's base, as retained
+   * data. The log serves as before until that is done. Null if it cannot be begun yet.
+   */
+  @Nullable Rebuild refill(long logId, long fromOffset, RecordFormat format);
+
+  /**
+   * Reads consecutive entries from {@code index} on, out of what a recovery has set aside of a log.
+   * There may be none. They may be of any history, so the caller must compare their terms.
+   */
+  void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done);
 
   /** The newest value put under {@code key}, durable or not. */
   byte @Nullable [] note(String key);
@@ -86,6 +98,12 @@ public interface Store {
 
   /** Free space on the file system, as last seen by a disk thread. */
   long freeBytes();
+
+  /**
+   * How many more bytes of messages the disk can take, full or not, and still keep the room to
+   * start, to delete and to let consumers read.
+   */
+  long bytesForMessages();
 
   /** True while space is so short that no new messages should be stored. */
   boolean isFull();

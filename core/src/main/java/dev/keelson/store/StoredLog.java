@@ -137,6 +137,9 @@ public interface StoredLog extends Log {
   /** The bytes kept for this log, in memory or on disk. */
   long sizeBytes();
 
+  /** Whether the entries from {@code index} on hold no message, or take about so much at most. */
+  boolean messagesFit(long index, long bytes);
+
   /** The entry, if it is in memory. Its payload is valid only until the caller returns. */
   @Nullable Entry cached(long index);
 
@@ -194,6 +197,15 @@ public interface StoredLog extends Log {
    * #allow allowed}.
    */
   CleanupOffsets due();
+
+  /** The store's {@link dev.keelson.loop.ServiceClock}, which carries on across restarts. */
+  long serviceMillis();
+
+  /**
+   * Has every tombstone begin to age anew, so long from now. The checkpoint that stores the owner's
+   * present state stores this too.
+   */
+  void restartTombstoneClock(long delayMillis);
 
   /** The offset below which this copy's segments are older than the retention, or 0. */
   long expiredOffset();

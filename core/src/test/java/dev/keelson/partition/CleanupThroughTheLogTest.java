@@ -4,6 +4,7 @@ import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
@@ -13,12 +14,14 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
@@ -28,8 +31,11 @@ import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No replica deletes by its own clock or its own copy of the settings. */
 class CleanupThroughTheLogTest {
@@ -79,6 +85,64 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  void messagesThatFallDueWhileNothingCommitsAreKeptByALongerRetention() {
+    create(set(RETENTION_MS, 8_000));
+    writeKeys();
+    cluster.runFor(seconds(4));
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().freeze());
+    cluster.runFor(seconds(10));
+
+    alter(set(RETENTION_MS, -1));
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().thaw());
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void longerRetentionIsNotCalledDoneWhileAnExpiryWaitsToBeCommitted() {
+    freezeFollowersJustBeforeAnExpiry();
+    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
+    var lift = new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1)));
+
+    assertThat(cluster.submit(lift)).isEqualTo(new CommandResult.Unknown());
+    assertThat(cluster.submit(lift)).isEqualTo(new CommandResult.Unknown());
+
+    Stream.of(5, 6).forEach(node -> cluster.node(node).disk().thaw());
+    alter(set(RETENTION_MS, -1));
+    List<String> kept = cluster.readAll("parcels");
+    cluster.runFor(seconds(20));
+    assertThat(cluster.readAll("parcels")).isEqualTo(kept);
+  }
+
+  @Test
+  @KnownBug(id = "L20", failsWith = "messages after the answer")
+  void norWhileItWaitsOnALeaderThatIsOutOfReach() {
+    freezeFollowersJustBeforeAnExpiry();
+    cluster.cutOff(cluster.replicasOf("parcels"));
+    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
+
+    CommandResult answer =
+        cluster.submit(new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1))));
+
+    List<String> kept = cluster.readAll("parcels");
+    Stream.of(5, 6).forEach(node -> cluster.node(node).disk().thaw());
+    cluster.runFor(seconds(5));
+    if (answer instanceof CommandResult.Decided) {
+      assertThat(cluster.readAll("parcels")).as("messages after the answer").isEqualTo(kept);
+    }
+  }
+
+  private void freezeFollowersJustBeforeAnExpiry() {
+    create(set(RETENTION_MS, 8_000));
+    writeKeys();
+    long written = logOn(4).lastIndex();
+    cluster.await("the commit before the expiry", () -> logOn(4).commitIndex() > written);
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().freeze());
+    cluster.await("the expiry's entry", () -> logOn(4).lastIndex() > logOn(4).commitIndex());
+  }
+
+  @Test
   void fullDisksAreEmptiedOnceTheControllerAnswers() {
     create(set(RETENTION_MS, 1_000));
     fillDisksOutOfTheControllersReach(() -> {});
@@ -112,6 +176,30 @@ class CleanupThroughTheLogTest {
     awaitRoomAndSave();
   }
 
+  /** With tombstones, all that supersedes the follower's values lies beyond the end of its log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullFollowerFreesWhatCompactionHasDeleted(boolean byTombstones) {
+    createCompacted();
+    alter(set(MIN_COMPACTION_LAG_MS, 1_000_000));
+    SimNode full = cluster.node(6);
+    full.disk().setCapacityBytes(full.disk().usedBytes() + (3 << 20));
+    int values = 0;
+    while (!full.store().isFull()) {
+      save(keyed(byTombstones ? values : 0) + "x".repeat(4_000));
+      values++;
+    }
+    cluster.runFor(seconds(1));
+    for (int key = 0; key <= (byTombstones ? values : 0); key++) {
+      save(keyed(key));
+    }
+
+    alter(set(MIN_COMPACTION_LAG_MS, 0));
+    cluster.runFor(seconds(35)); // A leader leaves alone for 30 s what a follower lacks.
+
+    cluster.await("room", () -> !full.store().isFull());
+  }
+
   @Test
   void firstOffsetIsTheSameWhoeverLeads() {
     create(set(RETENTION_BYTES, 12_000));
@@ -127,6 +215,33 @@ class CleanupThroughTheLogTest {
     cluster.node(4).crash();
 
     assertThat(cluster.readAll("parcels")).isEqualTo(kept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void jumpOfOneMonotonicClockExpiresNoMessage(int node) {
+    create(set(RETENTION_MS, 30_000));
+    writeKeys();
+    cluster.runFor(seconds(3));
+
+    cluster.node(node).loop().jumpMonotonicClock(seconds(8 * 86_400));
+    cluster.runFor(seconds(20));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+
+    cluster.runFor(seconds(15));
+    assertThat(cluster.readAll("parcels")).isEmpty();
+  }
+
+  @Test
+  void jumpsOfMonotonicClocksExpireNoTombstone() {
+    createCompacted();
+    saveValueAndTombstone();
+    cluster.await("the value to go", () -> !cluster.readAll("parcels").contains(VALUE));
+
+    Stream.of(4, 5, 6).forEach(id -> cluster.node(id).loop().jumpMonotonicClock(seconds(86_400)));
+    cluster.runFor(seconds(7));
+
+    assertThat(cluster.readAll("parcels")).contains(TOMBSTONE);
   }
 
   @Test
@@ -174,6 +289,80 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  void holeThatAnEarlierReleaseLeftIsCopiedBackBeforeItCanSpread() {
+    leaveHolesOnTheFollowers(Feature.LEVELS);
+    cluster.runFor(seconds(5));
+
+    replaceDiskOf(4);
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+    assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).startOffset() == 0);
+  }
+
+  @Test
+  void leaderWithAHoleSkipsNothingThatAFollowerHas() {
+    leaveHolesOnTheFollowers(new Range(1, 1));
+    var move = new Command.Reassignment(cluster.partitionOf("parcels"), List.of(5, 4, 6));
+    cluster.submit(new Command.Reassign(List.of(move)));
+    awaitLeader(5);
+    cluster.runFor(seconds(3));
+
+    var answers = new ArrayList<ReadResult>();
+    cluster.read(cluster.node(5), cluster.partitionOf("parcels"), 0, 1, 0, answers::add);
+    cluster.await("the answer", () -> !answers.isEmpty());
+
+    assertThat(answers).containsExactly(new ReadResult.Unavailable());
+  }
+
+  @Test
+  @KnownBug(id = "L18", failsWith = "Expected size: 100 but was: 0")
+  void holeDoesNotSpreadBeforeTheFeatureLevelIsRaised() {
+    leaveHolesOnTheFollowers(new Range(1, 1));
+    cluster.runFor(seconds(5));
+
+    replaceDiskOf(4);
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void holeThatEveryReplicaHasBecomesThePartitionsStart() {
+    leaveHolesOnTheFollowers(new Range(1, 1));
+
+    replaceDiskOf(4);
+
+    cluster.await("a commit of the start", () -> logOn(4).allowed().startOffset() == KEYS);
+  }
+
+  /** Nodes 5 and 6 expire what node 4 keeps. Then the retention is lifted, and node 4 upgraded. */
+  private void leaveHolesOnTheFollowers(Range levels) {
+    var wireOfFour = new AtomicReference<>(new Range(1, 1));
+    Range present = Release.ofThisBuild("new").wireVersions();
+    cluster =
+        Simulation.setup(6)
+            .releases(id -> new Release("any", id == 4 ? wireOfFour.get() : present, levels))
+            .start();
+    create(set(RETENTION_MS, 5_000));
+    writeKeys();
+    cluster.runFor(seconds(2));
+    logOn(4).retain(-1, -1);
+    cluster.await("two holes", () -> logOn(5).startOffset() + logOn(6).startOffset() == 2 * KEYS);
+    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
+    cluster.submit(new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1))));
+    cluster.runFor(seconds(1));
+    wireOfFour.set(present);
+    cluster.node(4).restart();
+    awaitLeader(4);
+  }
+
+  private void replaceDiskOf(int node) {
+    cluster.node(node).wipe();
+    cluster.node(node).start();
+    cluster.runFor(seconds(1));
+    awaitLeader(node);
+  }
+
+  @Test
   void tombstoneOutlivesTheValueOnAReplicaThatWasDown() {
     createCompacted();
     saveValueAndTombstone();
@@ -203,6 +392,37 @@ class CleanupThroughTheLogTest {
     assertThat(cluster.readAll("parcels")).contains(TOMBSTONE);
 
     cluster.runFor(seconds(5));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  /** The others restart before their next checkpoint, or with a clean stop and so after one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tombstoneOutlivesAReplicaThatHasLeftThoughTheOthersRestart(boolean cleanly) {
+    createCompacted();
+    saveValueAndTombstone();
+    cluster.node(4).crash();
+    cluster.runFor(seconds(60));
+    cluster.node(4).start();
+    cluster.node(4).disk().setSegmentSyncNanos(seconds(30)); // It leads before it has compacted.
+    awaitLeader(4);
+    long readAtNanos = cluster.nanos();
+    assertThat(cluster.readAll("parcels")).contains(VALUE);
+
+    var move = new Command.Reassignment(cluster.partitionOf("parcels"), List.of(5, 6));
+    cluster.submit(new Command.Reassign(List.of(move)));
+    for (SimNode node : List.of(cluster.node(5), cluster.node(6))) {
+      cluster.runFor(seconds(2));
+      if (cleanly) {
+        node.leave();
+        cluster.await("it to stop", () -> !node.isRunning());
+      }
+      node.restart();
+    }
+    cluster.runFor(readAtNanos + seconds(9) - cluster.nanos());
+    assertThat(cluster.readAll("parcels")).contains(TOMBSTONE);
+
+    cluster.runFor(seconds(15));
     assertThat(cluster.readAll("parcels")).hasSize(KEYS);
   }
 

@@ -13,6 +13,7 @@ final class TestMember implements Host, Log, StateMachine {
 
   Raft raft;
   long ceiling = Long.MAX_VALUE;
+  long floorIndex;
   boolean frozen;
 
   long confirmedRound;
@@ -80,8 +81,8 @@ final class TestMember implements Host, Log, StateMachine {
   void work() {
     for (Progress follower : List.copyOf(raft.followers())) {
       long next = follower.nextIndex();
-      if (follower.isStreaming() && next <= baseIndex) {
-        raft.resynchronize(follower);
+      if (follower.awaitsSnapshot() || (follower.isStreaming() && next <= baseIndex)) {
+        raft.sendSnapshot(follower);
       } else if (follower.isStreaming() && next <= lastIndex()) {
         int first = (int) (next - baseIndex - 1);
         raft.send(follower, List.copyOf(entries.subList(first, entries.size())));
@@ -147,6 +148,11 @@ final class TestMember implements Host, Log, StateMachine {
   @Override
   public boolean canVote(long member, long term) {
     return isReachable(member) && group.member(member).ceiling >= term;
+  }
+
+  @Override
+  public boolean mayElect(long lastTerm, long lastIndex) {
+    return lastIndex >= floorIndex;
   }
 
   @Override

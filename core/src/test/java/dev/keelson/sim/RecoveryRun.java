@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -210,9 +211,12 @@ public final class RecoveryRun {
       publishFor(millis(random.nextInt(3) * 20L));
     }
     cluster.network().heal();
+    List<SimNode> seeds = cluster.nodes().subList(0, 3);
+    boolean wipesSeeds = victims.containsAll(seeds) && random.nextInt(3) == 0;
     for (SimNode node : victims) {
       // At least one node stays, with its metadata.
-      switch (node.equals(nodes.getLast()) ? 0 : random.nextInt(4)) {
+      int fate = wipesSeeds && seeds.contains(node) ? 1 : random.nextInt(4);
+      switch (node.equals(nodes.getLast()) ? 0 : fate) {
         case 0 -> node.restartOnCopyOf(node.disk().backup());
         case 1 -> {
           node.wipe();
@@ -271,13 +275,10 @@ public final class RecoveryRun {
   private void check() {
     for (String stream : STREAMS) {
       operator.save(stream, "the end");
-      List<String> read = cluster.readAll(stream);
+      Map<Long, String> read = operator.readByOffset(stream);
       for (Sent sent : mustSurvive) {
         if (sent.stream.equals(stream) && sent.publish.outcome() instanceof Saved(long offset, _)) {
-          assertThat(read).as(stream).hasSizeGreaterThan((int) offset);
-          assertThat(read.get((int) offset))
-              .as("offset %d of %s", offset, stream)
-              .isEqualTo(sent.text);
+          assertThat(read.get(offset)).as("offset %d of %s", offset, stream).isEqualTo(sent.text);
         }
       }
     }

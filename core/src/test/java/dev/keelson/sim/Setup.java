@@ -3,6 +3,8 @@ package dev.keelson.sim;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.core.Core;
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.ProducerLimits;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.schema.Release;
@@ -23,12 +25,14 @@ public final class Setup {
   long seed = 1;
   int seedNodes;
   int firstSeed = 1;
+  boolean founds = true;
   IntFunction<String> rackOf = _ -> "";
   public IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;
   long maxProducers = Long.MAX_VALUE;
+  public long keepProducersNanos = Nanos.millis(ProducerLimits.KEPT_MILLIS);
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
-  public long restartWaitNanos = RestartWait.DEFAULT_NANOS;
+  public long restartWaitNanos = RestartWait.NO_LIMIT;
   IntFunction<Release> releaseOf = _ -> Release.ofThisBuild("simulated");
   IntUnaryOperator maxReplicas = _ -> Integer.MAX_VALUE;
   int capacity = 20_000;
@@ -89,6 +93,26 @@ public final class Setup {
     return this;
   }
 
+  /** How long a producer must be idle before it may be forgotten. By default, a day. */
+  public Setup keepProducersNanos(long nanos) {
+    keepProducersNanos = nanos;
+    return this;
+  }
+
+  private ProducerLimits producerLimits() {
+    return new ProducerLimits() {
+      @Override
+      public long maxProducers() {
+        return maxProducers;
+      }
+
+      @Override
+      public long keptMillis() {
+        return Nanos.toMillis(keepProducersNanos);
+      }
+    };
+  }
+
   /** How many replicas each node can run, given its id. By default, any number. */
   public Setup maxReplicas(IntUnaryOperator ofNode) {
     maxReplicas = ofNode;
@@ -145,6 +169,12 @@ public final class Setup {
     return new Simulation(this);
   }
 
+  /** As {@link #startUnformed}, but nobody founds the cluster: see {@link Simulation#init}. */
+  public Simulation startUnfounded() {
+    founds = false;
+    return startUnformed();
+  }
+
   Core.Settings settingsOf(int id, int machine, Consumer<String> exit) {
     List<Address> seeds =
         IntStream.range(firstSeed, firstSeed + seedNodes).mapToObj(Setup::peerAddress).toList();
@@ -164,7 +194,7 @@ public final class Setup {
         cluster,
         HeapAccount.unlimited(),
         unansweredBytes,
-        () -> maxProducers,
+        producerLimits(),
         restartWaitNanos,
         exit);
   }

@@ -8,6 +8,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -16,6 +17,8 @@ import dev.keelson.logging.LogDiversion;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.peer.FoundingResult;
+import dev.keelson.peer.node.Peers;
 import dev.keelson.sim.checks.ResponseChecker;
 import dev.keelson.sim.checks.RunHistory;
 import dev.keelson.sim.clients.Publish;
@@ -58,6 +61,7 @@ public final class Simulation {
   private Metadata newestMetadata;
   private long processes;
   private long producers;
+  private boolean isFounded;
 
   Simulation(Setup setup) {
     this.setup = setup;
@@ -165,6 +169,12 @@ public final class Simulation {
     return node;
   }
 
+  /** Stops a node, and gives it and its disk the addresses of another machine. */
+  public void readdress(SimNode node, int machine) {
+    node.crash();
+    node.moveTo(machine);
+  }
+
   /** A process, not yet started, that has the id of one of the nodes but is on another machine. */
   public SecondProcess secondProcessOf(SimNode node, int machine) {
     return new SecondProcess(this, node.id(), machine);
@@ -205,8 +215,17 @@ public final class Simulation {
         name, _ -> Objects.requireNonNull(metadata().topic(name), "no such topic").partitionId(0));
   }
 
-  /** The newest metadata that any node has been seen to have. */
+  /**
+   * The newest metadata that any node has been seen to have. A recovery that every node has
+   * forgotten does not count, however far its version jumped.
+   */
   public Metadata metadata() {
+    long history = History.idOf(newestMetadata);
+    if (history > 0
+        && nodes.stream()
+            .allMatch(node -> node.isRunning() && History.idOf(node.metadata()) != history)) {
+      newestMetadata = nodes.getFirst().metadata();
+    }
     for (SimNode node : nodes) {
       if (node.isRunning() && node.metadata().version() >= newestMetadata.version()) {
         newestMetadata = node.metadata();
@@ -415,7 +434,33 @@ public final class Simulation {
     return ++processes;
   }
 
+  /** As {@code keelson init} through this node. Runs until there is an answer. */
+  public FoundingResult init(SimNode via) {
+    var results = new ArrayList<FoundingResult>();
+    via.<FoundingResult>request(
+        (core, reply) -> core.peers().found(Peers.LISTEN_FOR_MEMBERS_NANOS, reply),
+        new FoundingResult.NotYet("the node is down"),
+        results::add);
+    await("an answer to init", () -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  /** The operator of a new cluster, who repeats the order until it has succeeded once. */
+  private void found(Peers firstSeed) {
+    if (!isFounded) {
+      firstSeed.found(
+          0,
+          result -> {
+            isFounded |= result instanceof FoundingResult.Member;
+            found(firstSeed);
+          });
+    }
+  }
+
   void started(SimNode node) {
+    if (setup.founds && node.id() == setup.firstSeed) {
+      found(node.core().peers());
+    }
     startListeners.forEach(listener -> listener.accept(node));
   }
 

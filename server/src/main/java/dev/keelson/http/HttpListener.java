@@ -7,6 +7,7 @@ import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.groups.GroupRoutes;
 import dev.keelson.http.network.AdmissionQueue;
+import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.HttpBudget;
 import dev.keelson.http.network.HttpConnection;
@@ -18,6 +19,7 @@ import dev.keelson.http.routes.CommandSubmitter;
 import dev.keelson.http.routes.FaultRoutes;
 import dev.keelson.http.routes.FeatureRoutes;
 import dev.keelson.http.routes.FileRoutes;
+import dev.keelson.http.routes.FoundingRoutes;
 import dev.keelson.http.routes.NodeRoutes;
 import dev.keelson.http.routes.PublishRoutes;
 import dev.keelson.http.routes.QuotaRoutes;
@@ -96,6 +98,7 @@ public final class HttpListener {
    */
   public HttpListener(
       Parts node,
+      HostNames hosts,
       long bufferBytes,
       HeapAccount account,
       @Nullable FaultLayer faults,
@@ -123,6 +126,7 @@ public final class HttpListener {
             .routes());
     routes.addAll(new NodeRoutes(cluster, new CommandSubmitter(cluster), collector).routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
+    routes.addAll(new FoundingRoutes(node.peers()).routes());
     routes.addAll(new FeatureRoutes(cluster).routes());
     routes.addAll(new QuotaRoutes(cluster).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
@@ -137,7 +141,7 @@ public final class HttpListener {
             () -> shards.get(Math.floorMod(nextShard++, shards.size())),
             cluster,
             node.quotas(),
-            new Router(routes),
+            new Router(routes, hosts),
             new HttpWorkers(background),
             loop.loops().each(each -> new AdmissionQueue(each, node.partitions()::isCongested)),
             loop.loops().each(each -> new AdmissionQueue(each, () -> false)),

@@ -29,6 +29,7 @@ import dev.keelson.security.Accounts;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.security.Passwords;
 import dev.keelson.status.NodeMonitor;
+import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.store.Store;
 import dev.keelson.store.engine.DiskStore;
 import java.util.Map;
@@ -96,7 +97,7 @@ final class Listeners {
         () ->
             heap.update(
                 core.replicaCount(),
-                core.replicaManager().producers(),
+                core.replicaManager().producerWeight(),
                 groups.stateBytes() + store.heapBytes()));
     GroupApis.register(kafka, loop, groups, core.cluster());
 
@@ -114,6 +115,16 @@ final class Listeners {
     if (accounts != null) {
       monitor.expectUsers();
     }
+    monitor.reportNotices(
+        () -> Notice.of(settings.id(), store.uncompactableLogs(), groups.fullness()));
+    metrics.gauge(
+        "partitions_uncompactable",
+        "Replicas on this node that have a batch which compaction cannot write again.",
+        store::uncompactableLogs);
+    metrics.gauge(
+        "group_room_used_ratio",
+        "How much of its room is in use in the fullest partition of consumer groups that this node coordinates.",
+        groups::fullness);
     var parts =
         new HttpListener.Parts(
             loop,
@@ -127,6 +138,7 @@ final class Listeners {
     http =
         new HttpListener(
             parts,
+            settings.hosts(),
             memory.httpListenerBytes(),
             heap.account(),
             faults,
@@ -176,7 +188,7 @@ final class Listeners {
     metrics.buffer("fullest_peer_link", core.peers()::longestQueueBytes, Peers.MAX_QUEUED_BYTES);
     metrics.gauge(
         "producer_memory_used_ratio",
-        "How much of the memory for recognizing producers' retries is in use. At 1, the least recent are forgotten.",
+        "How much of the memory for recognizing producers' retries is in use. From 0.67, new producers may be refused.",
         () -> (double) core.replicaManager().producers() / heap.maxProducers());
     metrics.gauge(
         "log_queue_used_ratio",

@@ -10,6 +10,7 @@ import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Release;
+import dev.keelson.status.NodeStatus.Notice;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -172,9 +173,15 @@ public record ClusterStatus(
             reports.stream()
                 .map(NodeReport::divergence)
                 .filter(not(String::isEmpty))
+                .distinct()
                 .sorted()
                 .toList(),
+            reports.stream()
+                .flatMap(report -> report.notices().stream())
+                .sorted(Comparator.comparing(Notice::text))
+                .toList(),
             sum(heard, status -> status.waiting().needRecovery()) > 0,
+            heard.values().stream().filter(status -> status.waiting().awaiting() > 0).toList(),
             events);
     return new ClusterStatus(
         diagnosis.health(),

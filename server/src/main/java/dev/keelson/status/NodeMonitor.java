@@ -17,6 +17,7 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.security.CertificateWatcher;
+import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.status.history.NodeHistory;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
@@ -78,6 +79,7 @@ public final class NodeMonitor {
   private Loop.Timer deadline = () -> {};
   private @Nullable CertificateWatcher certificates;
   private boolean hasUsers;
+  private Supplier<List<Notice>> notices = List::of;
 
   public NodeMonitor(
       Loop loop,
@@ -113,6 +115,11 @@ public final class NodeMonitor {
     hasUsers = true;
   }
 
+  /** Adds what the node's other parts have to say to the cluster's status. */
+  public void reportNotices(Supplier<List<Notice>> notices) {
+    this.notices = notices;
+  }
+
   public NodeStatus status() {
     return report().status();
   }
@@ -136,6 +143,10 @@ public final class NodeMonitor {
   @Nullable String whyOutOfTouch() {
     if (replicaManager.disk().fitness() == DiskReport.Fitness.LEAVING) {
       return "This node is shutting down.";
+    }
+    if (cluster.metadata().clusterId() == 0) {
+      return "This node has not yet joined a cluster: it is empty, and waits for a member to answer."
+          + " If the cluster is new, found it with `keelson init`.";
     }
     if (partitions.isCutOff()) {
       return "This node can reach none of its peers.";
@@ -180,7 +191,8 @@ public final class NodeMonitor {
   }
 
   private NodeReport refresh() {
-    report = new NodeReport(summarize(), publishes.lastSecond(), describeDivergence());
+    report =
+        new NodeReport(summarize(), publishes.lastSecond(), describeDivergence(), notices.get());
     staleAtNanos =
         loop.nanos() + Math.max(FRESH_NANOS, replicas().size() * FRESH_NANOS_PER_REPLICA);
     return report;
@@ -217,7 +229,11 @@ public final class NodeMonitor {
 
   private String describeDivergence() {
     List<ReplicaManager.Divergence> all = description.divergences();
-    if (all.isEmpty()) {
+    if (!cluster.rivals().isEmpty()) {
+      return ("a rival recovery has left %s with another history: run 'keelson recover --overrule'"
+              + " at a node of the side that is to go on")
+          .formatted(Words.nodes(cluster.rivals()));
+    } else if (all.isEmpty()) {
       return "";
     }
     String others = all.size() == 1 ? "" : " (and of %,d more)".formatted(all.size() - 1);

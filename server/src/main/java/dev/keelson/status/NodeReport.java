@@ -5,6 +5,7 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.status.NodeStatus.Notice;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,14 @@ import java.util.TreeMap;
  *     be added up, which quantiles cannot.
  * @param divergence says which replicas on the node disagree with their leaders; empty if none do
  */
-record NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
+record NodeReport(
+    NodeStatus status, DurationHistogram latencies, String divergence, List<Notice> notices) {
+  private static final int NOTICES_TAG = 7;
+
+  NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
+    this(status, latencies, divergence, List.of());
+  }
+
   ByteBuffer encode() {
     NodeStatus.Disk disk = status.disk();
     var out = new Encoder().number(status.node()).constant(disk.fitness());
@@ -38,6 +46,14 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     out.list(status.events(), event -> write(out, event)).text(divergence);
     out.ignorable(1, status.certificate(), null, certificate -> write(out, certificate));
     out.ignorable(2, status.sickness(), null, out::constant);
+    out.ignorable(
+        NOTICES_TAG, notices, List.<Notice>of(), all -> out.list(all, notice -> notice.write(out)));
+    out.ignorable(8, waiting.awaiting(), 0, count -> out.number(count));
+    out.ignorable(
+        9,
+        waiting.awaitedNodes(),
+        List.<Integer>of(),
+        nodes -> out.list(nodes, node -> out.number(node)));
     return out.end().written();
   }
 
@@ -50,8 +66,10 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     int follows = in.integer();
     int leaderless = in.integer();
     int underReplicated = in.integer();
-    var waiting =
-        new WaitingPartitions(in.integer(), in.integer(), in.list(in::integer), in.integer());
+    int slowed = in.integer();
+    int stuck = in.integer();
+    List<Integer> slowNodes = in.list(in::integer);
+    int needRecovery = in.integer();
     boolean leadsController = in.flag();
     var backlog = new TreeMap<Integer, Long>();
     in.list(() -> Map.entry(in.integer(), in.number()))
@@ -62,6 +80,15 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     String divergence = in.text();
     NodeStatus.Certificate certificate = in.tagged(1, () -> readCertificate(in));
     Sickness sickness = in.tagged(2, () -> in.constant(Sickness.values()));
+    List<Notice> notices = in.tagged(NOTICES_TAG, () -> in.list(() -> Notice.read(in)), List.of());
+    var waiting =
+        new WaitingPartitions(
+            slowed,
+            stuck,
+            slowNodes,
+            needRecovery,
+            in.tagged(8, in::integer, 0),
+            in.tagged(9, () -> in.list(in::integer), List.of()));
     in.end();
     return new NodeReport(
         new NodeStatus(
@@ -79,7 +106,8 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
             certificate,
             sickness),
         latencies,
-        divergence);
+        divergence,
+        notices);
   }
 
   private static void write(Encoder out, Event event) {

@@ -31,6 +31,8 @@ public final class ScriptedCluster implements Cluster {
   public final List<Command> commands = new ArrayList<>();
   public final Set<Integer> down = new HashSet<>();
   public final List<Integer> behind = new ArrayList<>();
+  public final List<AuditRecord.Item> reported = new ArrayList<>();
+  public boolean auditHasRoom = true;
   public boolean ready = true;
 
   /** What the controller says of every item, or null if it never answers. */
@@ -162,13 +164,17 @@ public final class ScriptedCluster implements Cluster {
   public AuditLog audit() {
     return new AuditLog() {
       @Override
-      public void report(Actor actor, String action, List<AuditRecord.Item> items) {}
+      public void report(Actor actor, String action, List<AuditRecord.Item> items) {
+        reported.addAll(items);
+      }
 
       @Override
-      public void reportFirst(
+      public boolean reportFirst(
           Actor actor, String action, List<AuditRecord.Item> items, Runnable change) {
-
-        change.run();
+        if (auditHasRoom) {
+          change.run();
+        }
+        return auditHasRoom;
       }
 
       @Override
@@ -181,6 +187,11 @@ public final class ScriptedCluster implements Cluster {
         done.accept(List.of());
       }
     };
+  }
+
+  @Override
+  public List<Integer> rivals() {
+    return List.of();
   }
 
   @Override

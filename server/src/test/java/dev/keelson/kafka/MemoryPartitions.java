@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
@@ -20,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Partitions in a list, which save at once unless the test takes over. */
 final class MemoryPartitions implements Partitions {
   /** A publish whose outcome the test decides. */
-  record Publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {}
+  record Publish(
+      long partitionId,
+      long producerKey,
+      BatchSender sender,
+      ByteBuffer batch,
+      Consumer<Outcome> done) {}
 
   final List<Publish> publishes = new ArrayList<>();
   boolean savesAtOnce = true;
@@ -42,8 +48,12 @@ final class MemoryPartitions implements Partitions {
 
   @Override
   public void publish(
-      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
-    publishes.add(new Publish(partitionId, producerKey, RecordBatches.copy(batch), done));
+      long partitionId,
+      long producerKey,
+      BatchSender sender,
+      ByteBuffer batch,
+      Consumer<Outcome> done) {
+    publishes.add(new Publish(partitionId, producerKey, sender, RecordBatches.copy(batch), done));
     LeaderHandle leadership = leadership(partitionId);
     if (savesAtOnce && leadership != null) {
       leadership.append(batch, done);
@@ -117,6 +127,7 @@ final class MemoryPartitions implements Partitions {
     final List<Runnable> diskReads = new ArrayList<>();
     boolean onDisk;
     boolean deposed;
+    boolean hasForgottenProducers;
     int looks;
 
     private final long partitionId;
@@ -237,6 +248,11 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
+    public boolean mayHaveForgottenProducers() {
+      return hasForgottenProducers;
+    }
+
+    @Override
     public void lastOffsetsOfProducers(int most, Consumer<List<Long>> done) {
       var seen = new HashSet<Long>();
       done.accept(
@@ -267,6 +283,11 @@ final class MemoryPartitions implements Partitions {
       endOffset = RecordBatches.offsetAfter(stamped);
       done.accept(new Outcome.Saved(offset));
       List.copyOf(watchers).forEach(Runnable::run);
+    }
+
+    @Override
+    public void confirmCleanupIsSettled(Consumer<Boolean> done) {
+      done.accept(true);
     }
 
     @Override

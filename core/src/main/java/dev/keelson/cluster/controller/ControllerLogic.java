@@ -11,6 +11,7 @@ import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.AccountKeys;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
@@ -50,6 +51,7 @@ final class ControllerLogic {
   private final IntPredicate isUp;
   private final RandomGenerator random;
   private final AuditRecorder audit;
+  private final RefusedTopics refusedTopics;
   private int nodesInService = UNCOUNTED;
   private int widestCreated;
 
@@ -66,6 +68,7 @@ final class ControllerLogic {
     this.isUp = isUp;
     this.delta = delta;
     this.placer = placer;
+    refusedTopics = new RefusedTopics(delta);
     this.random = random;
     featureLevels = new FeatureLevelRules(delta, isUp);
     deletions = new DeletionRules(delta, isUp);
@@ -86,6 +89,17 @@ final class ControllerLogic {
         List<Verdict> verdicts = nodes.stream().map(this::register).toList();
         return new ControllerReply.Decided(delta.versionSoFar(), verdicts);
       }
+      case ControllerRequest.Merge(var snapshot) -> {
+        Metadata theirs = snapshot.toMetadata();
+        if (!delta.changes().isEmpty()) {
+          return new ControllerReply.NotNow();
+        } else if (History.isUnmerged(theirs, delta.committed())) {
+          new HistoryMerge(delta, audit, theirs).run();
+        }
+      }
+      case ControllerRequest.RenewSlots(int node, var slots) ->
+          slots.forEach(
+              slot -> renew(slot.partitionId(), new ReplicaSlot(node, slot.generation())));
       case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
       case ControllerRequest.Checkpointed report -> deletions.checkpointed(report);
@@ -118,6 +132,9 @@ final class ControllerLogic {
     List<Verdict> verdicts = carryOut(submit.command());
     if (delta.changes().size() > changesBefore) {
       audit.carriedOut(submit.actor(), submit.command(), verdicts);
+    }
+    if (submit.command() instanceof Command.CreateTopics create && !create.validateOnly()) {
+      refusedTopics.note(create.topics(), verdicts);
     }
     // A refusal needs a receipt only if an earlier attempt may still arrive. That attempt could
     // otherwise succeed after the client was told that the command had failed.
@@ -208,6 +225,8 @@ final class ControllerLogic {
       return Verdict.ALREADY_EXISTS;
     } else if (isReserved(topic.name())) {
       return Verdict.BEING_DELETED;
+    } else if (topic.onFirstUse() && refusedTopics.contains(topic.name())) {
+      return Verdict.INVALID_SETTINGS;
     } else if (replicas > 0 && topic.settings().objection(replicas) != null) {
       return Verdict.INVALID_SETTINGS;
     } else if (!isAtLevelFor(topic.settings())) {
@@ -543,6 +562,13 @@ final class ControllerLogic {
       delta.add(new Change.NodePut(node.withState(state)));
     }
     return Verdict.DONE;
+  }
+
+  private void renew(long partitionId, ReplicaSlot slot) {
+    Placement placement = delta.placement(partitionId);
+    if (placement != null && slot.equals(placement.slotOf(slot.node()))) {
+      delta.add(new Change.Placed(placement.renewed(slot, delta.version())));
+    }
   }
 
   private void settle(ControllerRequest.SettledMove move) {

@@ -15,24 +15,27 @@ import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.IdClaims;
+import dev.keelson.cluster.controller.RollCall;
 import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.gossip.Rings;
 import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.recovery.ControllerRecovery;
+import dev.keelson.cluster.recovery.HistoryKeeper;
 import dev.keelson.cluster.recovery.RecoveryCoordinator;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.peer.Founder;
@@ -46,7 +49,6 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -68,9 +70,6 @@ public final class ClusterMember implements Cluster {
    */
   private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(5);
 
-  /** About as many links as a node of a large cluster has anyway. */
-  private static final int MAX_NODES_TO_HEAR_ALL = 12;
-
   private final Loop loop;
   private final Peers peers;
   private final Partitions partitions;
@@ -86,17 +85,13 @@ public final class ClusterMember implements Cluster {
   private final Recoveries recoveries;
   private final AuditLog audit;
   private final LoadSurvey survey;
+  private final AddressFinder addresses;
+  private final CleanupBarrier cleanupBarrier;
   private @Nullable Controller controller;
   private List<Integer> down = List.of();
+  private long historyId;
   private boolean caughtUp;
   private boolean isCutOff;
-
-  /**
-   * Whether a partition that is created now would be subject to the restart wait, because the
-   * controller has not yet answered this process. Its other nodes are then heard ahead of need,
-   * while they are up.
-   */
-  private boolean hearsAhead;
 
   private boolean awaitingController = true;
 
@@ -131,20 +126,25 @@ public final class ClusterMember implements Cluster {
             client,
             relink::ask);
     registration = new Registration(loop, peers, settings, cache, gossip.leaders());
-    var forwarder = new RegistrationForwarder(loop, cache, client);
+    var forwarder = new RegistrationForwarder(loop, cache, client, peers::onNewMemberRegistered);
     peers
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
-    replicaManager.setDirectory(
-        new PartitionDirectory(loop, this, gossip, client, barrier, registration));
+    replicaManager.setDirectory(new PartitionDirectory(loop, this, gossip, client, barrier));
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
         _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
     var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.recovery());
+    var history = new HistoryKeeper(loop, peers, cache, client);
+    gossip.setHistoryGate(history);
+    cache.onChange(_ -> announceIfHistoryIsNew());
     recoveries =
-        new RecoveryCoordinator(peers, this, replicaManager.recovery(), controllerRecovery);
+        new RecoveryCoordinator(
+            peers, store, history, this, replicaManager.recovery(), controllerRecovery);
     audit = new NodeAuditLog(loop, this, partitions);
+    addresses = new AddressFinder(loop, peers, this, settings.peer());
+    cleanupBarrier = new CleanupBarrier(loop, peers, partitions, this);
     partitions.onLeadership(this::leadershipBegan);
     peers
         .rpc()
@@ -238,7 +238,7 @@ public final class ClusterMember implements Cluster {
                   actor,
                   command,
                   (part, then) -> client.submit(actor, requester, part, then),
-                  done));
+                  cleanupBarrier.guard(command, done)));
     }
   }
 
@@ -252,9 +252,33 @@ public final class ClusterMember implements Cluster {
     return recoveries;
   }
 
+  @Override
+  public List<Integer> rivals() {
+    return List.copyOf(peers.lineage().rivals().keySet());
+  }
+
+  /** A new history starts with no table of leaders. Those that keep their slots speak up again. */
+  private void announceIfHistoryIsNew() {
+    if (historyId != History.idOf(metadata())) {
+      historyId = History.idOf(metadata());
+      replicaManager.recovery().logs(logs -> logs.forEach(this::announceIfLeading));
+    }
+  }
+
+  private void announceIfLeading(LogSummary log) {
+    LeaderHandle leadership = partitions.leadership(log.partitionId());
+    Placement placement = metadata().placement(log.partitionId());
+    if (leadership != null
+        && placement != null
+        && placement.allSlots().contains(new ReplicaSlot(self(), log.generation()))) {
+      gossip.leaders().learn(self(), log.partitionId(), self(), leadership.epoch());
+    }
+  }
+
   private void start(Founding founding) {
     reconciler.recover(firstMetadata(founding));
     warnIfOverloaded();
+    addresses.start();
     loop.schedule(CONTROLLER_PATIENCE_NANOS, () -> awaitingController = false);
     loop.every(NodeHealth.CHECK_NANOS, this::check);
     check();
@@ -289,10 +313,6 @@ public final class ClusterMember implements Cluster {
   private void check() {
     gossip.health().check(replicaManager.disk().fitness());
     registration.check();
-    if (hearsAhead != (!peers.restartWait().isOver() && !isSyncedWithController())) {
-      hearsAhead = !hearsAhead;
-      relink.ask();
-    }
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {
       down = downNow;
@@ -317,31 +337,11 @@ public final class ClusterMember implements Cluster {
   private void chooseNeighbours() {
     Set<Integer> neighbours = reconciler.coReplicas();
     neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
-    if (hearsAhead) {
-      neighbours.addAll(possibleCoReplicas());
-    }
     isCutOff = isCutOffFrom(neighbours);
     if (isCutOff) {
       neighbours.addAll(peers.up()); // Any of these may be the only way to the rest of the cluster.
     }
     gossip.gossipPeers().choose(neighbours);
-  }
-
-  /**
-   * The nodes with which this one is likely to be given a partition. A small cluster may have no
-   * copysets yet, and has few enough nodes to name them all.
-   */
-  private Set<Integer> possibleCoReplicas() {
-    var nodes = new TreeSet<Integer>();
-    if (metadata().nodes().size() <= MAX_NODES_TO_HEAR_ALL) {
-      Placer.active(metadata()).forEach(node -> nodes.add(node.id()));
-    } else {
-      for (Change.Copysets design : metadata().copysets()) {
-        design.sets().stream().filter(set -> set.contains(self())).forEach(nodes::addAll);
-      }
-    }
-    nodes.remove(self());
-    return nodes;
   }
 
   private boolean isCutOffFrom(Set<Integer> nodes) {
@@ -361,6 +361,7 @@ public final class ClusterMember implements Cluster {
               cache,
               gossip.health(),
               idClaims,
+              new RollCall(loop, peers, cache, gossip.health()),
               survey,
               partitionId -> gossip.leaders().announced(partitionId) != null,
               settings.rebuildAfterNanos());

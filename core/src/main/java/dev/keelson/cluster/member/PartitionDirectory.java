@@ -6,9 +6,11 @@ import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.schema.Feature;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,21 +22,14 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   private final Loop loop;
   private final Cluster cluster;
   private final Gossip gossip;
-  private final Registration registration;
   private final ControllerReporter reporter;
   private final MetadataBarrier barrier;
   private final Set<ControllerRequest.SettledMove> unreported = new LinkedHashSet<>();
 
   PartitionDirectory(
-      Loop loop,
-      Cluster cluster,
-      Gossip gossip,
-      ControllerClient client,
-      MetadataBarrier barrier,
-      Registration registration) {
-    this.registration = registration;
-    this.loop = loop;
+      Loop loop, Cluster cluster, Gossip gossip, ControllerClient client, MetadataBarrier barrier) {
     this.gossip = gossip;
+    this.loop = loop;
     this.cluster = cluster;
     reporter = new ControllerReporter(loop, client, this::nextReport);
     this.barrier = barrier;
@@ -48,16 +43,6 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
-  public boolean isAfterStart(long version) {
-    return registration.isAfterFirstAnswer(version);
-  }
-
-  @Override
-  public boolean hasCaughtUpWith(int node) {
-    return cluster.isSyncedWithController() || gossip.hasCaughtUpWith(node);
-  }
-
-  @Override
   public boolean isUp(int node) {
     return cluster.isUp(node);
   }
@@ -66,6 +51,17 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   public List<Integer> replicasOf(long partitionId) {
     Placement placement = cluster.metadata().placement(partitionId);
     return placement == null ? List.of() : placement.replicas();
+  }
+
+  @Override
+  public long streamOf(long partitionId) {
+    Topic topic = cluster.metadata().topicOf(partitionId);
+    return topic == null ? partitionId : topic.partitionId(0);
+  }
+
+  @Override
+  public boolean isOn(Feature feature) {
+    return cluster.metadata().isOn(feature);
   }
 
   @Override

@@ -43,6 +43,7 @@ public final class LocalLeader implements LeaderHandle {
   private final ProduceService produce;
 
   private final Replica replica;
+  private final Cleanup cleanup;
   private final int epoch;
   private final LeaderEpochs epochs;
   private final StoredLog.Recent recent;
@@ -57,15 +58,18 @@ public final class LocalLeader implements LeaderHandle {
   private volatile long endOffset;
   private volatile long purgeBelow;
   private volatile long leaseEndNanos;
+  private volatile boolean mayHaveForgottenProducers;
 
   public LocalLeader(
       Loop loop,
       Replica replica,
+      Cleanup cleanup,
       LeaderAppender appender,
       ProduceService produce,
       ColdReadThrottle coldReads) {
     this.loop = loop;
     this.replica = replica;
+    this.cleanup = cleanup;
     this.appender = appender;
     this.produce = produce;
 
@@ -85,6 +89,9 @@ public final class LocalLeader implements LeaderHandle {
     }
     if (purgeBelow != state.cleanup().purgeBelow()) {
       purgeBelow = state.cleanup().purgeBelow();
+    }
+    if (!mayHaveForgottenProducers && state.producersForgottenBelow() > 0) {
+      mayHaveForgottenProducers = true;
     }
     commitIndex = replica.log().commitIndex(); // First, so that it covers any end that is read.
     endOffset = state.endOffset();
@@ -113,7 +120,8 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public long startOffset() {
-    return Math.max(startOffset, recent.startOffset());
+    // What this log lacks and another has is unavailable for now, but not out of range.
+    return Math.max(startOffset, Math.min(recent.startOffset(), replica.lowestHeldOffset()));
   }
 
   @Override
@@ -276,6 +284,11 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
+  public boolean mayHaveForgottenProducers() {
+    return mayHaveForgottenProducers;
+  }
+
+  @Override
   public void lastOffsetsOfProducers(int most, Consumer<List<Long>> done) {
     onShard(reply -> reply.accept(replica.state().lastOffsetsOfProducers(most)), done);
   }
@@ -316,6 +329,11 @@ public final class LocalLeader implements LeaderHandle {
   @Override
   public void append(ByteBuffer batch, Consumer<Outcome> done) {
     write(Entry.Kind.DATA, Payload.of(Partitions.NO_PRODUCER, batch), done);
+  }
+
+  @Override
+  public void confirmCleanupIsSettled(Consumer<Boolean> done) {
+    onShard(reply -> reply.accept(!over && cleanup.isSettled()), done);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.keelson.partition.host;
 
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,23 +22,23 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public boolean isOn(Feature feature) {
+    return real != null && real.isOn(feature);
+  }
+
+  @Override
   public List<Integer> replicasOf(long partitionId) {
     return real == null ? List.of() : real.replicasOf(partitionId);
   }
 
   @Override
+  public long streamOf(long partitionId) {
+    return real == null ? partitionId : real.streamOf(partitionId);
+  }
+
+  @Override
   public boolean isUp(int node) {
     return real != null && real.isUp(node);
-  }
-
-  @Override
-  public boolean isAfterStart(long version) {
-    return real != null && real.isAfterStart(version);
-  }
-
-  @Override
-  public boolean hasCaughtUpWith(int node) {
-    return real != null && real.hasCaughtUpWith(node);
   }
 
   @Override

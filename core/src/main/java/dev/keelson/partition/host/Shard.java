@@ -17,10 +17,12 @@ import dev.keelson.partition.leadership.Reconfiguration;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProduceService;
+import dev.keelson.partition.produce.ProducerRoom;
 import dev.keelson.partition.produce.RememberedProducers;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
+import dev.keelson.partition.replica.LogReport;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -64,6 +66,7 @@ final class Shard {
       Directory directory,
       Leaderships leaderships,
       ColdReadThrottle coldReads,
+      ProducerRoom producerRoom,
       BooleanSupplier isCutOff,
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
@@ -98,7 +101,7 @@ final class Shard {
   private final QuorumHealth quorum;
   private final ProduceBudget budget;
   private final ProduceService produce;
-  private final RememberedProducers producers = new RememberedProducers(replicas);
+  private final RememberedProducers producers;
   private final Replication replication;
   private final LeaderBalancer balancer;
   private final DamageRepair repairs;
@@ -126,14 +129,18 @@ final class Shard {
     active = new ActiveReplicas<>(all, loop.loops().shards().size());
     quorum = new QuorumHealth(links);
     produce = new ProduceService(loop, links, node.directory, budget, this::appenderOf);
+    producers =
+        new RememberedProducers(
+            loop, links, node.directory, node.producerRoom, replicas, this::replica);
     replication = new Replication(loop, node.store, links, node.events);
     balancer = new LeaderBalancer(loop, links, node.directory, node.events);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
-    repairs = new DamageRepair(loop, node.store, links, this::replica, node.events);
+    repairs = new DamageRepair(loop, node.store, links, node.directory, this::replica, node.events);
     conflicts = new CommitConflicts(loop, node.events);
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);
+    links.rpc().receive(Service.COMPARE_LOGS, LogReport::decode, this::receive);
     links.onNewIncarnation(
         () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
     links.onTick(this::tick);
@@ -182,11 +189,11 @@ final class Shard {
 
   /** Brings back a replica that the store has recovered. */
   void recover(StoredLog log) {
-    open(log, false);
+    open(log);
   }
 
-  private Hosted open(StoredLog log, boolean isNew) {
-    var hosted = new Hosted(log, isNew);
+  private Hosted open(StoredLog log) {
+    var hosted = new Hosted(log);
     byPartition.put(log.id(), hosted);
     all.add(hosted);
     replicas.add(hosted.replica);
@@ -207,7 +214,7 @@ final class Shard {
             .generation();
     Hosted hosted = byPartition.get(partitionId);
     if (hosted == null) {
-      hosted = open(node.store.create(partitionId, generation), true);
+      hosted = open(node.store.create(partitionId, generation));
       node.onReplicaCreated.run();
     }
     Replica replica = hosted.replica;
@@ -280,6 +287,13 @@ final class Shard {
     replication.onHeardFrom(from);
   }
 
+  private void receive(int from, LogReport report) {
+    Hosted hosted = byPartition.get(report.partitionId());
+    if (hosted != null) {
+      hosted.replica.comparison().receive(from, report);
+    }
+  }
+
   private void receive(int from, CleanupReport report) {
     Hosted hosted = byPartition.get(report.partitionId());
     if (hosted != null) {
@@ -338,6 +352,7 @@ final class Shard {
     cleanupTurn = (cleanupTurn + 1) % turns;
     for (int i = cleanupTurn; i < all.size(); i += turns) {
       all.get(i).cleanup.review();
+      repairs.lookForHole(all.get(i).replica);
     }
   }
 
@@ -372,9 +387,9 @@ final class Shard {
      */
     private boolean handedLeadership;
 
-    Hosted(StoredLog log, boolean isNew) {
-      replica = new Replica(loop, links, node.directory, log, isNew, this);
-      appender = new LeaderAppender(loop, node.store, links.self(), replica, this);
+    Hosted(StoredLog log) {
+      replica = new Replica(loop, links, node.directory, log, this);
+      appender = new LeaderAppender(loop, node.store, links.self(), replica, producers, this);
       cleanup = new Cleanup(forCleanup, replica);
       followers = replication.followersOf(replica);
       known = node.leaderships.add(log.id());
@@ -388,6 +403,7 @@ final class Shard {
     @Override
     boolean isQuiet() {
       return replica.raft().isQuiet()
+          && !replica.comparison().isInDoubt()
           && appender.isQuiet()
           && (!replica.raft().isLeader() || Reconfiguration.isSettled(replica, links));
     }
@@ -417,8 +433,10 @@ final class Shard {
         return;
       }
       catchUpOnLinks();
+      replica.comparison().tick();
       replica.raft().tick();
-      appender.tick(leadership);
+      replica.skipGivenUpOffsets();
+      appender.tick();
       if (replica.raft().isLeader()) {
         reportBehind();
         appender.setOutOfSpace(anyFull && quorum.isOutOfSpace(replica));
@@ -511,6 +529,7 @@ final class Shard {
             appender.close();
           });
       reviewLinks();
+      elections.forget(this);
       node.leaderships.remove(replica.partitionId());
     }
 
@@ -538,6 +557,9 @@ final class Shard {
       Raft raft = replica.raft();
       followers.prune();
       known.leaderNode = replica.leaderNode();
+      if (known.leaderNode >= 0) {
+        elections.forget(this);
+      }
       if (!linkedFor.equals(raft.membership())) {
         linkedFor = raft.membership();
         reviewLinks();
@@ -550,7 +572,7 @@ final class Shard {
         }
       }
       if (leadership == null && raft.isEstablished()) {
-        leadership = new LocalLeader(loop, replica, appender, produce, node.coldReads);
+        leadership = new LocalLeader(loop, replica, cleanup, appender, produce, node.coldReads);
         if (handedLeadership) {
           balancer.onHandedHere(replica.partitionId());
         } else {
@@ -664,6 +686,11 @@ final class Shard {
     @Override
     public void onMayTakeMore() {
       produce.drain(replica.partitionId());
+    }
+
+    @Override
+    public @Nullable LeaderHandle leadership() {
+      return leadership;
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,8 @@ final class ProduceForwarder {
   /** For each source, the partitions whose publishes are being sent back to it. */
   private final Map<Source, LongHashSet> sentBack = new HashMap<>();
 
+  private final Int2ObjectHashMap<ForwardWindow> windows = new Int2ObjectHashMap<>();
+
   ProduceForwarder(LoopLinks links, ProduceService service) {
     this.links = links;
     this.service = service;
@@ -86,6 +89,20 @@ final class ProduceForwarder {
 
   void onLinkDown(int peer) {
     sentBack.keySet().removeIf(source -> source.from == peer);
+  }
+
+  /** A link's queue can shrink with no word of it. */
+  void tick() {
+    List.copyOf(windows.values()).forEach(ForwardWindow::giveTurns);
+  }
+
+  ForwardWindow windowTo(int node) {
+    ForwardWindow window = windows.get(node);
+    if (window == null) {
+      window = new ForwardWindow(links.rpc(), node);
+      windows.put(node, window);
+    }
+    return window;
   }
 
   /** {@code isFirst} if no other publish to the partition is on its way from this node. */
@@ -114,6 +131,7 @@ final class ProduceForwarder {
           .rpc()
           .call(leader, Service.FORWARD, request.flip(), timeoutNanos, Reply::decode, onReply);
     }
+    windowTo(leader).sent(length);
   }
 
   private void receive(int from, Request request, Consumer<ByteBuffer> reply) {
@@ -134,7 +152,17 @@ final class ProduceForwarder {
       return;
     }
     var payload = ByteBuffer.allocate(request.payload.remaining()).put(request.payload).flip();
-    service.takeForwarded(partitionId, payload, sendBack, outcome -> reply.accept(encode(outcome)));
+    int origin = request.origin;
+    service.takeForwarded(
+        partitionId, payload, sendBack, outcome -> reply.accept(encode(knownTo(origin, outcome))));
+  }
+
+  private Outcome knownTo(int node, Outcome outcome) {
+    return outcome instanceof Refused(Reason reason)
+            && reason == Reason.TOO_MANY_PRODUCERS
+            && links.wireVersionWith(node) < ProducerRoom.WIRE_VERSION
+        ? new Refused(Reason.OVERLOADED)
+        : outcome;
   }
 
   private static ByteBuffer encode(Outcome outcome) {

@@ -8,6 +8,7 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -15,7 +16,6 @@ import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import dev.keelson.store.CleanupOffsets;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The leader first finds what is due, then has the controller confirm that its settings are
  *       current, and only then proposes. So nothing goes by settings that had been replaced before
  *       it fell due.
+ *   <li>A change of settings that keeps more is not answered as done while a leader says that it
+ *       {@linkplain #isSettled is not settled}.
  *   <li>A message expires once it is too old on any replica, since a new replica takes all its
  *       messages for young.
  *   <li>A tombstone goes once every replica has been without the values before it for {@code
@@ -56,6 +58,9 @@ public final class Cleanup {
   private final Map<Integer, CleanupReport> reports = new HashMap<>();
   private long proposedIndex;
 
+  /** Whether {@link #proposedIndex} deletes nothing, and only shows that commits go on. */
+  private boolean hasAwaitedACommit;
+
   private boolean awaitsController;
 
   private CleanupOffsets earlierDue = CleanupOffsets.NONE;
@@ -63,28 +68,21 @@ public final class Cleanup {
   private @Nullable CleanupReport lastReport;
   private long repeatAtNanos;
 
-  private List<Long> members;
-
-  /** When this replica last saw a member leave, or -1. */
-  private long memberLeftAtNanos = -1;
-
   public Cleanup(Shared node, Replica replica) {
     this.node = node;
     this.replica = replica;
-    members = replica.raft().membership().members();
   }
 
   /** Called a few times a second, even while the replica sleeps. */
   public void review() {
     noteTerm();
-    noteMembers();
     int leader = replica.leaderNode();
     if (replica.isDeleted() || replica.assignment() == null || leader < 0) {
       return;
     }
     if (replica.raft().isLeader()) {
       if (replica.log().commitIndex() >= proposedIndex) {
-        decide(withReports(due()));
+        decideOnceCommitsFlow(withReports(due()));
       }
     } else if (node.links.isUp(leader)) {
       if (node.links.wireVersionWith(leader) >= CleanupReport.WIRE_VERSION) {
@@ -100,15 +98,8 @@ public final class Cleanup {
       term = replica.raft().term();
       reports.clear();
       proposedIndex = 0;
+      hasAwaitedACommit = false;
     }
-  }
-
-  private void noteMembers() {
-    List<Long> present = replica.raft().membership().members();
-    if (!present.containsAll(members)) {
-      memberLeftAtNanos = node.loop.nanos();
-    }
-    members = present;
   }
 
   private CleanupPolicy policy() {
@@ -116,13 +107,8 @@ public final class Cleanup {
     return assignment == null ? CleanupPolicy.KEEP_ALL : assignment.policy();
   }
 
-  /** A member that has left reports no more, and may serve a deleted value until its lease ends. */
   private CleanupOffsets due() {
-    CleanupOffsets due = replica.log().due();
-    long sinceMillis = Nanos.toMillis(node.loop.nanos() - memberLeftAtNanos - READ_LEASE_NANOS);
-    return memberLeftAtNanos >= 0 && sinceMillis < policy().deleteRetentionMillis()
-        ? new CleanupOffsets(due.startOffset(), due.compactBelow(), 0)
-        : due;
+    return replica.log().due();
   }
 
   private CleanupOffsets withReports(CleanupOffsets own) {
@@ -143,6 +129,34 @@ public final class Cleanup {
       }
     }
     return new CleanupOffsets(startOffset, compactBelow, purgeBelow);
+  }
+
+  /**
+   * A proposal cannot be taken back, however long it waits for a majority of the disks, and the
+   * settings may change meanwhile. So messages are expired only just after a commit.
+   */
+  private void decideOnceCommitsFlow(CleanupOffsets due) {
+    long startOffset = replica.log().allowed().startOffset();
+    if (due.startOffset() <= startOffset || hasAwaitedACommit) {
+      hasAwaitedACommit = false;
+      decide(due);
+    } else if (!awaitsController && replica.raft().isAccepting()) {
+      hasAwaitedACommit = true;
+      if (replica.log().commitIndex() == replica.log().lastIndex()) {
+        replica.raft().propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(0).encode());
+      }
+      proposedIndex = replica.log().lastIndex();
+    }
+  }
+
+  /**
+   * Whether this replica leads, and its log has no deletion that is yet to be committed. An entry
+   * of an earlier term might be one.
+   */
+  public boolean isSettled() {
+    noteTerm();
+    return replica.raft().isEstablished()
+        && (hasAwaitedACommit || replica.log().commitIndex() >= proposedIndex);
   }
 
   /** The wait has no limit: a full disk only refuses publishes, and a deletion cannot be undone. */
@@ -186,7 +200,7 @@ public final class Cleanup {
         propose(new PartitionCommand.Purge(due.purgeBelow()));
       }
     } else if (!raft.isLeader() && replica.leaderNode() >= 0) {
-      dropBefore(due.startOffset()); // The leader runs a release that leaves this to each replica.
+      allow(due.startOffset(), 0); // The leader runs a release that leaves this to each replica.
     }
   }
 
@@ -194,9 +208,12 @@ public final class Cleanup {
     proposedIndex = replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
   }
 
-  private void dropBefore(long offset) {
-    var start = new CleanupOffsets(Math.min(offset, replica.state().endOffset()), 0, 0);
-    replica.log().allow(replica.log().allowed().max(start));
+  /** Allows more than this replica's own log says, as far as that log has committed. */
+  private void allow(long startOffset, long compactBelow) {
+    long endOffset = replica.state().endOffset();
+    var more =
+        new CleanupOffsets(Math.min(startOffset, endOffset), Math.min(compactBelow, endOffset), 0);
+    replica.log().allow(replica.log().allowed().max(more));
   }
 
   private void report(int leader) {
@@ -208,15 +225,22 @@ public final class Cleanup {
     boolean isOverdue = earlierDue.exceeds(replica.log().allowed());
     CleanupOffsets due = due();
     earlierDue = new CleanupOffsets(due.startOffset(), 0, due.purgeBelow());
-    if (isOverdue) {
+    if (isOverdue
+        || (isDiskFull(node.links.self())
+            && replica.log().startOffset() < replica.log().endOffset())) {
       // This copy's size counts for nothing: it may not have been compacted as far as the leader's.
-      CleanupReport report = reportOf(replica.log().expiredOffset(), due.purgeBelow());
+      CleanupReport report = reportOf(replica.log().expiredOffset(), due.purgeBelow(), 0);
       if (!report.equals(lastReport) || nowNanos >= repeatAtNanos) {
         lastReport = report;
         repeatAtNanos = nowNanos + REPEAT_AFTER_NANOS;
         send(leader, report);
       }
     }
+  }
+
+  private boolean isDiskFull(int nodeId) {
+    DiskReport disk = node.links.diskOf(nodeId);
+    return disk != null && disk.fitness() == DiskReport.Fitness.FULL;
   }
 
   /**
@@ -231,25 +255,30 @@ public final class Cleanup {
     if (replica.raft().isLeader()) {
       reports.put(from, report);
       CleanupOffsets committed = replica.state().cleanup();
-      send(from, reportOf(committed.startOffset(), committed.purgeBelow()));
+      boolean tellsOfCompaction =
+          isDiskFull(from)
+              && node.links.wireVersionWith(from) >= CleanupReport.COMPACT_WIRE_VERSION;
+      long compactBelow = tellsOfCompaction ? committed.compactBelow() : 0;
+      send(from, reportOf(committed.startOffset(), committed.purgeBelow(), compactBelow));
     } else if (from == replica.leaderNode()) {
-      dropBefore(report.startOffset());
+      allow(report.startOffset(), report.compactBelow());
     }
   }
 
-  private CleanupReport reportOf(long startOffset, long purgeBelow) {
+  private CleanupReport reportOf(long startOffset, long purgeBelow, long compactBelow) {
     return new CleanupReport(
         replica.partitionId(),
         term,
         policy().retentionMillis(),
         policy().deleteRetentionMillis(),
         startOffset,
-        purgeBelow);
+        purgeBelow,
+        compactBelow);
   }
 
   private void send(int to, CleanupReport report) {
     if (node.links.isUp(to)) {
-      report.encode(node.links.rpc().compose(to, Service.CLEANUP, CleanupReport.ENCODED_BYTES));
+      report.encode(node.links.rpc().compose(to, Service.CLEANUP, report.encodedBytes()));
     }
   }
 }

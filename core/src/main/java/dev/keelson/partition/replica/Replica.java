@@ -12,7 +12,7 @@ import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionState;
-import dev.keelson.peer.identity.RestartWait;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** The partition, and the low halves of the sending and the receiving member's ids. */
   private static final int ENVELOPE_BYTES = 16;
 
+  /** A batch counts its offsets in an int. */
+  private static final long MAX_GAP = 1 << 30;
+
   private static final byte SNAPSHOT_VERSION = 2;
 
   /** A replica that lacks its retained data could not serve it, so the others campaign first. */
@@ -91,36 +95,28 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private final Raft raft;
   private PartitionState state = new PartitionState();
   private volatile @Nullable Assignment assignment;
+  private Membership lastMembership;
   private int lastEntryBytes;
+  private volatile long lowestHeldOffset;
   private boolean deleted;
   private boolean takesPart;
 
-  /**
-   * Whether the replica got its member id while this process ran, and not from a disk that may have
-   * been rolled back.
-   */
-  private boolean namedInThisRun;
+  private LogComparison comparison;
 
   /** Whether an operator has recovered the partition since this replica got its member id. */
   private boolean fenced;
 
   private final GivenUpEntries givenUp;
 
-  /** {@code isNew} if the log has just been created, and was not found on the disk. */
   public Replica(
-      Loop loop,
-      LoopLinks links,
-      Directory directory,
-      StoredLog log,
-      boolean isNew,
-      Listener listener) {
+      Loop loop, LoopLinks links, Directory directory, StoredLog log, Listener listener) {
     this.loop = loop;
     this.links = links;
     this.directory = directory;
     this.listener = listener;
     this.partitionId = log.id();
     this.log = log;
-    this.namedInThisRun = isNew;
+    this.comparison = new LogComparison(this, links, directory);
     this.givenUp = new GivenUpEntries(this);
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
@@ -133,10 +129,13 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       membership = Membership.decode(in);
       state = PartitionState.decode(snapshot.index(), in);
     }
+    state.resumeAt(log.serviceMillis(), true);
     raft = new Raft(member(), links.bootTerm(), membership, log, this, this);
+    lastMembership = membership;
     log.replay(
         entry -> {
           raft.recovered(entry);
+          noteMembers();
           state.appended(entry);
         });
     state.commit(log.commitIndex());
@@ -208,6 +207,18 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return Math.max(state.startOffset(), log.startOffset());
   }
 
+  /**
+   * The lowest offset that a replica within reach was last found to hold, or 0 if they have not
+   * been asked. That matters only if this log has a hole. Any loop may ask.
+   */
+  public long lowestHeldOffset() {
+    return lowestHeldOffset;
+  }
+
+  public void setLowestHeldOffset(long offset) {
+    lowestHeldOffset = offset;
+  }
+
   public void assign(Assignment next) {
     listener.onActivity();
     assignment = next;
@@ -256,7 +267,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
       log.setGeneration(generation);
-      namedInThisRun = true;
+      comparison = new LogComparison(this, links, directory);
+      takesPart = false;
       fenced = false;
     }
   }
@@ -286,6 +298,29 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
             < Math.min(assignment.recovery().minVoters(), assignment.slots().size());
   }
 
+  /**
+   * Whether the leader must take no message yet. A replica with no assignment cannot tell: a crash
+   * may have kept its recovered log, and lost the metadata that tells of the recovery.
+   */
+  public boolean awaitsRecovery() {
+    return assignment == null
+        || awaitsVoters()
+        || state.logEndOffset() < assignment.recovery().resumeOffset();
+  }
+
+  /** Fills the offsets that a recovery has given up with empty batches, which readers pass over. */
+  public void skipGivenUpOffsets() {
+    while (assignment != null
+        && state.logEndOffset() < assignment.recovery().resumeOffset()
+        && raft.isAccepting()) {
+      long from = state.logEndOffset();
+      ByteBuffer gap =
+          BatchFilter.gap(from, Math.min(assignment.recovery().resumeOffset(), from + MAX_GAP));
+      Payload.stamp(gap, from, state.logEpoch().number());
+      raft.propose(Entry.Kind.DATA, Payload.records(gap), 0, gap);
+    }
+  }
+
   private StoredLog.@Nullable Compaction compactionFor(CleanupPolicy policy) {
     if (!policy.compacts()) {
       return null;
@@ -311,9 +346,14 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Whether a message is for this replica under its present member id, and may be acted on. */
+  /**
+   * Whether a message is for this replica under its present member id, and may be acted on. A
+   * replica that waits still refuses pre-votes, so that their senders do not wait for an answer.
+   */
   public boolean accepts(RaftCodec.Envelope envelope) {
-    return !fenced && envelope.to() == (int) raft.self() && takesPart();
+    return !fenced
+        && envelope.to() == (int) raft.self()
+        && (takesPart() || envelope.message() instanceof Message.RequestPreVote);
   }
 
   /**
@@ -343,52 +383,41 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     raft.receive(memberOf(fromNode, envelope), envelope.message());
   }
 
-  /**
-   * False while the replica waits after a restart: see {@link RestartWait}. It then ignores leaders
-   * as well as candidates, because a rollback could have made it forget that it helped to depose a
-   * leader.
-   */
+  /** False while the replica waits after a restart: see {@link LogComparison}. */
   public boolean takesPart() {
     if (!takesPart) {
-      RestartWait.Progress wait = links.restartWait();
-      takesPart =
-          wait.hasWaitedForReachablePeers() && (wait.isOver() || hasHeardTheOtherReplicas());
+      takesPart = links.restartWait().hasWaitedForReachablePeers() && comparison.mayTakePart();
     }
     return takesPart;
   }
 
-  private boolean hasHeardTheOtherReplicas() {
-    if (assignment == null) {
-      return false;
-    }
-    // After a recovery the absent nodes may be gone for good. The usual wait counts only time with
-    // a link, so it might never end.
-    if (assignment.recovery().version() > 0
-        && (namedInThisRun || links.restartWait().isOverIfAlone())
-        && raft.membership().voters().equals(assignment.initialVoters())
-        && hasHeard(assignment.initialVoters().stream().mapToInt(ReplicaSlot::nodeOf))) {
-      return true;
-    }
-    // The only voter is a majority with no link at all, so its wait must be able to end without
-    // one.
-    if (raft.membership().voters().equals(List.of(member()))
-        && links.restartWait().isOverIfAlone()) {
-      return true;
-    }
-    // A slot that was given to this very process has no past that a peer could know of.
-    return directory.isAfterStart(log.generation())
-        || hasHeard(
-            assignment.version() >= raft.membership().version()
-                ? assignment.slotsAndLeaving().mapToInt(ReplicaSlot::node)
-                : Arrays.stream(nodes()));
+  public LogComparison comparison() {
+    return comparison;
   }
 
-  private boolean hasHeard(IntStream nodes) {
-    return nodes.allMatch(node -> node == links.self() || links.restartWait().isOverFor(node));
+  /**
+   * The nodes out of reach without which this replica cannot vote, because they may know of writes
+   * that its disk has lost, or of a recovery that it has missed.
+   */
+  public List<Integer> awaitedNodes() {
+    return Stream.of(comparison.awaited(), missingNodes(), links.recoveryFence().tellers())
+        .flatMap(List::stream)
+        .filter(node -> !links.isUp(node))
+        .distinct()
+        .toList();
+  }
+
+  /** The nodes on which the partition may have been recovered while this one was away. */
+  private List<Integer> missingNodes() {
+    List<Integer> missing = links.recoveryFence().missing();
+    return missing.isEmpty() || isController()
+        ? missing
+        : Arrays.stream(nodes()).boxed().filter(missing::contains).toList();
   }
 
   /** Tells Raft that the links to some nodes have come up or gone down. */
   public void onLinksChanged(IntPredicate hasChanged) {
+    comparison.onLinksChanged();
     for (long member : raft.membership().members()) {
       if (hasChanged.test(nodeOf(member)) && member != raft.leader()) {
         raft.onLinkChanged(member);
@@ -445,7 +474,25 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void changed() {
+    noteMembers();
+    if (raft.isLeader() && log.allowed().exceeds(state.cleanup())) {
+      log.allow(state.cleanup()); // A follower may still need what an earlier leader let go.
+    }
     listener.onChanged();
+  }
+
+  /**
+   * A member that has left reports no more to the {@link Cleanup}, and may serve a deleted value
+   * until its lease ends. Either the checkpoint has the new age of the tombstones, or a restart
+   * replays the change and comes here again.
+   */
+  private void noteMembers() {
+    Membership present = raft.membership();
+    if (!present.equals(lastMembership)
+        && !present.members().containsAll(lastMembership.members())) {
+      log.restartTombstoneClock(Nanos.toMillis(Cleanup.READ_LEASE_NANOS));
+    }
+    lastMembership = present;
   }
 
   @Override
@@ -461,7 +508,13 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public boolean canVote(long member, long term) {
     return links.ceilingOf(nodeOf(member)) >= term
-        && (nodeOf(member) != links.self() || (member == raft.self() && !fenced && takesPart()));
+        && (nodeOf(member) != links.self()
+            || (member == raft.self() && !fenced && takesPart() && mayCommit()));
+  }
+
+  @Override
+  public boolean mayElect(long lastTerm, long lastIndex) {
+    return comparison.mayElect(new LogReport.End(lastTerm, lastIndex));
   }
 
   @Override
@@ -482,7 +535,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** False while an operator may have recovered the partition without this node's knowing. */
   @Override
   public boolean mayCommit() {
-    return links.isRecoveryFenceOpen();
+    return links.isRecoveryFenceOpen() && missingNodes().isEmpty();
   }
 
   @Override
@@ -499,6 +552,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
               .compose(nodeOf(to), Service.RAFT, ENVELOPE_BYTES + RaftCodec.encodedBytes(message));
       RaftCodec.encode(
           message, out.putLong(partitionId).putInt((int) raft.self()).putInt((int) to));
+      if (message instanceof Message.AppendEntries append && append.probe()) {
+        ForgottenProducers.tell(links, this, to);
+      }
     }
   }
 
@@ -533,6 +589,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     ByteBuffer in = install.state().duplicate();
     var base = new StoredLog.Base(install.baseIndex(), install.baseTerm(), in.getLong());
     state = PartitionState.decode(install.stateIndex(), in);
+    state.resumeAt(log.serviceMillis(), false);
     log.reset(base, in.hasRemaining() ? in.getLong() : base.offset(), snapshot());
     log.allow(state.cleanup());
     listener.onEntriesLost(0);
@@ -557,6 +614,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public void committed(long index) {
     CleanupOffsets before = state.cleanup();
+    state.setTime(log.serviceMillis());
     state.commit(index);
     if (state.cleanup().exceeds(before)) {
       log.allow(state.cleanup());

@@ -3,6 +3,7 @@ package dev.keelson.partition.replication;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.LoopLinks;
@@ -51,29 +52,39 @@ public final class DamageRepair {
   private record PeerCopy(Base base, List<Entry> entries) implements Reply {}
 
   private final Loop loop;
+  private final Store store;
   private final LoopLinks links;
   private final LongFunction<@Nullable Replica> replicas;
   private final Consumer<NodeEvent> events;
   private final RetainedDataCopier copier;
+  private final HoleRepair holes;
   private final Set<Long> underWay = new HashSet<>();
 
   public DamageRepair(
       Loop loop,
       Store store,
       LoopLinks links,
+      Directory directory,
       LongFunction<@Nullable Replica> replicas,
       Consumer<NodeEvent> events) {
     this.loop = loop;
+    this.store = store;
     this.links = links;
     this.replicas = replicas;
     this.events = events;
     this.copier = new RetainedDataCopier(loop, store, links, replicas);
+    this.holes = new HoleRepair(loop, links, directory, replicas, copier);
     links
         .rpc()
         .respond(
             Service.REPAIR,
             in -> new Request(in.getLong(), in.getLong()),
             (_, request, reply) -> serve(request.partitionId, request.index, reply));
+  }
+
+  /** Called a few times a second for each replica. See {@link HoleRepair}. */
+  public void lookForHole(Replica replica) {
+    holes.review(replica);
   }
 
   public int count() {
@@ -155,7 +166,7 @@ public final class DamageRepair {
       } else {
         ask(replica, damaged, needed, peers);
       }
-    } else if (entries.isEmpty()) {
+    } else if (entries.isEmpty() || !isOfThisLog(entries.getFirst(), replica)) {
       return false;
     } else {
       // Until the copies are written, every read reports the damage again.
@@ -167,10 +178,19 @@ public final class DamageRepair {
                 events.accept(
                     new NodeEvent(
                         NodeEvent.Kind.REPAIRED, replica.partitionId(), peers.getFirst()));
-                checkFrom(replica, entries.getLast().index() + 1);
+                checkFrom(
+                    replica,
+                    entries.stream().takeWhile(entry -> isOfThisLog(entry, replica)).toList().size()
+                        + entries.getFirst().index());
               });
     }
     return true;
+  }
+
+  /** A peer may have the entry from a history that was given up, and then its term differs. */
+  private static boolean isOfThisLog(Entry entry, Replica replica) {
+    return holdsCommitted(replica, entry.index())
+        && replica.log().termAt(entry.index()) == entry.term();
   }
 
   private void checkLater(Replica replica, long index) {
@@ -198,7 +218,7 @@ public final class DamageRepair {
     // A log from before a recovery may differ from the caller's, even if it has yet to hear of
     // that.
     if (replica == null || replica.isFenced() || !replica.mayCommit()) {
-      reply.accept(ByteBuffer.allocate(0));
+      serveSetAside(partitionId, wanted, reply);
       return;
     }
     if (wanted <= replica.log().baseIndex() && hasRetainedData(replica)) {
@@ -208,7 +228,9 @@ public final class DamageRepair {
     Base base = replica.log().base();
     long index = Math.max(wanted, base.index() + 1);
     Consumer<List<Entry>> send = entries -> reply.accept(encode(base, index, entries));
-    if (!holdsCommitted(replica, index)) {
+    if (index == wanted && !holdsCommitted(replica, index)) {
+      serveSetAside(partitionId, wanted, reply);
+    } else if (!holdsCommitted(replica, index)) {
       send.accept(List.of());
     } else if (replica.log().cached(index) != null) {
       send.accept(replica.cached(index, replica.log().commitIndex(), CHUNK_BYTES));
@@ -222,6 +244,19 @@ public final class DamageRepair {
               read ->
                   send.accept(read instanceof Read.Entries found ? found.entries() : List.of()));
     }
+  }
+
+  /** A replica that a recovery has set aside whole may have the only good copy. */
+  private void serveSetAside(long partitionId, long index, Consumer<ByteBuffer> reply) {
+    store.readSetAside(
+        partitionId,
+        index,
+        CHUNK_BYTES,
+        entries ->
+            reply.accept(
+                entries.isEmpty()
+                    ? ByteBuffer.allocate(0)
+                    : encode(new Base(0, 0, 0), index, entries)));
   }
 
   private static boolean hasRetainedData(Replica replica) {

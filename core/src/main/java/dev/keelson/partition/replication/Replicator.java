@@ -4,6 +4,7 @@ import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
@@ -70,7 +71,7 @@ final class Replicator {
     }
 
     private List<Entry> cached(int maxBytes) {
-      return replica.cached(follower.nextIndex(), replica.log().lastIndex(), maxBytes);
+      return replica.cached(follower.nextIndex(), replica.raft().sendableIndex(), maxBytes);
     }
 
     private void send(List<Entry> entries) {
@@ -87,6 +88,7 @@ final class Replicator {
     private boolean keepsUp() {
       return !isBehind()
           || (!wasBehind
+              && follower.isStreaming()
               && peerFitness == Fitness.FIT
               && replica.log().cached(follower.nextIndex()) != null);
     }
@@ -96,7 +98,8 @@ final class Replicator {
     }
 
     private boolean hasEntriesToSend() {
-      return follower.isStreaming() && follower.nextIndex() <= replica.log().lastIndex();
+      return follower.awaitsSnapshot()
+          || (follower.isStreaming() && follower.nextIndex() <= replica.raft().sendableIndex());
     }
 
     /** Whether the partition has committed without this follower. */
@@ -123,6 +126,7 @@ final class Replicator {
 
   private final Consumer<NodeEvent> events;
   private final int peer;
+  private final QuorumHealth quorum;
   private final CatchUpThrottle throttle;
   private final CoalescedTask drain;
   private final CoalescedTask lookForCredit;
@@ -133,6 +137,7 @@ final class Replicator {
   private long bytesSinceAckAsked;
   private int reads;
   private @Nullable Fitness peerFitness;
+  private long peerBytesForMessages = DiskReport.NO_LIMIT;
 
   /** The credit that this drain leaves to the other shards. */
   private long othersCreditBytes;
@@ -152,6 +157,7 @@ final class Replicator {
 
     this.events = events;
     this.peer = peer;
+    quorum = new QuorumHealth(links);
     shards = loop.loops().shards().size();
     throttle = new CatchUpThrottle(loop, shards);
     window = new CatchUpWindow(shards);
@@ -198,6 +204,7 @@ final class Replicator {
   private void drain() {
     DiskReport disk = links.diskOf(peer);
     peerFitness = disk == null ? null : disk.fitness();
+    peerBytesForMessages = disk == null ? DiskReport.NO_LIMIT : disk.bytesForMessages();
     long creditBytes = Math.max(0, links.rpc().creditBytes(peer));
     othersCreditBytes = creditBytes - Math.ceilDiv(creditBytes, shards);
     // Live entries could take all the credit for ever, so a waiting commit gets one turn first.
@@ -281,7 +288,7 @@ final class Replicator {
     } else if (!cursor.keepsUp()) {
       cursor.wasBehind = true;
       cursor.queue = Queue.CATCH_UP;
-      mayHaveUrgent |= cursor.isUrgent();
+      mayHaveUrgent |= cursor.isUrgent() && peerHasRoomFor(cursor);
       behind.addLast(cursor);
     } else {
       cursor.queue = Queue.LIVE;
@@ -289,9 +296,27 @@ final class Replicator {
     }
   }
 
-  /** A full disk keeps some space in reserve, for what cannot commit without it. */
   private boolean mayBeSent(FollowerCursor cursor) {
-    return creditBytes() > 0 && (peerFitness != Fitness.FULL || cursor.isUrgent());
+    return creditBytes() > 0 && peerHasRoomFor(cursor);
+  }
+
+  /**
+   * A full disk takes what may free space: entries with no messages, and a snapshot. It takes
+   * messages only if a commit waits for them, and only if all that it lacks will fit. The last
+   * messages that a partition took before it began to refuse them always do, or nothing could be
+   * committed after them, not even a deletion.
+   */
+  private boolean peerHasRoomFor(FollowerCursor cursor) {
+    Replica replica = cursor.replica;
+    if (peerFitness != Fitness.FULL && peerBytesForMessages == DiskReport.NO_LIMIT) {
+      return true;
+    } else if (QuorumHealth.usesReserve(replica)) {
+      return cursor.isUrgent();
+    }
+    long next = cursor.follower.nextIndex();
+    return next <= replica.log().baseIndex()
+        || replica.log().messagesFit(next, cursor.isUrgent() ? peerBytesForMessages : 0)
+        || (cursor.isUrgent() && !cursor.isBehind() && quorum.isOutOfSpace(replica));
   }
 
   /** Returns whether anything was done. */
@@ -303,7 +328,7 @@ final class Replicator {
       return false;
     }
     if (cursor.follower.nextIndex() <= replica.log().baseIndex()) {
-      replica.raft().resynchronize(cursor.follower);
+      pace(replica.raft().sendSnapshot(cursor.follower));
       return true;
     }
     List<Entry> entries = cursor.cached(pacedChunkBytes(cursor));
@@ -357,10 +382,13 @@ final class Replicator {
   }
 
   private void sendPaced(FollowerCursor cursor, List<Entry> entries) {
-    int bytes = RaftCodec.encodedBytes(entries);
-    throttle.spend(bytes);
-    window.sent(bytes);
-    bytesSinceAckAsked += bytes;
+    pace(RaftCodec.encodedBytes(entries));
     cursor.send(entries);
+  }
+
+  private void pace(int sentBytes) {
+    throttle.spend(sentBytes);
+    window.sent(sentBytes);
+    bytesSinceAckAsked += sentBytes;
   }
 }

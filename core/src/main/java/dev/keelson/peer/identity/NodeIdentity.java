@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.DurableMark;
 import dev.keelson.peer.Founding;
+import dev.keelson.peer.FoundingResult;
 import dev.keelson.peer.PeerProgress;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.transport.BootstrapRpc;
@@ -38,6 +39,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
     /** The new incarnation is durable. */
     void onNewIncarnation();
+
+    /** Any link to the node must be closed, since it is of a rival history. */
+    void onRival(int node);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
@@ -54,6 +58,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   private final Bootstrap bootstrap;
   private final DuplicateIds duplicateIds;
   private final RecoveryFence fence;
+  private final Lineage lineage;
   private boolean renewing;
   private boolean withdrawn;
 
@@ -72,7 +77,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     this.listener = listener;
     rollbackDetector = new RollbackDetector(settings.node(), loop, store);
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
-    fence = new RecoveryFence(loop.nanos());
+    fence = new RecoveryFence(loop.nanos(), settings.restartWaitNanos());
+    lineage = new Lineage(listener::onRival);
     ceiling = new TermCeiling(store, listener::onCeilingRaised);
     IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
     compatibility = new Compatibility(loop, settings);
@@ -103,6 +109,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   private void onFounded(Founding founding) {
     restartWait.begin();
+    fence.begin(loop.nanos());
     duplicateIds.checkOwnId(founding);
     founding
         .founders()
@@ -129,6 +136,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     return fence;
   }
 
+  public Lineage lineage() {
+    return lineage;
+  }
+
   public Compatibility compatibility() {
     return compatibility;
   }
@@ -139,6 +150,16 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   public void whenFounded(Consumer<Founding> callback) {
     bootstrap.whenFounded(callback);
+  }
+
+  /**
+   * Founds a cluster if every seed is up and empty, and calls back once.
+   *
+   * @param listenNanos how long they must all have been so. The members of a cluster that has lost
+   *     its seeds' disks call meanwhile, and the seeds then join that cluster instead.
+   */
+  public void found(long listenNanos, Consumer<FoundingResult> done) {
+    bootstrap.found(listenNanos, done);
   }
 
   public List<Address> seeds() {
@@ -186,7 +207,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         fence.lastRecoveryVersion(),
         rollbackDetector.marksOf(to),
         settings.release(),
-        Math.max(compatibility.featureLevel(), founding == null ? 0 : founding.featureLevel()));
+        Math.max(compatibility.featureLevel(), founding == null ? 0 : founding.featureLevel()),
+        lineage.own());
   }
 
   @Override
@@ -211,7 +233,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         || hello.node() == settings.node()
         || renewing
         || withdrawn
-        || !compatibility.admits(hello)) {
+        || !compatibility.admits(hello)
+        || !lineage.admits(hello.node(), hello.lineage())) {
       return false;
     }
     if (hello.marks().stream().noneMatch(rollbackDetector::provesLoss)) {
@@ -247,8 +270,13 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   }
 
   @Override
+  public boolean isInformed() {
+    return fence.isInformed(loop.nanos());
+  }
+
+  @Override
   public PeerProgress onLinkUp(Hello hello) {
-    fence.onTold(hello.node(), hello.lastRecoveryVersion());
+    fence.onLinkUp(hello.node(), hello.lastRecoveryVersion());
     DurableMark mark = rollbackDetector.open(hello.node(), hello.incarnation(), hello.boot());
     return new PeerProgress() {
       @Override
@@ -262,14 +290,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
       }
 
       @Override
-      public void onRecoveryVersion(long version, long sentAfterNanos) {
-        fence.onHeartbeat(hello.node(), version, sentAfterNanos);
+      public void onRecoveryVersion(long version, boolean isInformed, long sentAfterNanos) {
+        fence.onHeartbeat(hello.node(), version, isInformed, sentAfterNanos);
       }
     };
-  }
-
-  @Override
-  public void onLinkDown(int node) {
-    fence.linkDown(node);
   }
 }

@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Founding;
+import dev.keelson.peer.FoundingResult;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.health.DiskHealth;
@@ -14,6 +15,7 @@ import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
+import dev.keelson.peer.identity.Lineage;
 import dev.keelson.peer.identity.NodeIdentity;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
@@ -96,6 +98,7 @@ public final class Links implements Peers {
                         self(),
                         wireVersions,
                         ceiling(),
+                        restartWait(),
                         manager.rpcOf(owner),
                         this::withdraw,
                         view()));
@@ -110,15 +113,14 @@ public final class Links implements Peers {
     lastTickNanos = nowNanos;
     loopWatch.tick(lateNanos);
     reviewWithdrawal();
-    identity.recoveryFence().tick(nowNanos, table.nodes());
+    identity.recoveryFence().tick(nowNanos, table.nodes(), table.up());
     manager.tick(nowNanos, lateNanos);
     boolean endsPeriod = ++ticks % TICKS_PER_HEARTBEAT == 0;
     if (endsPeriod) {
       sickNode.endPeriod(nowNanos, table.linkWatches());
     }
     boolean fitnessChanged = health.assess(table.up().stream().map(this::diskOf).toList());
-    long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
-    identity.restartWait().tick(awakeNanos, table.up(), table.nodes());
+    identity.restartWait().tick(table.up(), table.nodes());
     publish(true);
     if (endsPeriod || lateNanos > TICK_NANOS || fitnessChanged) {
       manager.sendHeartbeats();
@@ -158,7 +160,7 @@ public final class Links implements Peers {
         table.paths(),
         incarnation(),
         identity.votingCeiling(),
-        recoveryFence().openUntilNanos(),
+        recoveryFence().state(),
         health.now(),
         sickness(),
         sickNode.hasRelapsed(),
@@ -209,8 +211,18 @@ public final class Links implements Peers {
   }
 
   @Override
+  public Lineage lineage() {
+    return identity.lineage();
+  }
+
+  @Override
   public Compatibility compatibility() {
     return identity.compatibility();
+  }
+
+  @Override
+  public @Nullable Integer incarnationOf(int node) {
+    return of(loop).incarnationOf(node);
   }
 
   @Override
@@ -229,6 +241,11 @@ public final class Links implements Peers {
   }
 
   @Override
+  public void found(long listenNanos, Consumer<FoundingResult> done) {
+    identity.found(listenNanos, done);
+  }
+
+  @Override
   public List<Address> seeds() {
     return identity.seeds();
   }
@@ -236,6 +253,11 @@ public final class Links implements Peers {
   /** Says that the node has one-off work, for which it should not be found sick. */
   public void onReplicaCreated() {
     sickNode.onReplicaCreated();
+  }
+
+  @Override
+  public void onNewMemberRegistered() {
+    sickNode.onNewMemberRegistered();
   }
 
   /** Null unless this node is sick. */
@@ -314,6 +336,11 @@ public final class Links implements Peers {
     public void onCeilingRaised() {
       publish(false);
       manager.sendHeartbeats();
+    }
+
+    @Override
+    public void onRival(int node) {
+      manager.close(node);
     }
 
     @Override

@@ -1,11 +1,14 @@
 package dev.keelson.peer.node;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Founding;
+import dev.keelson.peer.FoundingResult;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
+import dev.keelson.peer.identity.Lineage;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.transport.BootstrapRpc;
@@ -26,6 +29,9 @@ public interface Peers {
   /** A link is closed when more than this waits for its socket. */
   long MAX_QUEUED_BYTES = Network.MAX_QUEUED_BYTES;
 
+  /** Time enough for every member that can reach a seed to call it, even after a lost attempt. */
+  long LISTEN_FOR_MEMBERS_NANOS = Nanos.seconds(4);
+
   /** Changes to links. */
   interface Listener extends LinkManager.Listener {}
 
@@ -37,11 +43,21 @@ public interface Peers {
   /** Calls back once, as soon as this node durably belongs to a cluster. No link is up before. */
   void whenFounded(Consumer<Founding> callback);
 
+  /**
+   * An operator's order to found a cluster, unless there is one.
+   *
+   * @param listenNanos for how long the seeds must first have listened for members of a cluster
+   */
+  void found(long listenNanos, Consumer<FoundingResult> done);
+
   /** The seeds, which need not be founders, in this node's own order: the likeliest first. */
   List<Address> seeds();
 
   /** For a single request to a node with which this node has no link. */
   BootstrapRpc bootstrapRpc();
+
+  /** Says that a node has just joined through this one. Many that do can swamp its network. */
+  void onNewMemberRegistered();
 
   /** For finding out whether two processes use the same node id. */
   DuplicateIds duplicateIds();
@@ -57,6 +73,9 @@ public interface Peers {
 
   boolean isUp(int node);
 
+  /** The incarnation under which a node's link was opened; null if that is down. */
+  @Nullable Integer incarnationOf(int node);
+
   /** The nodes whose links are up, in ascending order. */
   List<Integer> up();
 
@@ -71,6 +90,8 @@ public interface Peers {
   RecoveryFence recoveryFence();
 
   RestartWait restartWait();
+
+  Lineage lineage();
 
   Compatibility compatibility();
 

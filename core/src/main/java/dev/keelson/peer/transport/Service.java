@@ -25,7 +25,13 @@ public enum Service {
   LOAD,
   PING,
   RETAINED_DATA(0),
-  CLEANUP(0);
+  CLEANUP(0),
+  PRODUCER_ROOM,
+  FORGOTTEN_PRODUCERS(0),
+  COMPARE_LOGS(0),
+  LOG_RANGE(0),
+  CLEANUP_BARRIER,
+  ADDRESSES;
 
   private final int partitionIdAt;
 

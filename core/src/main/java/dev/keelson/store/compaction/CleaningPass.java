@@ -40,6 +40,7 @@ final class CleaningPass {
   private final LogState state;
   private final RecordFormat format;
   private final List<Segment> inputs;
+  private final long startOffset;
   private final long mapFromOffset;
   private final long purgeBelowOffset;
   private final int rebuildsAtStart;
@@ -54,6 +55,7 @@ final class CleaningPass {
   private int firstUnreplaced;
 
   private @Nullable Replacement replacement;
+  private boolean metUnfilterableBatch;
 
   /**
    * @param inputs the log's oldest segments, none of which will grow
@@ -74,6 +76,7 @@ final class CleaningPass {
     this.inputs = inputs;
     this.mapFromOffset = state.marks().cleanedOffset();
     this.mapToOffset = toOffset;
+    this.startOffset = log.allowed().startOffset();
     this.purgeBelowOffset = Math.min(log.allowed().purgeBelow(), mapFromOffset);
     this.rebuildsAtStart = state.rebuilds();
     this.done = done;
@@ -91,6 +94,11 @@ final class CleaningPass {
           }
           mapFrom(first, inputs.get(first).start());
         });
+  }
+
+  /** Whether the pass ended at a batch that would end the next one too. */
+  boolean metUnfilterableBatch() {
+    return metUnfilterableBatch;
   }
 
   private void mapFrom(int input, Point from) {
@@ -220,7 +228,8 @@ final class CleaningPass {
             -1,
             marks,
             beginsAging ? tombstonesEndOffset : before.agingOffset(),
-            beginsAging ? context.contents().serviceMillis() : before.agingSinceMillis());
+            Math.max(
+                beginsAging ? context.contents().serviceMillis() : 0, before.agingSinceMillis()));
     if (isStale() || !log.replace(inputs.subList(firstUnreplaced, input + 1), retained)) {
       giveUp();
       return;
@@ -251,6 +260,7 @@ final class CleaningPass {
                     log.id(),
                     scanned.checked.upTo().offset(),
                     scanned.failure.toString());
+                metUnfilterableBatch = true;
                 giveUp();
               } else {
                 then.accept(scanned);
@@ -287,6 +297,10 @@ final class CleaningPass {
         }
         return keptBytes < context.thread().settings.chunkBytes();
       } catch (IOException | RuntimeException | Error unfilterable) {
+        if (format.endOffset(entry.payload()) <= startOffset) {
+          kept.add(entry.payload()); // It has been deleted, and only waits for its segment to go.
+          return false;
+        }
         // Every replica has this batch, and would meet it again after each restart. Filtering has
         // changed nothing outside this pass, so only the pass need end.
         failure = unfilterable;

@@ -3,6 +3,7 @@ package dev.keelson.store.compaction;
 import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
+import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Retained;
@@ -30,12 +31,14 @@ final class RetainedCopy implements Rebuild {
   private long nextOffset;
   private CleanerMarks marks;
   private Replacement replacement;
+  private boolean awaitsDeletion;
   private boolean over;
   private boolean succeeded;
 
   /**
    * @param replaced consecutive segments that will not grow. If the retained data is missing, they
    *     are the first of the Raft log, or none.
+   * @param fromOffset where to begin, if that is before the log's start; otherwise -1
    * @param checkpoint runs its argument once a checkpoint of the store as it is now is durable
    */
   RetainedCopy(
@@ -43,7 +46,8 @@ final class RetainedCopy implements Rebuild {
       Consumer<Runnable> checkpoint,
       DiskLog log,
       RecordFormat format,
-      List<Segment> replaced) {
+      List<Segment> replaced,
+      long fromOffset) {
     this.context = context;
     this.checkpoint = checkpoint;
     this.log = log;
@@ -52,8 +56,11 @@ final class RetainedCopy implements Rebuild {
     this.replaced = replaced;
     boolean isMissing = state.retained().isMissing();
     this.toOffset = replaced.isEmpty() ? log.base().offset() : replaced.getLast().end().offset();
-    this.nextOffset = isMissing ? state.startOffset() : replaced.getFirst().firstOffset();
-    this.marks = isMissing ? CleanerMarks.EMPTY : state.marks();
+    this.nextOffset =
+        fromOffset >= 0
+            ? fromOffset
+            : isMissing ? state.startOffset() : replaced.getFirst().firstOffset();
+    this.marks = isMissing || fromOffset >= 0 ? CleanerMarks.EMPTY : state.marks();
     this.replacement = newReplacement();
   }
 
@@ -94,6 +101,8 @@ final class RetainedCopy implements Rebuild {
     } else if (piece.startOffset() > nextOffset || !joined.areSafe()) {
       startAgain(piece.startOffset());
       whenWritten.run();
+    } else if (state.retained().isMissing() && !makeRoomFor(piece)) {
+      whenWritten.run(); // The piece will be asked for again.
     } else {
       marks = joined;
       replacement.add(
@@ -101,6 +110,27 @@ final class RetainedCopy implements Rebuild {
           nowMillis(),
           ifWritten(nextOffset == toOffset ? () -> finish(whenWritten) : whenWritten, whenWritten));
     }
+  }
+
+  /**
+   * Returns whether the piece can be written now. Rather than fill the disk, the copy gives up the
+   * superseded segments one by one. They are only a precaution: a majority without this replica has
+   * committed all that lies before the base.
+   */
+  private boolean makeRoomFor(Piece piece) {
+    FreeSpace space = context.space();
+    long leftBytes = space.bytesForMessages() - Replacement.bytesOf(piece.payloads());
+    // The reserve's first quarter, and as much again, since a checkpoint takes a while.
+    if (leftBytes < context.thread().settings.reserveBytes() / 2 && !awaitsDeletion) {
+      List<Segment> dropped = state.dropOldestSuperseded();
+      if (!dropped.isEmpty()) {
+        awaitsDeletion = true;
+        context.contents().discard(dropped);
+        // The files go after the first checkpoint, and the second finds the room that they leave.
+        checkpoint.accept(() -> checkpoint.accept(() -> awaitsDeletion = false));
+      }
+    }
+    return leftBytes >= (awaitsDeletion ? context.thread().settings.reserveBytes() / 4 : 0);
   }
 
   private List<ByteBuffer> take(List<ByteBuffer> payloads) {
@@ -135,7 +165,8 @@ final class RetainedCopy implements Rebuild {
   private void replace(Runnable whenOver) {
     long cleanedOffset = Math.min(marks.cleanedOffset(), Math.max(toOffset, log.base().offset()));
     var limited = new CleanerMarks(cleanedOffset, marks.purgedOffset());
-    var retained = new Retained(replacement.segments(), -1, limited, cleanedOffset, nowMillis());
+    long sinceMillis = Math.max(nowMillis(), state.retained().agingSinceMillis());
+    var retained = new Retained(replacement.segments(), -1, limited, cleanedOffset, sinceMillis);
     if (log.state() != state || !log.replace(replaced, retained)) {
       giveUp(whenOver);
       return;
@@ -162,7 +193,9 @@ final class RetainedCopy implements Rebuild {
 
   @Override
   public boolean isStale() {
-    return log.state() != state || !state.holds(replaced);
+    boolean wouldLeaveAGap =
+        replaced.isEmpty() && !state.retained().isMissing() && log.base().offset() != toOffset;
+    return log.state() != state || !state.holds(replaced) || wouldLeaveAGap;
   }
 
   private void giveUp(Runnable whenOver) {

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One flat folder of files. Every call may block for minutes, so only disk threads and start-up
@@ -26,6 +27,9 @@ public interface Disk {
     void write(ByteBuffer from, long position) throws IOException;
 
     long size() throws IOException;
+
+    /** Cuts off what lies beyond {@code size}. Like a write, that is durable once synced. */
+    void truncate(long size) throws IOException;
 
     /** Makes the contents and the size durable, but not the name. */
     void sync() throws IOException;
@@ -59,6 +63,11 @@ public interface Disk {
     }
   }
 
+  /** Whether the file has a second name, here or elsewhere, under which a change would show too. */
+  default boolean isLinked(String name) throws IOException {
+    return false;
+  }
+
   /** Deletes a file, if it exists. */
   void delete(String name) throws IOException;
 
@@ -89,10 +98,16 @@ public interface Disk {
    */
   long stamp(String name) throws IOException;
 
-  /** See {@link Store#mountId}. */
-  long mountId() throws IOException;
+  /**
+   * Opens a file of a few bytes that belongs to this folder, but is in the machine's memory. It
+   * outlives the process, and is lost at a reboot. Null if there is no place for it.
+   */
+  @Nullable File openMark() throws IOException;
 
   long freeBytes() throws IOException;
+
+  /** How many more files can be made; {@code Long.MAX_VALUE} if only their bytes limit that. */
+  long freeFiles() throws IOException;
 
   /** The unit that a power cut leaves either old or new. This never blocks. */
   int sectorBytes();

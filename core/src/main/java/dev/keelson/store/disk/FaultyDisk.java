@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a real disk slow, on command from any thread. It has no getters: the rest of the server
@@ -107,6 +108,12 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public boolean isLinked(String name) throws IOException {
+    beforeCall();
+    return disk.isLinked(name);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     beforeCall();
     disk.delete(name);
@@ -143,8 +150,8 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
-  public long mountId() throws IOException {
-    return disk.mountId();
+  public @Nullable File openMark() throws IOException {
+    return disk.openMark();
   }
 
   @Override
@@ -156,6 +163,12 @@ public final class FaultyDisk implements Disk {
   public long freeBytes() throws IOException {
     beforeCall();
     return disk.freeBytes();
+  }
+
+  @Override
+  public long freeFiles() throws IOException {
+    beforeCall();
+    return disk.freeFiles();
   }
 
   @Override
@@ -191,6 +204,12 @@ public final class FaultyDisk implements Disk {
     public long size() throws IOException {
       beforeCall();
       return file.size();
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      beforeCall();
+      file.truncate(size);
     }
 
     @Override

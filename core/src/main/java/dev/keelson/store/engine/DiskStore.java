@@ -2,6 +2,7 @@ package dev.keelson.store.engine;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ShardLoop;
+import dev.keelson.raft.Entry;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.store.Rebuild;
@@ -71,7 +72,7 @@ public final class DiskStore implements Store {
   private final SegmentFlusher flusher;
 
   private final boolean hasNewIncarnation;
-  private final long mountId;
+  private final long continuity;
   private int incarnation;
 
   private DiskStore(
@@ -84,15 +85,20 @@ public final class DiskStore implements Store {
     this.node = new NodeRecords(loop, checkpoint);
     List<StoreContents> contents =
         loop.loops().shards().stream()
-            .map(
-                _ ->
-                    new StoreContents(
-                        node.clock(), start.firstNewSegmentSerial(), node.nextSegmentSerial()))
+            .map(_ -> new StoreContents(node.clock(), node.nextSegmentSerial()))
             .toList();
     this.incarnation = checkpoint.incarnation();
     this.hasNewIncarnation = start.hasNewIncarnation();
-    this.mountId = start.mountId();
-    this.wal = new Wal(loop, disk, settings, workers, checkpoint.salt(), checkpoint.replayFrom());
+    this.continuity = start.mark().continuity();
+    this.wal =
+        new Wal(
+            loop,
+            disk,
+            settings,
+            workers,
+            checkpoint.salt(),
+            checkpoint.replayFrom(),
+            start.mark());
     this.space = new FreeSpace(disk, settings, workers.flush.getFirst());
     var checkpointFiles = new CheckpointFiles(disk, settings, start.fingerprintNumber());
     var checkpointer =
@@ -213,8 +219,8 @@ public final class DiskStore implements Store {
   }
 
   @Override
-  public long mountId() {
-    return mountId;
+  public long continuity() {
+    return continuity;
   }
 
   @Override
@@ -237,10 +243,22 @@ public final class DiskStore implements Store {
   }
 
   @Override
+  public void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done) {
+    shardOf(logId).cutter.readSetAside(logId, index, maxBytes, done);
+  }
+
+  @Override
   public @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format) {
     ShardStore shard = shardOf(logId);
     DiskLog log = shard.contents.log(logId);
     return log == null ? null : shard.cleaner.rebuild(log, damagedIndex, format);
+  }
+
+  @Override
+  public @Nullable Rebuild refill(long logId, long fromOffset, RecordFormat format) {
+    ShardStore shard = shardOf(logId);
+    DiskLog log = shard.contents.log(logId);
+    return log == null ? null : shard.cleaner.refill(log, fromOffset, format);
   }
 
   @Override
@@ -276,11 +294,17 @@ public final class DiskStore implements Store {
   }
 
   /**
-   * The bytes of the entries that were moved to the heap because they have waited long for a
-   * commit.
+   * The heap that the logs take as they grow: their lists of segments and terms, and the entries
+   * that were moved there because they have waited long for a commit.
    */
   public long heapBytes() {
-    return flusher.heapBytes();
+    return flusher.heapBytes()
+        + shards.stream().mapToLong(shard -> shard.contents.historyHeapBytes()).sum();
+  }
+
+  /** How many logs have a batch that keeps them from being compacted. */
+  public int uncompactableLogs() {
+    return shards.stream().mapToInt(shard -> shard.cleaner.stuckLogs()).sum();
   }
 
   @Override
@@ -312,6 +336,11 @@ public final class DiskStore implements Store {
   @Override
   public long freeBytes() {
     return space.freeBytes();
+  }
+
+  @Override
+  public long bytesForMessages() {
+    return flusher.bytesForMessages();
   }
 
   @Override

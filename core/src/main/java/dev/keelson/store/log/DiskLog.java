@@ -163,6 +163,8 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     if (state.isRetained(segment)) {
       state.setDamagedRetained(segment);
       index = baseIndex();
+    } else if (state.isLast(segment)) {
+      state.seal(); // Until it is repaired, the damage hides the entries that closely follow it.
     }
     if (owner != null) {
       owner.onDamage(index);
@@ -291,6 +293,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public boolean messagesFit(long index, long bytes) {
+    return state.messagesFit(index, bytes);
+  }
+
+  @Override
   public void append(Entry entry) {
     requireLive();
     if (entry.index() != state.lastIndex() + 1 || entry.records() < 0) {
@@ -387,6 +394,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public long serviceMillis() {
+    return contents.serviceMillis();
+  }
+
+  @Override
   public CleanupOffsets due() {
     long startOffset = retention.dueOffset(state, contents.serviceMillis());
     return compaction == null || lacksRetainedData || state.isRebuilding()
@@ -395,6 +407,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
             startOffset,
             timing.dueOffset(this, compaction),
             timing.purgeableOffset(state.retained(), compaction.policy()));
+  }
+
+  @Override
+  public void restartTombstoneClock(long delayMillis) {
+    state.setRetained(state.retained().agingSince(contents.serviceMillis() + delayMillis));
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.keelson.KnownBug;
 import dev.keelson.record.CraftedBatches;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.store.RecordFormat;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -127,5 +129,33 @@ class BatchFilterTest {
     var records = new ArrayList<Record>();
     batch.forEach(records::add);
     return records;
+  }
+
+  /** The value repeats itself from further back than the codec looks when it packs it again. */
+  @Test
+  void batchThatItsCodecCannotPackAgainIsStoredInAnotherWay() throws IOException {
+    byte[] period = new byte[60_000];
+    new Random(1).nextBytes(period);
+    var value = ByteBuffer.allocate(250 * period.length);
+    IntStream.range(0, 250).forEach(_ -> value.put(period));
+    var batch =
+        MemoryRecords.withRecords(
+            Compression.gzip().level(1).build(),
+            new SimpleRecord(1, "k".getBytes(UTF_8), "old".getBytes(UTF_8)),
+            new SimpleRecord(1, "big".getBytes(UTF_8), value.array()));
+
+    ByteBuffer filtered = FORMAT.filter(Payload.of(7, batch.buffer()), (at, _, _, _) -> at == 1);
+
+    DefaultRecordBatch after = RecordBatches.view(Payload.batch(requireNonNull(filtered)));
+    after.ensureValid();
+    assertThat(records(after)).hasSize(1);
+    assertThat(records(after).getFirst().value().equals(value.flip())).isTrue();
+  }
+
+  /** Only a batch that was stored before its topic was compacted can unpack to this much. */
+  @KnownBug(id = "X14", failsWith = "too large once it has been compressed again")
+  @Test
+  void batchThatNoCodecPacksAsWellAsItsProducerDidIsCompactedToo() throws IOException {
+    FORMAT.filter(Payload.of(7, CraftedBatches.ofShortestMatches()), (at, _, _, _) -> at == 1);
   }
 }

@@ -366,6 +366,11 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
+  public boolean messagesFit(long index, long bytes) {
+    return log.messagesFit(index, bytes);
+  }
+
+  @Override
   public long sizeBytes() {
     return log.sizeBytes();
   }
@@ -386,6 +391,11 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
+  public void restartTombstoneClock(long delayMillis) {
+    log.restartTombstoneClock(delayMillis);
+  }
+
+  @Override
   public void retain(long ageMillis, long bytes) {
     // Wall clocks jump, so nothing can be demanded of a partition that is kept by age.
     if (ageMillis >= 0 && ageMillis < Simulation.MAX_CLOCK_ERROR_MILLIS) {
@@ -394,6 +404,11 @@ public final class WatchedLog implements StoredLog {
       history.answers.mayKeepOnly(bytes);
     }
     log.retain(ageMillis, bytes);
+  }
+
+  @Override
+  public long serviceMillis() {
+    return log.serviceMillis();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.sim.checks;
 
+import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
@@ -21,6 +22,9 @@ public final class WrittenEntry {
   final int records;
   final long timeMillis;
 
+  /** Whether it only fills offsets that a recovery has given up. */
+  final boolean isGap;
+
   /** An upper bound on the bytes that a store needs for the log up to this entry. */
   public final long endBytes;
 
@@ -29,6 +33,9 @@ public final class WrittenEntry {
 
   /** Where the partition starts, once this entry has committed. */
   final long startOffset;
+
+  /** How many producers it keeps, if it forgets the others; or else -1. */
+  int keptProducers = -1;
 
   /** The simulated time at which its leader wrote it. */
   long writtenNanos;
@@ -70,6 +77,7 @@ public final class WrittenEntry {
     records = 0;
     endBytes = 0;
     timeMillis = 0;
+    isGap = false;
     endOffset = 0;
     startOffset = 0;
     author = 0;
@@ -88,12 +96,21 @@ public final class WrittenEntry {
     records = entry.records();
     endBytes = previous.endBytes + MAX_HEADER_BYTES + entry.payload().remaining();
     timeMillis = entry.timeMillis();
+    isGap =
+        kind == Entry.Kind.DATA
+            && recoveryVersion > 0
+            && BatchFilter.INSTANCE.isPlaceholder(entry.payload());
     endOffset = previous.endOffset + records;
     startOffset =
         kind == Entry.Kind.COMMAND
                 && PartitionCommand.decode(entry.payload()) instanceof PartitionCommand.Trim trim
             ? Math.clamp(trim.offset(), previous.startOffset, endOffset)
             : previous.startOffset;
+    if (kind == Entry.Kind.COMMAND
+        && PartitionCommand.decode(entry.payload())
+            instanceof PartitionCommand.ForgetProducers(int kept)) {
+      keptProducers = kept;
+    }
     checksum = checksum(entry.payload().duplicate());
     membership =
         kind == Entry.Kind.MEMBERSHIP

@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -41,6 +42,7 @@ public final class SimDisk implements Disk {
   /** A copy of all files. */
   public static final class Backup {
     private final Map<String, SimFile> files = new TreeMap<>();
+    private SimFile mark = new SimFile(0);
   }
 
   /** Thrown out of start-up by {@link #interruptAfter}. Follow it with a crash or a power cut. */
@@ -56,12 +58,16 @@ public final class SimDisk implements Disk {
   private final Map<String, SimFile> visible = folder.visible;
   private LongSupplier syncNanos = () -> Nanos.millis(2);
   private long capacityBytes = 1L << 40;
+  private long capacityFiles = Long.MAX_VALUE;
   private boolean failNextSync;
+  private long readsUntilError = -1;
   private long callsUntilInterrupt = -1;
   private long segmentSyncNanos;
   private long filesMade;
   private long opensForWriting;
-  private long mounts = 1;
+
+  /** The high-water mark. It is in the machine's memory, and not on the volume. */
+  private SimFile mark = new SimFile(0);
 
   /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
   public SimDisk(Loop world) {
@@ -135,9 +141,24 @@ public final class SimDisk implements Disk {
     failNextSync = true;
   }
 
+  /** After so many more reads, one fails, though the file is sound. -1 means never. */
+  public void failReadAfter(int reads) {
+    readsUntilError = reads;
+  }
+
+  /** Whether the read that {@link #failReadAfter} chose is still to come. */
+  public boolean isReadStillToFail() {
+    return readsUntilError >= 0;
+  }
+
   /** A write that would take the files beyond this size stops there, and fails. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** Creating a file beyond this number fails, as on a file system that is out of inodes. */
+  public void setCapacityFiles(long files) {
+    capacityFiles = files;
   }
 
   public long opensForWriting() {
@@ -157,6 +178,7 @@ public final class SimDisk implements Disk {
   public void crash() {
     queues.kill();
     folder.crash(queues.nowNanos());
+    mark.crash(queues.nowNanos());
   }
 
   /** As {@link #crash}, but the last write to each file may have been under way. */
@@ -171,7 +193,7 @@ public final class SimDisk implements Disk {
 
   /** Kills the process, and keeps none, some, most or all of what was not synced. */
   public void cutPower() {
-    mounts++;
+    loseMark();
     crashInMidWrite();
     double[] chances = {0, 0.5, 0.9, 1};
     folder.loseCache(chances[random.nextInt(chances.length)], random);
@@ -186,6 +208,7 @@ public final class SimDisk implements Disk {
   public Backup backup() {
     Backup backup = new Backup();
     visible.forEach((name, file) -> backup.files.put(name, file.copy(file.stamp)));
+    backup.mark = mark.copy(0);
     return backup;
   }
 
@@ -205,12 +228,29 @@ public final class SimDisk implements Disk {
 
   /** Kills the process and takes the whole volume back to a snapshot, which leaves no trace. */
   public void revertTo(Backup backup) {
-    mounts++;
+    loseMark();
+    revertInPlaceTo(backup);
+  }
+
+  /** As {@link #revertTo}, for a virtual machine that is taken back together with its memory. */
+  public void revertWithMemoryTo(Backup backup) {
+    revertTo(backup);
+    mark = backup.mark.copy(0);
+  }
+
+  /** As when the machine reboots, or the volume is attached anew. */
+  private void loseMark() {
+    mark = new SimFile(0);
+  }
+
+  /** As {@link #revertTo}, but the machine stays up and keeps its high-water mark. */
+  public void revertInPlaceTo(Backup backup) {
     replaceFiles(backup, file -> file.copy(file.stamp));
   }
 
   private void replaceFiles(Backup backup, UnaryOperator<SimFile> copy) {
     queues.kill();
+    mark.crash(queues.nowNanos());
     Map<String, SimFile> copies = new TreeMap<>();
     backup.files.forEach((name, file) -> copies.put(name, copy.apply(file)));
     folder.become(copies);
@@ -249,10 +289,18 @@ public final class SimDisk implements Disk {
 
   /** After a crash, flips one bit of the last write to the log that was synced, if there is one. */
   public void flipBitOfLastWrite() {
-    files(Kind.WAL).stream()
+    lastWritten().ifPresent(file -> file.flipBitOfLastSynced(random));
+  }
+
+  /** As {@link #flipBitOfLastWrite}, but zeroes a sector, which looks like a tear. */
+  public void zeroSectorOfLastWrite() {
+    lastWritten().ifPresent(file -> file.zeroSectorOfLastSynced(random));
+  }
+
+  private Optional<SimFile> lastWritten() {
+    return files(Kind.WAL).stream()
         .map(this::file)
-        .max(Comparator.comparingLong(SimFile::lastSyncedNanos))
-        .ifPresent(file -> file.flipBitOfLastSynced(random));
+        .max(Comparator.comparingLong(SimFile::lastSyncedNanos));
   }
 
   /** Cuts the end off one file of a kind. False if there is none. */
@@ -310,9 +358,12 @@ public final class SimDisk implements Disk {
   }
 
   @Override
-  public File openOrCreate(String name) {
+  public File openOrCreate(String name) throws IOException {
     opensForWriting++;
     if (!visible.containsKey(name)) {
+      if (visible.size() >= capacityFiles) {
+        throw new IOException("No space left on device");
+      }
       SimFile created = new SimFile(++filesMade);
       folder.change(call(), files -> files.put(name, created));
     }
@@ -382,8 +433,14 @@ public final class SimDisk implements Disk {
   }
 
   @Override
-  public long mountId() {
-    return mounts;
+  public File openMark() {
+    return new OpenFile(mark) {
+      // It takes no room on the disk.
+      @Override
+      public void write(ByteBuffer from, long position) {
+        mark.writeInMemory(from, position, call(), queues.nowNanos());
+      }
+    };
   }
 
   @Override
@@ -398,6 +455,11 @@ public final class SimDisk implements Disk {
   }
 
   @Override
+  public long freeFiles() {
+    return Math.max(0, capacityFiles - visible.size());
+  }
+
+  @Override
   public ByteBuffer allocate(int bytes) {
     return ByteBuffer.allocate(bytes);
   }
@@ -407,7 +469,7 @@ public final class SimDisk implements Disk {
     return "the simulated folder";
   }
 
-  private final class OpenFile implements File {
+  private class OpenFile implements File {
     private final SimFile file;
 
     OpenFile(SimFile file) {
@@ -415,8 +477,11 @@ public final class SimDisk implements Disk {
     }
 
     @Override
-    public void read(ByteBuffer into, long position) {
+    public void read(ByteBuffer into, long position) throws IOException {
       call();
+      if (readsUntilError >= 0 && readsUntilError-- == 0) {
+        throw new IOException("Input/output error");
+      }
       file.read(into, position);
     }
 
@@ -440,6 +505,11 @@ public final class SimDisk implements Disk {
     @Override
     public long size() {
       return file.size();
+    }
+
+    @Override
+    public void truncate(long size) {
+      file.truncate(size, call());
     }
 
     @Override

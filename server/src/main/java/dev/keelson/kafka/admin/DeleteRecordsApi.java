@@ -10,6 +10,8 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.acl.AclOperation;
@@ -49,18 +51,22 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     // No command is involved, so the audit record is made first: this node may not outlive the
     // trim.
     boolean isRecent = call.requester().isRecent(call.loop().nanos());
-    var records = new Countdown(() -> trimAll(call, request, isRecent));
+    var unrecorded = new HashSet<String>();
+    var records = new Countdown(() -> trimAll(call, request, isRecent, unrecorded));
     request.topics().stream()
-        .filter(topic -> routing.topic(topic.name()) != null)
+        .filter(topic -> !topic.partitions().isEmpty() && routing.topic(topic.name()) != null)
         .filter(topic -> call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name()))
         .map(DeleteRecordsApi::describe)
         .gather(Gatherers.windowFixed(TOPICS_PER_AUDIT_RECORD))
         .forEach(
             items -> {
               records.begin();
-              cluster
+              if (!cluster
                   .audit()
-                  .reportFirst(call.actor(), signature().key().name, items, records::end);
+                  .reportFirst(call.actor(), signature().key().name, items, records::end)) {
+                items.forEach(item -> unrecorded.add(item.target()));
+                records.end();
+              }
             });
     records.seal();
   }
@@ -75,8 +81,8 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
   }
 
   /** The end has no meaning in a request that lay unread for long. */
-  private void trimAll(Call call, DeleteRecordsRequestData request, boolean isRecent) {
-
+  private void trimAll(
+      Call call, DeleteRecordsRequestData request, boolean isRecent, Set<String> unrecorded) {
     var response = new DeleteRecordsResponseData();
     var parts = new Countdown(() -> call.reply(response));
     for (var topic : request.topics()) {
@@ -89,6 +95,10 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
         answers.partitions().add(answer);
         if (!isRecent && partition.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
           answer.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
+          continue;
+        }
+        if (unrecorded.contains(topic.name())) {
+          answer.setErrorCode(Errors.THROTTLING_QUOTA_EXCEEDED.code());
           continue;
         }
         parts.begin();

@@ -24,7 +24,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/producerId"
         - $ref: "#/components/parameters/sequence"
-        - {name: key, in: query, description: The message's key., schema: {type: string}}
+        - {name: key, in: query, description: "The message's key, which may be any bytes. A + stands for a space.", schema: {type: string}}
       requestBody:
         content:
           "*/*": {}
@@ -293,7 +293,7 @@ paths:
                         state: &groupState {enum: [empty, rebalancing, stable]}
                         members: {type: integer}
                         streams: {type: array, items: {type: string}}
-                        lag: &groupLag {type: [integer, "null"], description: Over all partitions with a committed offset. Null if a leader did not answer.}
+                        lag: &groupLag {type: [integer, "null"], description: Over all its partitions. Null if a leader did not answer or if the group holds a partition that has messages and no committed offset.}
                   total: {type: integer}
                   next: {type: [string, "null"]}
                   complete: {type: boolean, description: "False if a coordinator did not answer, so that groups may be missing."}
@@ -475,6 +475,31 @@ paths:
               schema: {$ref: "#/components/schemas/NodeStatus"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/cluster:
+    put:
+      operationId: foundCluster
+      summary: Found the cluster, unless there is one
+      description: >
+        This is `keelson init`. Every seed must be up and empty. If a member of an earlier cluster calls a seed meanwhile, the
+        seeds join that cluster instead. After a 503, which says what is missing, the order has lapsed. Before there is a
+        cluster, only the administrator can sign in, and only for this.
+      x-needs: CLUSTER_ACTION on the cluster
+      parameters:
+        - name: listenMillis
+          in: query
+          description: For how long the seeds must all have listened for such members. Give 0 only if there can be none.
+          schema: {type: integer, minimum: 0, maximum: 30000, default: 4000}
+      responses:
+        "200":
+          description: This node belongs to a cluster.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  created: {type: boolean, description: False if the cluster was there already.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/features:
     get:
       operationId: getFeatures
@@ -643,6 +668,7 @@ paths:
     parameters:
       - {name: stream, in: query, description: "Only this stream, which may be an internal one.", schema: {type: string}}
       - {name: partition, in: query, description: Only this partition of it., schema: {type: integer, minimum: 0}}
+      - {name: overrule, in: query, description: "Go on with this node's history, and give up those of its rivals.", schema: {type: boolean}}
     get:
       operationId: planRecovery
       summary: Show what a recovery would keep and give up. Nothing changes.
@@ -657,10 +683,11 @@ paths:
     post:
       operationId: recover
       summary: Carry out a plan. This can lose messages that were saved.
-      description: The answer is 409 if the plan no longer holds. After a 504, a new plan has what is left to do.
+      description: The answer is 409 if the plan no longer holds, or if `lost` leaves out one of its absent nodes. After a 504, a new plan has what is left to do.
       x-needs: ALTER on the cluster
       parameters:
         - {name: plan, in: query, required: true, description: The plan's id., schema: {type: string}}
+        - {name: lost, in: query, description: "Your word that these nodes are stopped and may be given up: the plan's `absent`, with commas between.", schema: {type: string}}
       responses: *recoveryPlan
 
   /v1/nodes/{id}/fault:
@@ -793,7 +820,7 @@ components:
     partition:
       name: partition
       in: query
-      description: Required if the stream has more than one partition.
+      description: A publish that names none goes to partition 0. A read must name one if the stream has several.
       schema: {type: integer, minimum: 0}
     producerId:
       name: Producer-Id
@@ -818,6 +845,8 @@ components:
       properties:
         id: {type: string, description: "Changes if the partitions, their survivors or what they may lose do."}
         unreachable: &nodeIds {type: array, items: {type: integer}}
+        absent: {type: array, items: {type: integer}, description: The unreachable nodes that must be named in `lost`.}
+        rivals: {type: array, items: {type: integer}, description: Nodes that a rival recovery has left with another history.}
         partitions:
           type: array
           items:
@@ -827,10 +856,10 @@ components:
               partition: {type: integer}
               survivor: {type: integer, description: The node whose log goes on.}
               savedOffset: {type: integer, description: Every saved message below this offset is kept.}
-              endOffset: {type: integer, description: The offset that the next message will get.}
+              endOffset: {type: integer, description: "The end of the survivor's log. New messages get much higher offsets."}
               loss:
                 enum: [none_known, unknown, certain]
-                description: Whether saved messages are lost. With `none_known` they are only if the folders are old copies, or damaged.
+                description: Whether saved messages are lost. With `none_known` they are only if the folders are old copies.
               unreachable: *nodeIds
               empty: {type: array, items: {type: integer}, description: Nodes that answered without the logs with which they voted.}
               replicas: *nodeIds
@@ -862,10 +891,12 @@ components:
             - urn:keelson:sequence-gap
             - urn:keelson:conflict
             - urn:keelson:too-large
+            - urn:keelson:unsupported-encoding
             - urn:keelson:out-of-range
             - urn:keelson:unreadable-batch
             - urn:keelson:over-quota
             - urn:keelson:internal
+            - urn:keelson:unsupported-transfer
             - urn:keelson:unavailable
             - urn:keelson:outcome-unknown
             - urn:keelson:disk-full
@@ -1067,6 +1098,8 @@ components:
             stuck: &stuck {type: integer, description: Partitions that have saved nothing for five seconds of trying.}
             slowNodes: {type: array, items: {type: integer}}
             needRecovery: {type: integer, description: "Its replicas, leading or not, that know most of their voters to have another disk now."}
+            awaiting: {type: integer, description: "Its replicas that cannot vote, since a restart or a pause, until they have heard awaitedNodes."}
+            awaitedNodes: {type: array, items: {type: integer}}
         leadsController: {type: boolean}
         backlogByFollower: {type: object, additionalProperties: {type: integer}}
         traffic: {$ref: "#/components/schemas/Traffic"}

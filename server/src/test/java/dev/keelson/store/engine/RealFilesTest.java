@@ -18,15 +18,19 @@ import dev.keelson.store.disk.FaultyDisk;
 import dev.keelson.store.disk.FileDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,6 +142,49 @@ class RealFilesTest {
   }
 
   @Test
+  void startGoesOnInTheLastSegmentUnlessItHasBeenSetAside() throws Exception {
+    try (Run run = new Run()) {
+      run.store.create(1, 1);
+      saveOneMore(run);
+    }
+    Path segment = folder.resolve("stream1-0.segment");
+    long firstBytes = Files.size(segment);
+    Files.write(segment, new byte[100_000], StandardOpenOption.APPEND);
+    try (Run run = new Run()) {
+      saveOneMore(run);
+    }
+    assertThat(Files.size(segment)).isStrictlyBetween(firstBytes, 100_000L);
+
+    Files.writeString(segment, "given up", StandardOpenOption.APPEND);
+    Path setAside = Files.createLink(folder.resolve("stream1-0.set-aside-1-from-2"), segment);
+    byte[] before = Files.readAllBytes(setAside);
+    try (Run run = new Run()) {
+      saveOneMore(run);
+    }
+    assertThat(setAside).hasBinaryContent(before);
+    assertThat(folder.resolve("stream1-1.segment")).exists();
+  }
+
+  private long segmentBytes() {
+    return Stream.of("stream1-0.segment", "stream1-1.segment")
+        .mapToLong(name -> folder.resolve(name).toFile().length())
+        .sum();
+  }
+
+  private void saveOneMore(Run run) throws InterruptedException {
+    long before = segmentBytes();
+    StoredLog log = run.store.logs().iterator().next();
+    run.driver.onShard(
+        () -> {
+          log.attach(new StatelessOwner(log, new ArrayList<>()));
+          log.append(entry(1, log.lastIndex() + 1));
+          log.commit(log.lastIndex());
+        });
+    run.driver.runUntil(() -> segmentBytes() > before);
+    run.shutDown();
+  }
+
+  @Test
   void stalledDiskHoldsWritesUntilItHeals() throws Exception {
     try (Run run = new Run()) {
       run.disk.stall();
@@ -170,6 +217,33 @@ class RealFilesTest {
     copyFiles(backup, folder);
     try (Run run = new Run()) {
       assertThat(run.store.hasNewIncarnation()).isTrue();
+    }
+  }
+
+  @Test
+  void restartIsCleanUntilTheLogIsWrittenBackInPlace() throws Exception {
+    long continuity;
+    try (Run run = new Run()) {
+      continuity = run.store.continuity();
+    }
+    var old = new HashMap<Path, byte[]>();
+    try (Run run = new Run();
+        DirectoryStream<Path> logs = Files.newDirectoryStream(folder, "*.wal")) {
+      assertThat(run.store.continuity()).isEqualTo(continuity);
+      for (Path log : logs) {
+        old.put(log, Files.readAllBytes(log));
+      }
+      run.store.putNote("vote", new byte[1], () -> {});
+      run.sync();
+    }
+
+    for (var log : old.entrySet()) {
+      Files.write(log.getKey(), log.getValue());
+    }
+
+    try (Run run = new Run()) {
+      assertThat(run.store.hasNewIncarnation()).isTrue();
+      assertThat(run.store.continuity()).isNotEqualTo(continuity);
     }
   }
 
