@@ -8,11 +8,13 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -72,6 +74,9 @@ final class CoordinatorForwarder {
   private final GroupRequestBudget budget;
   private @Nullable Target target;
 
+  /** The way that the pending requests have taken to the target. */
+  private PeerRpc.@Nullable Path path;
+
   /** The latest count that the target's {@link LateRequests} have told this node, and when. */
   private long seen;
 
@@ -112,11 +117,26 @@ final class CoordinatorForwarder {
     var request = new PendingRequest(encoded, requester, loop.nanos(), timeoutNanos, decoder, done);
     pending.add(request);
     budget.charge(weightBytes(message));
-    if (target != null && mayCall(target.node())) {
-      dispatch(request, target);
+    if (target != null) {
+      dispatchInOrder(request, target);
     } else if (!searching) {
       beginSearch();
     }
+  }
+
+  /** A request must not overtake others on a new path, so they are then all sent again. */
+  private void dispatchInOrder(PendingRequest request, Target to) {
+    PeerRpc.Path now = pathTo(to);
+    if (mayCall(to.node()) && (pending.size() == 1 || Objects.equals(now, path))) {
+      path = now;
+      dispatch(request, to);
+    } else {
+      beginSearch();
+    }
+  }
+
+  private PeerRpc.@Nullable Path pathTo(Target to) {
+    return to.node() == peers.self() ? null : peers.rpc().pathTo(to.node());
   }
 
   private void dispatch(PendingRequest request, Target to) {
@@ -165,7 +185,7 @@ final class CoordinatorForwarder {
             .takeWhile(other -> !other.equals(request))
             .noneMatch(other -> other.requester.id() == request.requester.id());
     if (isLast && request.requester.isRecent(loop.nanos())) {
-      dispatch(request, to);
+      dispatchInOrder(request, to);
     } else {
       finish(request, refusal);
     }
@@ -222,6 +242,7 @@ final class CoordinatorForwarder {
 
   private void found(Target coordinator) {
     target = coordinator;
+    path = pathTo(coordinator);
     searching = false;
     seen = 0;
     for (PendingRequest request : List.copyOf(pending)) {

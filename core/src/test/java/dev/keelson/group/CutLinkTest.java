@@ -26,6 +26,25 @@ class CutLinkTest {
   }
 
   @Test
+  void commitsOfOneConnectionKeepTheirOrderWhenTheLinkReturns() {
+    entrance.cutFrom(coordinator);
+    rig.cluster.runFor(seconds(2));
+    long offset = 1;
+    rig.await(consumer.commit(offset));
+    rig.cluster.network().heal();
+    rig.otherNodes().getLast().host().setLagNanos(millis(20));
+    while (!entrance.core().peers().isUp(coordinator.id())) {
+      var _ = consumer.commit(++offset);
+      rig.cluster.runFor(millis(5));
+    }
+
+    assertThat(rig.await(consumer.commit(++offset))).isEqualTo(Errors.NONE);
+    rig.cluster.runFor(seconds(1));
+
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(offset);
+  }
+
+  @Test
   void commitThatIsSlowOnItsWayToTheRelayDoesNotUndoOneThatTheRelayTook() {
     entrance.cutFrom(coordinator);
     rig.cluster.runFor(seconds(2));
