@@ -170,7 +170,13 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
     private void awaitTopics() {
       keepRest();
-      metadataWaiters.awaitTopics(call, this::findPartitions, this::publishRest);
+      metadataWaiters.awaitTopics(
+          call,
+          this::findPartitions,
+          () -> {
+            findPartitions(); // Only a look after the controller's word shows what does not exist.
+            publishRest();
+          });
     }
 
     private boolean findPartitions() {

@@ -214,10 +214,11 @@ public final class Routing {
             refuse.accept(error);
           }
         };
+    boolean isConfirmed = confirmation.getAsBoolean(); // Before the partition is looked up.
     long partitionId = partitionOf(question);
     Route route =
         partitionId < 0
-            ? new Unsettled(unknownPartition(confirmation.getAsBoolean()))
+            ? new Unsettled(unknownPartition(isConfirmed))
             : route(partitionId, question.clientEpoch());
     switch (route) {
       case Elsewhere _ -> refuse.accept(Errors.NOT_LEADER_OR_FOLLOWER);
