@@ -133,6 +133,9 @@ public interface ReplicaManager {
   /** Null unless this node is sick. */
   @Nullable Sickness sickness();
 
+  /** The peers that wait longer for their partitions, because they keep dropping out. */
+  List<Integer> unsteadyPeers();
+
   void describeReplicas(Consumer<Description> done);
 
   /** Bytes of publishes that this node has taken and not yet answered. */

@@ -98,6 +98,7 @@ final class Diagnosis {
     findCertificates();
     findExposedStreams(exposed);
     notices.stream()
+        .distinct()
         .sorted(Comparator.comparing(notice -> !notice.degrades()))
         .limit(MAX_NOTICES)
         .forEach(

@@ -190,9 +190,19 @@ public final class NodeMonitor {
     return report == null ? refresh() : report;
   }
 
+  private List<Notice> allNotices() {
+    var all = new ArrayList<>(notices.get());
+    for (int peer : replicaManager.unsteadyPeers()) {
+      String text =
+          "node %d dropped out soon after it got its partitions back, and now waits longer for them";
+      all.add(new Notice(false, text.formatted(peer)));
+    }
+    return all;
+  }
+
   private NodeReport refresh() {
     report =
-        new NodeReport(summarize(), publishes.lastSecond(), describeDivergence(), notices.get());
+        new NodeReport(summarize(), publishes.lastSecond(), describeDivergence(), allNotices());
     staleAtNanos =
         loop.nanos() + Math.max(FRESH_NANOS, replicas().size() * FRESH_NANOS_PER_REPLICA);
     return report;

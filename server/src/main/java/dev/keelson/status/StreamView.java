@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A stream's settings, and each of its partitions as that partition's leader sees it.
  *
  * @param settings all that have been set, under Kafka's names
+ * @param mayBeStale whether the node could not reach the controller, so that the settings and the
+ *     number of partitions may have changed
  */
 public record StreamView(
     String name,
@@ -23,7 +25,20 @@ public record StreamView(
     long retentionBytes,
     int maxMessageBytes,
     SortedMap<String, String> settings,
-    List<Partition> partitions) {
+    List<Partition> partitions,
+    boolean mayBeStale) {
+
+  public StreamView asPossiblyStale() {
+    return new StreamView(
+        name,
+        internal,
+        retentionMillis,
+        retentionBytes,
+        maxMessageBytes,
+        settings,
+        partitions,
+        true);
+  }
 
   /**
    * One partition. If no leader answered, {@code log} is null and each replica's role is either
@@ -87,7 +102,8 @@ public record StreamView(
         settings.retentionBytes(),
         settings.maxMessageBytes(),
         overrides,
-        partitions);
+        partitions,
+        false);
   }
 
   static boolean isUnderReplicated(ReplicaStatus led, @Nullable Placement placement) {

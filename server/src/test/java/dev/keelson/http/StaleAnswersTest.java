@@ -59,6 +59,32 @@ class StaleAnswersTest {
     }
   }
 
+  @Test
+  void nodeKnowsThatItHasStoodStill() {
+    cluster.runFor(seconds(1));
+    long before = leader.core().partitions().stoodStillAtNanos();
+    cluster.runFor(seconds(1));
+    assertThat(leader.core().partitions().stoodStillAtNanos()).isEqualTo(before);
+
+    leader.loop().standStill(millis(125));
+    cluster.runFor(seconds(1));
+    assertThat(leader.core().partitions().stoodStillAtNanos()).isGreaterThan(before);
+  }
+
+  @Test
+  void statusNamesANodeThatKeepsDroppingOut() {
+    for (int round = 0; round < 3; round++) {
+      cluster.runFor(seconds(10));
+      leader.loop().standStill(seconds(1));
+    }
+    cluster.runFor(seconds(3));
+    assertThat(http.connect(other).get("/v1/status").text("/reason"))
+        .contains("node " + leader.id() + " dropped out");
+
+    cluster.runFor(seconds(20));
+    assertThat(http.connect(other).get("/v1/status").text("/reason")).contains("all is well");
+  }
+
   /** What its peers sent meanwhile does not reach it, as when that waits in other sockets. */
   private ReceivedResponse askWokenLeader(String path) {
     SimHttpClient reader = http.connect(leader);
@@ -120,10 +146,12 @@ class StaleAnswersTest {
     assertThat(client.get("/v1/streams").status()).isEqualTo(503);
     assertThat(client.get("/v1/groups/g").status()).isEqualTo(503);
     assertThat(client.get("/v1/groups").text("/complete")).isEqualTo("false");
+    assertThat(client.get("/v1/streams/scans").text("/mayBeStale")).isEqualTo("true");
 
     cluster.network().heal();
     cluster.runFor(seconds(5));
     assertThat(client.get("/v1/streams").body()).contains("\"new\"");
+    assertThat(client.get("/v1/streams/scans").text("/mayBeStale")).isEqualTo("false");
     assertThat(client.get("/v1/streams/typo/messages").status()).isEqualTo(404);
     assertThat(client.get("/v1/streams/scans/messages?partition=2").status()).isEqualTo(400);
     assertThat(client.get("/v1/groups/g").status()).isEqualTo(404);

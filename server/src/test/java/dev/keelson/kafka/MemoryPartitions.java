@@ -31,6 +31,7 @@ final class MemoryPartitions implements Partitions {
   final List<Publish> publishes = new ArrayList<>();
   boolean savesAtOnce = true;
   boolean cutOff;
+  long stoodStillAtNanos;
   boolean sick;
   final Set<Integer> justFailed = new HashSet<>();
   int congestedAt = Integer.MAX_VALUE;
@@ -102,6 +103,11 @@ final class MemoryPartitions implements Partitions {
   }
 
   @Override
+  public long stoodStillAtNanos() {
+    return stoodStillAtNanos;
+  }
+
+  @Override
   public void onCutOff(Runnable listener) {
     onCutOff = listener;
   }
@@ -127,6 +133,10 @@ final class MemoryPartitions implements Partitions {
     final List<Runnable> diskReads = new ArrayList<>();
     boolean onDisk;
     boolean deposed;
+
+    /** If not null, ReadIndex rounds wait here for the test to end them. */
+    @Nullable List<Consumer<Boolean>> rounds;
+
     boolean hasForgottenProducers;
     int looks;
 
@@ -271,7 +281,11 @@ final class MemoryPartitions implements Partitions {
 
     @Override
     public void readIndex(Consumer<Boolean> done) {
-      done.accept(!deposed);
+      if (rounds == null) {
+        done.accept(!deposed);
+      } else {
+        rounds.add(done);
+      }
     }
 
     @Override

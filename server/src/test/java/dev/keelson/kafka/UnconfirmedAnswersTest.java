@@ -9,8 +9,12 @@ import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.kafka.TestKafkaListener.Wire;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
@@ -52,12 +56,76 @@ class UnconfirmedAnswersTest {
   }
 
   @Test
-  void noListIsGivenWithoutTheControllersWord() {
+  void publishToATopicThatComesWithTheControllersWordIsNotDenied() {
     node.cluster.reachesController = false;
+    client.send(12, produce("new", batch("a")));
+    node.runMillis(500);
+
+    node.lead("new");
+    node.cluster.reachesController = true;
+    node.runMillis(100);
+
+    assertThat(errorOf(client.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newConsumerIsToldOfTheEndOnlyByAConfirmedLeader(boolean stillLeads) {
+    var rounds = new ArrayList<Consumer<Boolean>>();
+    node.lead("scans").rounds = rounds;
+
+    client.send(12, fetch("scans", 0).setMaxWaitMs(0));
+    node.runMillis(10);
+    if (stillLeads) {
+      rounds.forEach(round -> round.accept(true));
+    }
+    node.runMillis(100);
+
+    assertThat(highWatermark(client.answer(FetchResponseData.class)))
+        .isEqualTo(stillLeads ? 0 : -1);
+  }
+
+  @Test
+  void leaderThatHasStoodStillIsConfirmedAgainBeforeItTellsOfTheEnd() {
+    var scans = node.lead("scans");
+    var atTheEnd = fetch("scans", 0).setMaxWaitMs(100);
+    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isZero();
+    var rounds = new ArrayList<Consumer<Boolean>>();
+    scans.rounds = rounds;
+    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isZero();
+
+    node.memoryPartitions.stoodStillAtNanos++;
+    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isEqualTo(-1);
+
+    node.memoryPartitions.stoodStillAtNanos++;
+    client.send(12, atTheEnd);
+    rounds.getFirst().accept(true);
+    node.runMillis(200);
+    assertThat(highWatermark(client.answer(FetchResponseData.class)))
+        .as("by a round from before the second standstill")
+        .isEqualTo(-1);
+
+    rounds.getLast().accept(true);
+    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isZero();
+  }
+
+  private static long highWatermark(FetchResponseData response) {
+    return response.responses().getFirst().partitions().getFirst().highWatermark();
+  }
+
+  @Test
+  void noListIsGivenWithoutTheControllersWord() {
+    node.lead("scans");
+    node.cluster.reachesController = false;
+    var settingsOfScans =
+        new DescribeConfigsRequestData.DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName("scans");
     for (ApiMessage request :
         List.of(
             new MetadataRequestData().setTopics(null),
             new DescribeClientQuotasRequestData(),
+            new DescribeConfigsRequestData().setResources(List.of(settingsOfScans)),
             new ListPartitionReassignmentsRequestData())) {
       Wire asker = node.connect();
       asker.send(request.highestSupportedVersion(), request);

@@ -168,6 +168,10 @@ final class StreamCommand {
                 settings.add(setting, value);
               }
             });
+    if (stream.mayBeStale()) {
+      settings.add(
+          "Warning", "This node cannot reach the controller, and may have missed a change.");
+    }
     api.print(answer, settings + "\n\n" + table);
   }
 
@@ -196,7 +200,8 @@ final class StreamCommand {
     if (confirmation.canAsk()
         && (limits.retentionMillis != null || limits.retentionBytes != null)) {
       StreamView now = ApiClient.as(StreamView.class, client.get(ApiClient.streamPath(name)));
-      if (isLower(limits.retentionMillis, now.retentionMillis())
+      if (now.mayBeStale()
+          || isLower(limits.retentionMillis, now.retentionMillis())
           || isLower(limits.retentionBytes, now.retentionBytes())) {
         confirmation.requireFor("delete what " + name + " holds beyond " + limits.retention());
       }

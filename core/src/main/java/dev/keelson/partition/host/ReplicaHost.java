@@ -35,6 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -66,6 +68,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final List<Runnable> cutOffListeners = new ArrayList<>();
   private LongConsumer onSetAside = _ -> {};
 
+  private final ConcurrentMap<Integer, Long> unsteadyUntilNanos = new ConcurrentSkipListMap<>();
   private volatile boolean inMinority;
 
   /** Brings back the replicas that the store has recovered. They need no controller to work. */
@@ -98,6 +101,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
             leaderships,
             coldReads,
             producerRoom,
+            unsteadyUntilNanos,
             this::isCutOff,
             (before, after) -> control.execute(() -> wantedLinks.replace(before, after)),
             event -> control.execute(() -> eventListeners.forEach(each -> each.accept(event))),
@@ -253,6 +257,12 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
+  public List<Integer> unsteadyPeers() {
+    unsteadyUntilNanos.values().removeIf(untilNanos -> untilNanos <= control.nanos());
+    return List.copyOf(unsteadyUntilNanos.keySet());
+  }
+
+  @Override
   public boolean mayJustHaveFailed(int node, long sinceNanos) {
     control.requireCurrent();
     return links.mayJustHaveFailed(node, sinceNanos);
@@ -261,6 +271,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   @Override
   public boolean isCutOff() {
     return links.isWithdrawn() || (inMinority && !leaderships.leadsAny());
+  }
+
+  @Override
+  public long stoodStillAtNanos() {
+    return links.stoodStillAtNanos();
   }
 
   @Override

@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -67,6 +68,7 @@ final class Shard {
       Leaderships leaderships,
       ColdReadThrottle coldReads,
       ProducerRoom producerRoom,
+      ConcurrentMap<Integer, Long> unsteadyUntilNanos,
       BooleanSupplier isCutOff,
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
@@ -133,7 +135,8 @@ final class Shard {
         new RememberedProducers(
             loop, links, node.directory, node.producerRoom, replicas, this::replica);
     replication = new Replication(loop, node.store, links, node.events);
-    balancer = new LeaderBalancer(loop, links, node.directory, node.events);
+    balancer =
+        new LeaderBalancer(loop, links, node.directory, node.events, node.unsteadyUntilNanos);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
     repairs = new DamageRepair(loop, node.store, links, node.directory, this::replica, node.events);
     conflicts = new CommitConflicts(loop, node.events);

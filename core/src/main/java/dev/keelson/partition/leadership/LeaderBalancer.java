@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ public final class LeaderBalancer {
   private final LoopLinks links;
   private final Directory directory;
   private final Consumer<NodeEvent> events;
+  private final ConcurrentMap<Integer, Long> unsteadyUntilNanos;
   private final Map<Integer, LinkHistory> linkHistories = new HashMap<>();
   private final Map<Integer, Integer> handedTo = new HashMap<>();
   private final Map<Integer, HandBackThrottle> handBacks = new HashMap<>();
@@ -85,8 +87,16 @@ public final class LeaderBalancer {
   private long couldLeadAtNanos;
   private long withdrawAgainAtNanos;
 
+  /**
+   * All shards note in {@code unsteadyUntilNanos} which peers keep dropping out, for the status.
+   */
   public LeaderBalancer(
-      ShardLoop loop, LoopLinks links, Directory directory, Consumer<NodeEvent> events) {
+      ShardLoop loop,
+      LoopLinks links,
+      Directory directory,
+      Consumer<NodeEvent> events,
+      ConcurrentMap<Integer, Long> unsteadyUntilNanos) {
+    this.unsteadyUntilNanos = unsteadyUntilNanos;
     this.loop = loop;
     this.links = links;
     this.directory = directory;
@@ -99,7 +109,11 @@ public final class LeaderBalancer {
   }
 
   public void onLinkUp(int peer) {
-    historyOf(peer).onLinkUp(loop.nanos(), handBacks.remove(peer) != null);
+    LinkHistory history = historyOf(peer);
+    history.onLinkUp(loop.nanos(), handBacks.remove(peer) != null);
+    if (history.hasRelapsed()) {
+      unsteadyUntilNanos.merge(peer, history.steadyAtNanos(), Math::max);
+    }
   }
 
   private LinkHistory historyOf(int peer) {

@@ -28,6 +28,14 @@ final class LinkHistory {
   }
 
   boolean isSteady(long nowNanos) {
-    return nowNanos - linkedAtNanos >= steadyAfterNanos;
+    return nowNanos >= steadyAtNanos();
+  }
+
+  long steadyAtNanos() {
+    return linkedAtNanos + steadyAfterNanos;
+  }
+
+  boolean hasRelapsed() {
+    return steadyAfterNanos > FIRST_NANOS;
   }
 }

@@ -9,6 +9,7 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
@@ -26,6 +27,7 @@ import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.status.StatusCollector;
 import dev.keelson.status.StreamList;
+import dev.keelson.status.StreamView;
 import dev.keelson.status.Words;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.config.ConfigDef;
 import org.jspecify.annotations.Nullable;
 
@@ -290,14 +293,26 @@ public final class StreamRoutes {
         });
   }
 
+  /** Readers and operators need a description while the controller is away, too. */
   private void describe(Exchange exchange) {
+    Runnable unconfirmed = () -> describe(exchange, StreamView::asPossiblyStale);
+    LeaderAndEpoch controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    if (controller != null && cluster.isUp(controller.node())) {
+      ConfirmedMetadata.await(
+          cluster, exchange, () -> describe(exchange, view -> view), unconfirmed);
+    } else {
+      unconfirmed.run();
+    }
+  }
+
+  private void describe(Exchange exchange, UnaryOperator<StreamView> mark) {
     topics.find(
         exchange,
         topic ->
             collector.describe(
                 List.of(topic),
                 exchange::isAbandoned,
-                views -> reply(exchange, () -> views.get().getFirst())));
+                views -> reply(exchange, () -> mark.apply(views.get().getFirst()))));
   }
 
   private void list(Exchange exchange) {

@@ -60,17 +60,14 @@ public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData>
 
   @Override
   public void handle(Call call, DescribeConfigsRequestData request) {
-    metadataWaiters.awaitTopics(
-        call,
-        () ->
-            request.resources().stream()
-                .filter(DescribeConfigsApi::isTopic)
-                .allMatch(asked -> cluster.metadata().topic(asked.resourceName()) != null),
-        () ->
-            answers.answer(
-                call,
-                (long) ITEMS_PER_RESOURCE * request.resources().size(),
-                () -> plan(call, request)));
+    long items = (long) ITEMS_PER_RESOURCE * request.resources().size();
+    Runnable answer = () -> answers.answer(call, items, () -> plan(call, request));
+    if (request.resources().stream().anyMatch(DescribeConfigsApi::isTopic)) {
+      // Tools write back what they have read, so a stale answer would undo the last change.
+      metadataWaiters.requireConfirmation(call, answer);
+    } else {
+      answer.run();
+    }
   }
 
   private static boolean isTopic(DescribeConfigsResource asked) {

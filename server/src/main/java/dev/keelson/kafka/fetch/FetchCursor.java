@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One consumer's place in one partition, and what has been read for it and not yet sent. It watches
  * the partition from one fetch to the next, so an idle partition costs a fetch nothing.
+ *
+ * <p>Consumers take the high watermark for the end of the partition. So a ReadIndex round confirms
+ * the leader before a cursor first gives one, and again after the node has stood still.
  */
 final class FetchCursor {
   /** A partition as the client names it: by the topic's name, or by its ID. */
@@ -57,6 +60,12 @@ final class FetchCursor {
 
   private long partitionId = -1;
   private @Nullable LeaderHandle leadership;
+  private boolean leaderConfirmed;
+  private boolean awaitsReadIndex;
+
+  /** Counts the doubts, since a round that began before the latest one confirms nothing. */
+  private int doubts;
+
   private String topicName;
   private long unservedSinceNanos = SERVED;
   private boolean closed;
@@ -185,8 +194,9 @@ final class FetchCursor {
     return startOffset;
   }
 
+  /** -1 until the leader is confirmed. */
   long endOffset() {
-    return endOffset;
+    return leaderConfirmed ? endOffset : -1;
   }
 
   Errors error() {
@@ -212,7 +222,7 @@ final class FetchCursor {
       return;
     }
     LeaderHandle serving = findLeadership(call);
-    if (serving == null) {
+    if (serving == null || !isConfirmed(serving)) {
       return;
     }
     if (serving.endOffset() != endOffset || serving.startOffset() != startOffset) {
@@ -233,6 +243,38 @@ final class FetchCursor {
     }
   }
 
+  void onStandstill() {
+    doubtLeader();
+    poll.revisit(this);
+  }
+
+  private void doubtLeader() {
+    doubts++;
+    leaderConfirmed = false;
+    awaitsReadIndex = false;
+  }
+
+  private boolean isConfirmed(LeaderHandle serving) {
+    if (!leaderConfirmed && !awaitsReadIndex) {
+      int doubtsBefore = doubts;
+      poll.readIndexBegan();
+      serving.readIndex(leads -> onReadIndex(leads, doubtsBefore));
+      awaitsReadIndex = !leaderConfirmed;
+    }
+    return leaderConfirmed;
+  }
+
+  private void onReadIndex(boolean leads, int doubtsBefore) {
+    if (!closed && doubts == doubtsBefore) {
+      leaderConfirmed = leads;
+      if (awaitsReadIndex) {
+        awaitsReadIndex = false;
+        poll.revisit(this);
+      }
+    }
+    poll.readIndexEnded();
+  }
+
   private @Nullable LeaderHandle findLeadership(Call call) {
     Routing.Route route =
         leadership != null && !leadership.isOver() && leadership.epoch() >= clientEpoch
@@ -249,6 +291,7 @@ final class FetchCursor {
         leadership = here.leadership();
         partitionId = leadership.partitionId();
         leadership.watchOnAnyLoop(watcher);
+        doubtLeader();
       }
       case Routing.Elsewhere(LeaderAndEpoch leader) -> {
         hint = leader;

@@ -45,6 +45,7 @@ final class FetchSession {
   private boolean usesTopicIds;
   private long fetches;
   private long deletedPartitions;
+  private long stoodStillAtNanos;
   private int weight;
 
   /** The most that its cursors have weighed. That stays charged, as its tables never shrink. */
@@ -66,7 +67,7 @@ final class FetchSession {
     return session;
   }
 
-  void fetch(Call call, FetchRequest request) {
+  void fetch(Call call, FetchRequest request, long nodeStoodStillAtNanos) {
     if (closed) {
       call.finishSilently();
       return;
@@ -85,6 +86,10 @@ final class FetchSession {
       return;
     }
     leaveDeletedPartitions();
+    if (stoodStillAtNanos != nodeStoodStillAtNanos) {
+      stoodStillAtNanos = nodeStoodStillAtNanos;
+      cursors.toList().forEach(FetchCursor::onStandstill);
+    }
     poll.begin(call, request, id, full ? listed : null);
   }
 

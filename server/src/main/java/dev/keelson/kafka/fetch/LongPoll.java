@@ -43,6 +43,7 @@ final class LongPoll {
   private static final long BRIEF_WAIT_NANOS = Nanos.millis(10);
   private static final long BRIEF_FOR_NANOS = Nanos.millis(100);
   private static final long MAX_DISK_WAIT_NANOS = Nanos.millis(500);
+  private static final long MAX_READ_INDEX_WAIT_NANOS = Nanos.millis(50);
   private static final long UNCLAIMED_NANOS = Nanos.seconds(1);
 
   /** What is read ahead for a client that takes longer to come back might be let go unclaimed. */
@@ -87,6 +88,10 @@ final class LongPoll {
   private long notBeforeNanos;
   private int stagedBytes;
   private int diskReads;
+
+  // An answer waits a little for the cursors' rounds, so as to give all their high watermarks.
+  private int readIndexes;
+  private long readIndexesDueNanos;
 
   /** Whether the last response came from the disk, for a client that had been prompt to ask. */
   private boolean replaying;
@@ -193,7 +198,9 @@ final class LongPoll {
                 >= Math.min(
                     current.minBytes(), context.responseBudget().isWanted() ? 1 : roomBytes())
             && (stagedBytes > 0 || diskReads == 0);
-    if (urgent || enough || loop.nanos() >= dueNanos) {
+    if (readIndexes > 0 && loop.nanos() < readIndexesDueNanos) {
+      deadline.ringBy(readIndexesDueNanos);
+    } else if (urgent || enough || loop.nanos() >= dueNanos) {
       answer();
     } else {
       deadline.ringBy(
@@ -381,6 +388,16 @@ final class LongPoll {
 
   void staged(int bytes) {
     stagedBytes += bytes;
+  }
+
+  void readIndexBegan() {
+    readIndexes++;
+    readIndexesDueNanos = loop.nanos() + MAX_READ_INDEX_WAIT_NANOS;
+  }
+
+  void readIndexEnded() {
+    readIndexes--;
+    wake();
   }
 
   void diskReadBegan() {

@@ -148,7 +148,7 @@ paths:
       x-needs: DESCRIBE on the stream or DESCRIBE on the cluster
       responses:
         "200":
-          description: Up to about a second old.
+          description: Its offsets are current. Sizes and backlogs are up to about a second old.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Stream"}
@@ -986,6 +986,7 @@ components:
         maxMessageBytes: {type: integer}
         settings: {$ref: "#/components/schemas/KafkaSettings"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        mayBeStale: {type: boolean, description: "True if the node could not reach the controller, so that the settings and the number of partitions may have changed."}
     Partition:
       type: object
       properties:
