@@ -109,11 +109,13 @@ public final class LeaderAppender {
   /**
    * Whether an entry may be appended now. One partition must not fill the store with entries that
    * it cannot commit. Nor may many partitions together, as they would if each publish that timed
-   * out made room for another, so a leader that is stuck takes no more.
+   * out made room for another, so a leader that is stuck takes no more. Nor does a new leader that
+   * has yet to forget producers whom its predecessor may have told to start again.
    */
   boolean canTake() {
     return replica.raft().isAccepting()
         && !replica.awaitsRecovery()
+        && (replica.raft().isEstablished() || !replica.state().isForgetting())
         && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
         && store.roomBytes() > 0
         && replica.state().uncommittedBytes() < store.capacityBytes() / 8;

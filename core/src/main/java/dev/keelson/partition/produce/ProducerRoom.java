@@ -42,7 +42,27 @@ public final class ProducerRoom implements Peers.Listener {
   private static final int PARTS = 8;
 
   /** How many more producers this node may give to a peer that cannot say when it is full. */
-  private record Absence(AtomicLong allowance, long sinceNanos) {}
+  private static final class Absence {
+    final long sinceNanos;
+    private final Map<Long, Long> takenByHolder = new HashMap<>();
+    private long free;
+
+    Absence(long free, long sinceNanos) {
+      this.free = free;
+      this.sinceNanos = sinceNanos;
+    }
+
+    /** The share is the user's, or the stream's where nobody signs in. Any shard may ask. */
+    synchronized boolean take(int user, long stream) {
+      long holder = user == 0 ? stream : -user;
+      if (RoomReport.hasItsShare(takenByHolder.getOrDefault(holder, 0L), free)) {
+        return false;
+      }
+      takenByHolder.merge(holder, 1L, Long::sum);
+      free--;
+      return true;
+    }
+  }
 
   private final Loop loop;
   private final Links links;
@@ -241,23 +261,22 @@ public final class ProducerRoom implements Peers.Listener {
       }
     }
     for (int node : nodes) {
-      if (node != caller.self() && !caller.isUp(node)) {
+      // With one peer left, this node has every partition, and its own room stands for the other's.
+      if (node != caller.self()
+          && !caller.isUp(node)
+          && (caller.up().size() > 1 || isShort(node))) {
         Absence absence = absences.computeIfAbsent(node, _ -> absenceOf(node, caller, nowNanos));
-        if (!takeOne(absence.allowance)) {
+        if (!absence.take(user, stream)) {
           return false;
         }
       }
     }
-    return takeOne(allowance);
+    return allowance.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
   }
 
   /** The nodes that are up share what the absent one had free, or else what this one has. */
   private Absence absenceOf(int node, LoopLinks caller, long nowNanos) {
     long room = isShort(node) ? reportOf(node).free() : free;
-    return new Absence(new AtomicLong(room / Math.max(1, caller.up().size())), nowNanos);
-  }
-
-  private static boolean takeOne(AtomicLong allowance) {
-    return allowance.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
+    return new Absence(room / (caller.up().size() + 1), nowNanos);
   }
 }

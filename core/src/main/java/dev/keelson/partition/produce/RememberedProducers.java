@@ -1,6 +1,7 @@
 package dev.keelson.partition.produce;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.ForgottenProducers;
@@ -179,7 +180,9 @@ public final class RememberedProducers {
 
   private void forgetIdleIfShort(Replica replica) {
     PartitionState state = replica.state();
+    Assignment assignment = replica.assignment();
     if (state.producerCount() == 0
+        || assignment == null
         || !replica.raft().isAccepting()
         || !replica.raft().isEstablished()
         || state.isForgetting()) {
@@ -189,7 +192,7 @@ public final class RememberedProducers {
     if (state.mayHaveIdleProducers(room.keptMillis())
         && (state.producerCount() > partitionLimit() / 2
             || Arrays.stream(nodesOf(replica)).anyMatch(room::isShort))) {
-      PartitionCommand command = state.forgetIdle(room.keptMillis());
+      PartitionCommand command = state.forgetIdle(room.keptMillis(), assignment.recovery().epoch());
       if (command != null) {
         replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
       }

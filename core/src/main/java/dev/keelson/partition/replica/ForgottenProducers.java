@@ -38,7 +38,6 @@ public record ForgottenProducers(long partitionId, long term, long member, long 
         && !replica.isFenced()
         && replica.member() == member
         && replica.raft().term() == term
-        && (replica.state().producersForgottenBelow() < offset
-            || replica.state().endOffset() < offset);
+        && replica.state().producersForgottenBelow() < offset;
   }
 }

@@ -263,6 +263,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public void keepThroughRecovery(Assignment next, long generation, Runnable retry) {
     long newName = new ReplicaSlot(links.self(), generation).member(links.incarnation());
     RecoveryPoint point = next.recovery();
+    state.forgetBelow(0); // What a leader said of entries to come is not true of the new history.
     long kept = givenUp.keptIndex(point, next.initialVoters().contains(newName));
     if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);

@@ -85,6 +85,7 @@ public final class PartitionState {
   private long logEndOffset;
   private long uncommittedBytes;
   private long forgettingIndex;
+  private long forgetsAheadBelow;
   private Epoch logEpoch = epochs.last();
 
   public LeaderEpochs epochs() {
@@ -157,9 +158,19 @@ public final class PartitionState {
     return producers.forgottenBelow();
   }
 
-  /** Forgets now what entries that have committed elsewhere will forget. */
+  /**
+   * Entries that have committed elsewhere forget every producer whose last batch is below this
+   * offset. So none is remembered from now until the state gets there. 0 calls that off.
+   */
   public void forgetBelow(long offset) {
-    producers.forgetBelow(offset);
+    forgetsAheadBelow = offset;
+    forgetAhead();
+  }
+
+  private void forgetAhead() {
+    if (producers.forgottenBelow() < forgetsAheadBelow) {
+      producers.forgetBelow(Math.min(forgetsAheadBelow, endOffset));
+    }
   }
 
   /** Producers age by the store's clock. */
@@ -186,10 +197,20 @@ public final class PartitionState {
     return producers.mayHaveIdle(idleMillis);
   }
 
-  /** The next entry that would forget those who have been idle for so long, or null if none has. */
-  public @Nullable PartitionCommand forgetIdle(long idleMillis) {
+  /**
+   * The next entry that would forget those who have been idle for so long, or null if none has.
+   *
+   * <p>Those who last wrote before a recovery go all at once. A replica that was cut back may not
+   * know in which order they wrote, and would forget others than the leader meant.
+   *
+   * @param recoveryEpoch the lowest leader epoch since the last recovery, or 0
+   */
+  public @Nullable PartitionCommand forgetIdle(long idleMillis, int recoveryEpoch) {
     indexUncommitted();
     long below = producers.idleBelow(idleMillis);
+    if (recoveryEpoch > 0 && below < epochs.endOf(recoveryEpoch - 1, endOffset).endOffset()) {
+      return null;
+    }
     int kept = producers.countFrom(below);
     for (long key : newestByProducer().keySet()) {
       kept += producers.hasWrittenFrom(key, below) ? 0 : 1;
@@ -324,6 +345,7 @@ public final class PartitionState {
     commit(indexed, index);
     commit(unindexed, index);
     appliedIndex = Math.max(appliedIndex, index);
+    forgetAhead();
   }
 
   private void commit(ArrayDeque<Summary> uncommitted, long index) {

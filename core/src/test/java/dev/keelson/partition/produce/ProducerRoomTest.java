@@ -5,6 +5,8 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.host.ReplicaHost;
@@ -76,17 +78,67 @@ class ProducerRoomTest {
     int streams = 30;
     cluster = start(9, seconds(600)).withStreams("s", streams);
     SimNode absent = cluster.node(9);
-    List<String> names =
-        IntStream.range(0, streams)
-            .mapToObj(i -> "s" + i)
-            .filter(name -> cluster.replicasOf(name).contains(absent))
-            .toList();
+    List<String> names = streamsOn(absent, streams);
     absent.crash();
     cluster.runFor(seconds(2));
 
     int admitted = names.stream().mapToInt(name -> fill(name, 0)).sum();
 
     assertThat(admitted).isBetween(20, 115);
+  }
+
+  @Test
+  void userLeavesRoomForAnotherWhileANodeIsAway() {
+    cluster = start(5, KEPT_NANOS).withStream("s0");
+    cluster.followersOf("s0").getFirst().crash();
+    cluster.runFor(seconds(2));
+
+    assertThat(fill("s0", 7)).isGreaterThan(10);
+    assertThat(fill("s0", 8)).isGreaterThan(3);
+  }
+
+  @Test
+  void nodeThatIsAwayIsNotGivenMoreByThreeLeadersThanByOne() {
+    int streams = 24;
+    cluster = start(4, seconds(600)).withStreams("s", streams);
+    SimNode absent = cluster.node(4);
+    List<String> names = streamsOn(absent, streams);
+    absent.crash();
+    cluster.runFor(seconds(2));
+
+    assertThat(names.stream().mapToInt(name -> fill(name, 0)).sum()).isBetween(50, 100);
+  }
+
+  @Test
+  void deletedStreamGivesItsRoomBack() {
+    cluster = Simulation.setup(3).shards(8).maxProducers(100).start().withStreams("s", 2);
+    fill("s0", 7);
+    cluster.runFor(seconds(30));
+    var id = requireNonNull(cluster.metadata().topic("s0")).id();
+
+    cluster.submit(new Command.DeleteTopics(List.of(id)));
+    cluster.runFor(seconds(2));
+
+    assertThat(fill("s1", 7)).isBetween(66, 75);
+  }
+
+  @Test
+  @KnownBug(id = "F5", failsWith = "producers on the node that took them")
+  void replicasThatMoveToANodeBringNoMoreProducersThanItHasRoomFor() {
+    cluster = start(3, seconds(600));
+    List<String> names = List.of("s0", "s1", "s2");
+    names.forEach(name -> cluster.withStream(name, 1));
+    names.forEach(name -> fill(name, 0));
+
+    for (String name : names) {
+      var move = new Command.Reassignment(cluster.partitionOf(name), List.of(1));
+      cluster.submit(new Command.Reassign(List.of(move)));
+    }
+    cluster.runFor(seconds(30));
+
+    assertThat(cluster.node(1).core().replicaManager().producers())
+        .as("producers on the node that took them")
+        .isLessThanOrEqualTo(100);
   }
 
   @Test
@@ -186,6 +238,13 @@ class ProducerRoomTest {
     }
 
     assertThat(rememberedOn(absent, streams)).isEqualTo(rememberedOn(cluster.node(1), streams));
+  }
+
+  private List<String> streamsOn(SimNode node, int streams) {
+    return IntStream.range(0, streams)
+        .mapToObj(i -> "s" + i)
+        .filter(name -> cluster.replicasOf(name).contains(node))
+        .toList();
   }
 
   private boolean isLevel(SimNode node, String name) {

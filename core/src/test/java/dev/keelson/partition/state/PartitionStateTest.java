@@ -160,11 +160,11 @@ class PartitionStateTest {
     save(batch(2, 0, 0, 1));
     PartitionState copy = copyOf(state);
     copy.resumeAt(9_000_000, false);
-    assertThat(copy.forgetIdle(60_000)).isNull();
+    assertThat(copy.forgetIdle(60_000, 0)).isNull();
 
     copy.setTime(9_020_000);
 
-    assertThat(copy.forgetIdle(60_000)).isEqualTo(new PartitionCommand.ForgetProducers(1));
+    assertThat(copy.forgetIdle(60_000, 0)).isEqualTo(new PartitionCommand.ForgetProducers(1));
   }
 
   @Test
@@ -174,7 +174,36 @@ class PartitionStateTest {
     append(batch(1, 0, 1, 1));
     state.setTime(100_000);
 
-    assertThat(state.forgetIdle(60_000)).isEqualTo(new PartitionCommand.ForgetProducers(1));
+    assertThat(state.forgetIdle(60_000, 0)).isEqualTo(new PartitionCommand.ForgetProducers(1));
+  }
+
+  /** Such a log has no entry that says when. It forgets as soon as it has too many. */
+  @Test
+  void followerThatForgetsAheadOfAnUndeclaredLogEndsAsItsLeaderDoes() {
+    int producers = ProducerStates.MAX_UNDECLARED + 100;
+    IntStream.rangeClosed(1, producers).forEach(producer -> save(batch(producer, 0, 0, 1)));
+    var follower = new PartitionState();
+    for (int index = 1; index <= producers; index++) {
+      follower.appended(new Entry(index, 1, Entry.Kind.DATA, 1, 0, batch(index, 0, 0, 1)));
+      follower.commit(index);
+      if (index == 1_000) {
+        follower.forgetBelow(state.producersForgottenBelow());
+      }
+    }
+
+    assertThat(follower.producerCount()).isEqualTo(state.producerCount());
+  }
+
+  /** A recovery may make it the leader, and it would tell its followers to forget new producers. */
+  @Test
+  void followerThatForgetsAheadClaimsNothingOfOffsetsThatItLacks() {
+    save(batch(1, 0, 0, 3));
+
+    state.forgetBelow(1_000);
+
+    assertThat(state.producerCount()).isZero();
+    assertThat(copyOf(state).producersForgottenBelow()).isLessThanOrEqualTo(3);
+    assertThat(state.producersForgottenBelow()).isEqualTo(3);
   }
 
   private static PartitionState copyOf(PartitionState original) {

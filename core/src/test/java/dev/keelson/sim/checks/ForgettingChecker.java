@@ -4,9 +4,9 @@ import static dev.keelson.sim.checks.Invariant.RECENT_PRODUCER_IS_KEPT;
 
 import dev.keelson.sim.clients.Publish;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,32 +17,64 @@ final class ForgettingChecker {
   /** A batch that was saved before its producer began again. */
   private record Earlier(Publish publish, long offset, long forgottenNanos) {}
 
-  /** The last batch of each producer that is remembered, the oldest first. */
-  private final LinkedHashMap<Long, WrittenEntry> remembered = new LinkedHashMap<>();
+  private record End(long producer, int nextSequence) {}
 
+  /** The batches of each producer that is remembered. */
+  private final Map<Long, List<WrittenEntry>> remembered = new HashMap<>();
+
+  private final Set<End> ends = new HashSet<>();
   private final Set<Long> forgotten = new HashSet<>();
+  private final Set<Long> toldToBeginAgain = new HashSet<>();
   private final Map<Long, Long> forgottenNanos = new HashMap<>();
   private final List<Earlier> earlier = new ArrayList<>();
 
   void wrote(long producer, WrittenEntry entry) {
-    remembered.putLast(producer, entry);
+    remembered.computeIfAbsent(producer, _ -> new ArrayList<>()).add(entry);
     forgotten.remove(producer);
+    toldToBeginAgain.remove(producer);
+    Publish publish = Objects.requireNonNull(entry.publish);
+    ends.add(new End(producer, Objects.requireNonNull(publish.sequence).first() + publish.records));
+  }
+
+  /** A recovery has taken back the producer's last batch. */
+  void givenUp(long producer) {
+    remembered.computeIfPresent(
+        producer,
+        (_, batches) -> {
+          batches.removeLast();
+          return batches.isEmpty() ? null : batches;
+        });
   }
 
   void forgetAllBut(int kept, WrittenEntry command) {
-    while (remembered.size() > kept) {
-      Map.Entry<Long, WrittenEntry> oldest = remembered.pollFirstEntry();
-      Publish last = Objects.requireNonNull(oldest.getValue().publish);
-      if (command.writtenNanos - oldest.getValue().writtenNanos < keptNanos(last)) {
-        throw RECENT_PRODUCER_IS_KEPT.broken("%s forgets %s".formatted(command, oldest.getValue()));
+    List<WrittenEntry> oldest =
+        remembered.values().stream()
+            .map(List::getLast)
+            .sorted(Comparator.comparingLong(entry -> entry.endOffset))
+            .limit(Math.max(0, remembered.size() - kept))
+            .toList();
+    for (WrittenEntry entry : oldest) {
+      Publish last = Objects.requireNonNull(entry.publish);
+      if (command.writtenNanos - entry.writtenNanos < keptNanos(last)) {
+        throw RECENT_PRODUCER_IS_KEPT.broken("%s forgets %s".formatted(command, entry));
       }
-      forgotten.add(oldest.getKey());
-      forgottenNanos.put(oldest.getKey(), last.simulation.nanos());
+      remembered.remove(producerOf(last));
+      forgotten.add(producerOf(last));
+      forgottenNanos.put(producerOf(last), last.simulation.nanos());
     }
   }
 
   private static long keptNanos(Publish publish) {
     return publish.simulation.setup.keepProducersNanos;
+  }
+
+  void toldToBeginAgain(long producer) {
+    toldToBeginAgain.add(producer);
+  }
+
+  /** Until it has been told that it is forgotten, a producer may still go on where it was. */
+  boolean mayGoOn(long producer) {
+    return !toldToBeginAgain.contains(producer);
   }
 
   boolean isForgotten(long producer) {
@@ -76,6 +108,11 @@ final class ForgettingChecker {
     long producer = producerOf(request);
     return request.wasForgotten
         || forgottenNanos.getOrDefault(producer, -1L) >= request.sentNanos();
+  }
+
+  /** Whether one of the producer's batches ends just before that number, in any of its lives. */
+  boolean hasExpected(long producer, int sequence) {
+    return ends.contains(new End(producer, sequence));
   }
 
   /** Whether the request repeats a batch that was remembered when it was sent, and no longer is. */

@@ -127,7 +127,10 @@ public final class ResponseChecker {
   /** A producer that the partition does not know begins at 0, or wherever its sender allows. */
   private void noteBeginning(Publish publish, Sequence sequence) {
     long producer = sequence.producer();
-    if (forgetting.isForgotten(producer) && sequence.first() != savedInEpoch(sequence)) {
+    boolean goesOn =
+        sequence.first() == savedInEpoch(sequence)
+            && (forgetting.mayGoOn(producer) || publish.sender.startsAnywhere());
+    if (forgetting.isForgotten(producer) && !goesOn) {
       for (Sequence old : List.copyOf(stored.keySet())) {
         if (old.producer() == producer) {
           forgetting.isOver(Objects.requireNonNull(stored.remove(old)));
@@ -152,6 +155,7 @@ public final class ResponseChecker {
       publish.storedAt = -1;
       if (publish.sequence != null) {
         stored.remove(publish.sequence);
+        forgetting.givenUp(publish.sequence.producer());
         next.put(publish.sequence.producer(), publish.sequence);
       }
     }
@@ -219,6 +223,11 @@ public final class ResponseChecker {
                   : SEQUENCE_ADVICE_IS_TRUE;
           case Outcome.Unknown _ -> null;
         };
+    if (sequence != null
+        && outcome instanceof Outcome.OutOfSequence
+        && forgetting.wasUnknownThroughout(publish)) {
+      forgetting.toldToBeginAgain(sequence.producer());
+    }
     if (isRefusal(outcome) && publish.storedAt >= 0) {
       broken = REFUSED_MEANS_NOT_STORED;
     }
@@ -247,8 +256,10 @@ public final class ResponseChecker {
    * instant between the request and its answer.
    */
   private boolean isTrueAdvice(Publish publish, Sequence sequence, int expected) {
-    if (forgetting.wasForgottenDuring(publish)) {
-      return true;
+    if (forgetting.wasUnknownThroughout(publish)) {
+      return expected == 0 && sequence.first() > 0;
+    } else if (forgetting.wasForgottenDuring(publish)) {
+      return expected == 0 || forgetting.hasExpected(sequence.producer(), expected);
     }
     // A partition does not vouch for what came before the producer's first batch that it knows of.
     Publish original = stored.get(sequence);
