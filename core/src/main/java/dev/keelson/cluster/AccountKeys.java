@@ -1,4 +1,4 @@
-package dev.keelson.cluster.metadata;
+package dev.keelson.cluster;
 
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.jspecify.annotations.Nullable;
