@@ -3,8 +3,8 @@ package dev.keelson.cluster.controller;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.audit.AuditRecorder;
-import dev.keelson.cluster.metadata.AccountKeys;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
