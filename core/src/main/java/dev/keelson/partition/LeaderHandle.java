@@ -75,10 +75,10 @@ public interface LeaderHandle {
   void append(ByteBuffer batch, Consumer<Outcome> done);
 
   /**
-   * Whether this node still leads, and every deletion that was proposed by settings which its
-   * metadata has replaced has taken effect.
+   * Answers true only if every deletion that takes effect from now on goes by settings that the
+   * controller confirms after this call.
    */
-  void confirmCleanupIsSettled(Consumer<Boolean> done);
+  void settleCleanup(Consumer<Boolean> done);
 
   /** Moves the start offset forward, on every replica. */
   void trimBefore(long offset, Consumer<Outcome> done);

@@ -28,9 +28,11 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,12 @@ class CleanupThroughTheLogTest {
   private static final String PADDING = " ".repeat(200);
   private static final String VALUE = keyed("gone") + "value";
   private static final String TOMBSTONE = keyed("gone");
+
+  private static final CommandResult DONE = new CommandResult.Decided(List.of(Verdict.DONE));
+  private static final CommandResult PENDING =
+      new CommandResult.Decided(List.of(Verdict.EXPIRY_PENDING));
+
+  private final AtomicReference<Range> wireOfFour = new AtomicReference<>(new Range(1, 1));
 
   /** Nodes 1 to 3 hold the controller, and nodes 4 to 6 the partition, with node 4 as leader. */
   private Simulation cluster = Simulation.ofNodes(6);
@@ -66,7 +74,9 @@ class CleanupThroughTheLogTest {
     create(set(RETENTION_MS, 10_000));
     writeKeys();
     cluster.cutOff(cluster.replicasOf("parcels"));
-    alter(set(RETENTION_MS, -1));
+    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+    assertThat(requireNonNull(cluster.metadata().topic("parcels")).settings().retentionMillis())
+        .isEqualTo(-1);
     cluster.runFor(seconds(60));
 
     cluster.network().heal();
@@ -79,7 +89,8 @@ class CleanupThroughTheLogTest {
   void leaderThatMissesTheChangeRefusesPublishesRatherThanExpire() {
     create(set(RETENTION_MS, 5_000));
     writeKeys();
-    fillDisksOutOfTheControllersReach(() -> alter(set(RETENTION_MS, -1)));
+    fillDisksOutOfTheControllersReach(
+        () -> assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING));
 
     assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).allowed().startOffset() == 0);
   }
@@ -99,14 +110,16 @@ class CleanupThroughTheLogTest {
     assertThat(cluster.readAll("parcels")).hasSize(KEYS);
   }
 
-  @Test
-  void longerRetentionIsNotCalledDoneWhileAnExpiryWaitsToBeCommitted() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void longerRetentionIsNotCalledDoneWhileAnExpiryWaitsToBeCommitted(int level) {
+    cluster =
+        Simulation.setup(6).releases(_ -> Release.ofThisBuild("new").limitedTo(level)).start();
     freezeFollowersJustBeforeAnExpiry();
-    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
-    var lift = new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1)));
 
-    assertThat(cluster.submit(lift)).isEqualTo(new CommandResult.Unknown());
-    assertThat(cluster.submit(lift)).isEqualTo(new CommandResult.Unknown());
+    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+    assertThat(submit(set(RETENTION_MS, 3_600_000))).isEqualTo(PENDING);
 
     Stream.of(5, 6).forEach(node -> cluster.node(node).disk().thaw());
     alter(set(RETENTION_MS, -1));
@@ -116,21 +129,33 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
-  @KnownBug(id = "L20", failsWith = "messages after the answer")
   void norWhileItWaitsOnALeaderThatIsOutOfReach() {
     freezeFollowersJustBeforeAnExpiry();
     cluster.cutOff(cluster.replicasOf("parcels"));
-    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
 
-    CommandResult answer =
-        cluster.submit(new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1))));
+    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
 
-    List<String> kept = cluster.readAll("parcels");
     Stream.of(5, 6).forEach(node -> cluster.node(node).disk().thaw());
-    cluster.runFor(seconds(5));
-    if (answer instanceof CommandResult.Decided) {
-      assertThat(cluster.readAll("parcels")).as("messages after the answer").isEqualTo(kept);
-    }
+    cluster.network().heal();
+    alter(set(RETENTION_MS, -1));
+  }
+
+  @Test
+  void norWhileItIsInTheLogsOfAPartitionThatHasNoLeader() {
+    freezeFollowersJustBeforeAnExpiry();
+    cluster.runFor(millis(100));
+    Stream.of(5, 6).forEach(node -> cluster.node(node).crash());
+    cluster.runFor(seconds(2));
+
+    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+  }
+
+  @Test
+  void longerRetentionIsDoneThoughTheLeaderHasJustBeenPaused() {
+    create(set(RETENTION_MS, 60_000));
+    cluster.node(4).pause();
+
+    alter(set(RETENTION_MS, -1));
   }
 
   private void freezeFollowersJustBeforeAnExpiry() {
@@ -301,7 +326,9 @@ class CleanupThroughTheLogTest {
 
   @Test
   void leaderWithAHoleSkipsNothingThatAFollowerHas() {
-    leaveHolesOnTheFollowers(new Range(1, 1));
+    leaveHolesUnderAnEarlierRelease(new Range(1, 1));
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(seconds(600)));
+    upgradeTheLeader();
     var move = new Command.Reassignment(cluster.partitionOf("parcels"), List.of(5, 4, 6));
     cluster.submit(new Command.Reassign(List.of(move)));
     awaitLeader(5);
@@ -315,7 +342,6 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
-  @KnownBug(id = "L18", failsWith = "Expected size: 100 but was: 0")
   void holeDoesNotSpreadBeforeTheFeatureLevelIsRaised() {
     leaveHolesOnTheFollowers(new Range(1, 1));
     cluster.runFor(seconds(5));
@@ -326,17 +352,121 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  void holeIsCopiedFromAnEarlierReleaseInAFormThatItCanRead() {
+    leaveHolesUnderAnEarlierRelease(new Range(1, 1));
+    cluster.runFor(seconds(5));
+    Stream.of(5, 6).forEach(id -> cluster.node(id).cutPower());
+    Stream.of(5, 6).forEach(id -> cluster.node(id).start());
+    cluster.runFor(seconds(2));
+
+    replaceDiskOf(4);
+
+    assertThat(List.of(5, 6)).allMatch(id -> logOn(id).base().offset() == 0);
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void holeIsClosedThoughItsCopyIsInterruptedUnderLoad(int seed) {
+    var random = new SplittableRandom(seed);
+    leaveHolesUnderAnEarlierRelease(new Range(1, 1));
+    var producer = cluster.producer("parcels").sendSteadily(100, 200);
+    for (int round = 0; round < 6; round++) {
+      SimNode node = cluster.node(4 + random.nextInt(3));
+      cluster.runFor(random.nextLong(millis(400)));
+      node.cutPower();
+      cluster.runFor(random.nextLong(millis(400)));
+      node.start();
+    }
+    cluster.runFor(seconds(20));
+    producer.stop();
+    cluster.runFor(seconds(1));
+    List<String> all = cluster.readAll("parcels");
+
+    replaceDiskOf(4);
+
+    assertThat(all.getFirst()).startsWith(keyed(0));
+    assertThat(cluster.readAll("parcels")).isEqualTo(all);
+  }
+
+  @Test
+  void holeIsCopiedFromALogThatHasBeenCompactedSince() {
+    leaveHolesUnderAnEarlierRelease(Feature.LEVELS);
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(seconds(600)));
+    upgradeTheLeader();
+    alter(set(SEGMENT_MS, 100));
+    alter(set(MIN_CLEANABLE_DIRTY_RATIO, 0));
+    alter(set(CLEANUP_POLICY, "compact"));
+    cluster.await("compaction", () -> logOn(4).base().offset() > 0);
+    assertThat(logOn(5).startOffset()).isEqualTo(KEYS);
+    for (int id : List.of(5, 6)) {
+      cluster.node(id).disk().setSegmentSyncNanos(millis(1));
+      cluster.node(id).restart();
+      cluster.runFor(seconds(5));
+    }
+
+    replaceDiskOf(4);
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  @KnownBug(id = "L18", failsWith = "messages that only one replica had")
+  void lastCopyOutlivesASnapshotFromALeaderWithAHole() {
+    create();
+    writeKeys();
+    cluster.runFor(seconds(1));
+    cluster.node(6).crash();
+    writeKeys();
+    cluster.runFor(seconds(1));
+    cluster.node(5).wipe();
+    cluster.runFor(seconds(1));
+    logOn(4).allow(new CleanupOffsets(2 * KEYS, 0, 0)); // As 0.2.0 did, by stale settings.
+    cluster.await("a hole", () -> logOn(4).startOffset() == 2 * KEYS);
+
+    cluster.node(6).start();
+    cluster.runFor(seconds(10));
+
+    assertThat(logOn(6).startOffset())
+        .as("the start of the messages that only one replica had")
+        .isZero();
+  }
+
+  @Test
+  void leaderWithAHoleSkipsNothingThatAnAbsentFollowerMayHave() {
+    leaveHolesUnderAnEarlierRelease(new Range(1, 1));
+    cluster.node(4).crash();
+    cluster.runFor(seconds(5));
+
+    var answers = new ArrayList<ReadResult>();
+    cluster.read(
+        cluster.leaderOf("parcels"), cluster.partitionOf("parcels"), 0, 1, 0, answers::add);
+    cluster.await("the answer", () -> !answers.isEmpty());
+    assertThat(answers).containsExactly(new ReadResult.Unavailable());
+
+    cluster.node(4).start();
+    cluster.runFor(seconds(5));
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
   void holeThatEveryReplicaHasBecomesThePartitionsStart() {
-    leaveHolesOnTheFollowers(new Range(1, 1));
+    leaveHolesUnderAnEarlierRelease(new Range(1, 1));
+    wireOfFour.set(Release.WIRE_VERSIONS);
 
     replaceDiskOf(4);
 
     cluster.await("a commit of the start", () -> logOn(4).allowed().startOffset() == KEYS);
   }
 
-  /** Nodes 5 and 6 expire what node 4 keeps. Then the retention is lifted, and node 4 upgraded. */
   private void leaveHolesOnTheFollowers(Range levels) {
-    var wireOfFour = new AtomicReference<>(new Range(1, 1));
+    leaveHolesUnderAnEarlierRelease(levels);
+    cluster.runFor(seconds(1));
+    upgradeTheLeader();
+  }
+
+  /** Nodes 5 and 6 expire what node 4 keeps. Then the retention is lifted. */
+  private void leaveHolesUnderAnEarlierRelease(Range levels) {
     Range present = Release.ofThisBuild("new").wireVersions();
     cluster =
         Simulation.setup(6)
@@ -347,10 +477,11 @@ class CleanupThroughTheLogTest {
     cluster.runFor(seconds(2));
     logOn(4).retain(-1, -1);
     cluster.await("two holes", () -> logOn(5).startOffset() + logOn(6).startOffset() == 2 * KEYS);
-    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
-    cluster.submit(new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1))));
-    cluster.runFor(seconds(1));
-    wireOfFour.set(present);
+    alter(set(RETENTION_MS, -1));
+  }
+
+  private void upgradeTheLeader() {
+    wireOfFour.set(Release.WIRE_VERSIONS);
     cluster.node(4).restart();
     awaitLeader(4);
   }
@@ -530,9 +661,12 @@ class CleanupThroughTheLogTest {
   }
 
   private void alter(SettingEdit edit) {
+    assertThat(submit(edit)).isEqualTo(DONE);
+  }
+
+  private CommandResult submit(SettingEdit edit) {
     var id = requireNonNull(cluster.metadata().topic("parcels")).id();
-    assertThat(cluster.submit(new Command.AlterSettings(id, List.of(edit))))
-        .isEqualTo(new CommandResult.Decided(List.of(Verdict.DONE)));
+    return cluster.submit(new Command.AlterSettings(id, List.of(edit)));
   }
 
   private void writeKeys() {

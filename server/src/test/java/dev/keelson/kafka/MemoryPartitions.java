@@ -286,7 +286,7 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public void confirmCleanupIsSettled(Consumer<Boolean> done) {
+    public void settleCleanup(Consumer<Boolean> done) {
       done.accept(true);
     }
 

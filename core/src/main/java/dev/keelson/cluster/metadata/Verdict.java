@@ -36,7 +36,10 @@ public enum Verdict {
   /** Given by the node that was asked, and never stored or sent. */
   NO_LONGER_ALLOWED(
       "Nothing was changed: the user's password or rules changed while the request waited."),
-  NODE_IS_UP("That node is running.");
+  NODE_IS_UP("That node is running."),
+  /** Given by the node that was asked, and never stored or sent. */
+  EXPIRY_PENDING(
+      "Pending: the settings have changed, but messages that were due by the earlier ones may still go, since a partition has no majority within reach. Ask again to see whether they hold.");
 
   private final String explanation;
 

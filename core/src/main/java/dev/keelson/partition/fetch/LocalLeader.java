@@ -332,8 +332,16 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
-  public void confirmCleanupIsSettled(Consumer<Boolean> done) {
-    onShard(reply -> reply.accept(!over && cleanup.isSettled()), done);
+  public void settleCleanup(Consumer<Boolean> done) {
+    onShard(
+        reply -> {
+          if (!over && cleanup.settle()) {
+            readIndex(reply); // A successor would have a log of its own.
+          } else {
+            reply.accept(false);
+          }
+        },
+        done);
   }
 
   @Override

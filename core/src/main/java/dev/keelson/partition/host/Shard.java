@@ -135,7 +135,7 @@ final class Shard {
     replication = new Replication(loop, node.store, links, node.events);
     balancer = new LeaderBalancer(loop, links, node.directory, node.events);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
-    repairs = new DamageRepair(loop, node.store, links, node.directory, this::replica, node.events);
+    repairs = new DamageRepair(loop, node.store, links, this::replica, node.events);
     conflicts = new CommitConflicts(loop, node.events);
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);

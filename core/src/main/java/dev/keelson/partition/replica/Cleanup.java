@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The leader first finds what is due, then has the controller confirm that its settings are
  *       current, and only then proposes. So nothing goes by settings that had been replaced before
  *       it fell due.
- *   <li>A change of settings that keeps more is not answered as done while a leader says that it
- *       {@linkplain #isSettled is not settled}.
+ *   <li>A change of settings is answered as done only once a leader has {@linkplain #settle
+ *       settled}.
  *   <li>A message expires once it is too old on any replica, since a new replica takes all its
  *       messages for young.
  *   <li>A tombstone goes once every replica has been without the values before it for {@code
@@ -62,6 +62,7 @@ public final class Cleanup {
   private boolean hasAwaitedACommit;
 
   private boolean awaitsController;
+  private boolean isDecisionVoid;
 
   private CleanupOffsets earlierDue = CleanupOffsets.NONE;
   private long reportAtNanos;
@@ -150,10 +151,11 @@ public final class Cleanup {
   }
 
   /**
-   * Whether this replica leads, and its log has no deletion that is yet to be committed. An entry
-   * of an earlier term might be one.
+   * Forgets a decision that still awaits the controller. Returns whether this replica leads, and
+   * its log has no deletion that is yet to be committed. An entry of an earlier term might be one.
    */
-  public boolean isSettled() {
+  public boolean settle() {
+    isDecisionVoid = true;
     noteTerm();
     return replica.raft().isEstablished()
         && (hasAwaitedACommit || replica.log().commitIndex() >= proposedIndex);
@@ -165,13 +167,15 @@ public final class Cleanup {
       return;
     }
     awaitsController = true;
+    isDecisionVoid = false;
     CleanupPolicy decidedBy = policy();
     long decidedInTerm = term;
     long decidedAs = replica.member(); // After a recovery, the same term may have another log.
     Runnable confirmed =
         () -> {
           awaitsController = false;
-          if (policy().equals(decidedBy)
+          if (!isDecisionVoid
+              && policy().equals(decidedBy)
               && replica.raft().term() == decidedInTerm
               && replica.member() == decidedAs) {
             carryOut(due);

@@ -22,7 +22,7 @@ public record CleanupReport(
     long purgeBelow,
     long compactBelow) {
   /** The first wire version that has this message. Earlier leaders propose no retention either. */
-  static final int WIRE_VERSION = 2;
+  public static final int WIRE_VERSION = 2;
 
   /** The first wire version that has {@code compactBelow}. */
   static final int COMPACT_WIRE_VERSION = 3;

@@ -3,7 +3,6 @@ package dev.keelson.partition.replication;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.NodeEvent;
-import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.LoopLinks;
@@ -41,15 +40,15 @@ public final class DamageRepair {
   private record Request(long partitionId, long index) {}
 
   /** What a peer answers. */
-  private sealed interface Reply {}
+  sealed interface Reply {}
 
   private record NoReplica() implements Reply {}
 
   /** The entry that was asked for is in the peer's retained data. */
-  private record Compacted() implements Reply {}
+  record Compacted() implements Reply {}
 
   /** Where a peer's log starts, and some of its committed entries. */
-  private record PeerCopy(Base base, List<Entry> entries) implements Reply {}
+  record PeerCopy(Base base, List<Entry> entries) implements Reply {}
 
   private final Loop loop;
   private final Store store;
@@ -64,7 +63,6 @@ public final class DamageRepair {
       Loop loop,
       Store store,
       LoopLinks links,
-      Directory directory,
       LongFunction<@Nullable Replica> replicas,
       Consumer<NodeEvent> events) {
     this.loop = loop;
@@ -73,7 +71,7 @@ public final class DamageRepair {
     this.replicas = replicas;
     this.events = events;
     this.copier = new RetainedDataCopier(loop, store, links, replicas);
-    this.holes = new HoleRepair(loop, links, directory, replicas, copier);
+    this.holes = new HoleRepair(loop, store, links, replicas, copier);
     links
         .rpc()
         .respond(
@@ -88,7 +86,7 @@ public final class DamageRepair {
   }
 
   public int count() {
-    return underWay.size();
+    return underWay.size() + holes.copies();
   }
 
   /** Also copies the retained data, if the replica lacks it. */
@@ -131,24 +129,27 @@ public final class DamageRepair {
       checkLater(replica, damaged);
       return;
     }
+    call(
+        links,
+        peers.getFirst(),
+        replica,
+        index,
+        reply -> {
+          if (reply instanceof Compacted) {
+            rebuild(replica, damaged);
+          } else if (!(reply instanceof PeerCopy copy)
+              || replica.isDeleted()
+              || !take(replica, damaged, peers, copy)) {
+            ask(replica, damaged, damaged, peers.subList(1, peers.size()));
+          }
+        });
+  }
+
+  /** Asks a peer of any release for its base, and its committed entries from {@code index} on. */
+  static void call(
+      LoopLinks links, int peer, Replica replica, long index, Consumer<@Nullable Reply> done) {
     var request = ByteBuffer.allocate(16).putLong(replica.partitionId()).putLong(index).flip();
-    links
-        .rpc()
-        .call(
-            peers.getFirst(),
-            Service.REPAIR,
-            request,
-            REPLY_WITHIN_NANOS,
-            DamageRepair::decode,
-            reply -> {
-              if (reply instanceof Compacted) {
-                rebuild(replica, damaged);
-              } else if (!(reply instanceof PeerCopy copy)
-                  || replica.isDeleted()
-                  || !take(replica, damaged, peers, copy)) {
-                ask(replica, damaged, damaged, peers.subList(1, peers.size()));
-              }
-            });
+    links.rpc().call(peer, Service.REPAIR, request, REPLY_WITHIN_NANOS, DamageRepair::decode, done);
   }
 
   /** Returns whether the first of the peers has been of use. */
@@ -218,7 +219,7 @@ public final class DamageRepair {
     // A log from before a recovery may differ from the caller's, even if it has yet to hear of
     // that.
     if (replica == null || replica.isFenced() || !replica.mayCommit()) {
-      serveSetAside(partitionId, wanted, reply);
+      serveSetAside(partitionId, wanted, reply, () -> reply.accept(ByteBuffer.allocate(0)));
       return;
     }
     if (wanted <= replica.log().baseIndex() && hasRetainedData(replica)) {
@@ -229,7 +230,7 @@ public final class DamageRepair {
     long index = Math.max(wanted, base.index() + 1);
     Consumer<List<Entry>> send = entries -> reply.accept(encode(base, index, entries));
     if (index == wanted && !holdsCommitted(replica, index)) {
-      serveSetAside(partitionId, wanted, reply);
+      serveSetAside(partitionId, wanted, reply, () -> send.accept(List.of()));
     } else if (!holdsCommitted(replica, index)) {
       send.accept(List.of());
     } else if (replica.log().cached(index) != null) {
@@ -247,16 +248,19 @@ public final class DamageRepair {
   }
 
   /** A replica that a recovery has set aside whole may have the only good copy. */
-  private void serveSetAside(long partitionId, long index, Consumer<ByteBuffer> reply) {
+  private void serveSetAside(
+      long partitionId, long index, Consumer<ByteBuffer> reply, Runnable otherwise) {
     store.readSetAside(
         partitionId,
         index,
         CHUNK_BYTES,
-        entries ->
-            reply.accept(
-                entries.isEmpty()
-                    ? ByteBuffer.allocate(0)
-                    : encode(new Base(0, 0, 0), index, entries)));
+        entries -> {
+          if (entries.isEmpty()) {
+            otherwise.run();
+          } else {
+            reply.accept(encode(new Base(0, 0, 0), index, entries));
+          }
+        });
   }
 
   private static boolean hasRetainedData(Replica replica) {

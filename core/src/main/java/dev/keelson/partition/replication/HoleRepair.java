@@ -2,14 +2,20 @@ package dev.keelson.partition.replication;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replication.DamageRepair.Compacted;
+import dev.keelson.partition.replication.DamageRepair.PeerCopy;
+import dev.keelson.partition.replication.DamageRepair.Reply;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
-import dev.keelson.schema.Feature;
+import dev.keelson.store.Backfill;
+import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -26,34 +32,42 @@ import org.slf4j.LoggerFactory;
  * each replica to expire its own segments, so one may lack messages that the others keep.
  *
  * <p>A leader with a hole copies it from a follower, and a follower from its leader. What every
- * replica has said that it lacks is gone, and the leader then commits the new start.
+ * replica has said that it lacks is gone, and the leader then commits the new start. The copy is
+ * made of Raft entries, which every release can give and read, unless one of the logs has been
+ * compacted.
  */
 final class HoleRepair {
   private static final Logger LOG = LoggerFactory.getLogger(HoleRepair.class);
   private static final int WIRE_VERSION = 3;
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(1);
   private static final long PAUSE_NANOS = Nanos.seconds(1);
-  private static final long WARNING_GAP_NANOS = Nanos.seconds(60);
+  private static final int MAX_COPIES = 2;
+
+  /** A copy that fails, as for want of room, is followed by a pause so many times as long. */
+  private static final int PAUSE_AFTER_FAILURE = 10;
+
+  /** No log has this entry, so a peer that is asked for it gives only its base. */
+  private static final long BEYOND_ANY_LOG = Long.MAX_VALUE / 2;
 
   /** Where a peer's log starts, and where its partition starts and ends as far as it knows. */
   private record Range(long logStartOffset, long startOffset, long endOffset) {}
 
   private final Loop loop;
   private final LoopLinks links;
-  private final Directory directory;
+  private final Store store;
   private final RetainedDataCopier copier;
   private final Set<Long> underWay = new HashSet<>();
-  private long warnAtNanos;
+  private int copies;
 
   HoleRepair(
       Loop loop,
+      Store store,
       LoopLinks links,
-      Directory directory,
       LongFunction<@Nullable Replica> replicas,
       RetainedDataCopier copier) {
     this.loop = loop;
     this.links = links;
-    this.directory = directory;
+    this.store = store;
     this.copier = copier;
     links
         .rpc()
@@ -63,10 +77,15 @@ final class HoleRepair {
             (_, partitionId, reply) -> reply.accept(encode(replicas.apply(partitionId))));
   }
 
+  int copies() {
+    return copies;
+  }
+
   void review(Replica replica) {
     if (hasHole(replica)
         && replica.leaderNode() >= 0
         && !replica.raft().isElecting()
+        && !expiresByItself(replica)
         && underWay.add(replica.partitionId())) {
       new Survey(replica).begin();
     }
@@ -77,6 +96,20 @@ final class HoleRepair {
         && !replica.log().lacksRetainedData()
         && !replica.isDeleted()
         && !replica.isFenced();
+  }
+
+  /** The follower of a leader on 0.2.0 would only expire again what it had copied. */
+  private boolean expiresByItself(Replica replica) {
+    return !replica.raft().isLeader()
+        && links.wireVersionWith(replica.leaderNode()) < CleanupReport.WIRE_VERSION
+        && !hasNoRetention(replica);
+  }
+
+  private static boolean hasNoRetention(Replica replica) {
+    Assignment assignment = replica.assignment();
+    return assignment != null
+        && assignment.policy().retentionMillis() < 0
+        && assignment.policy().retentionBytes() < 0;
   }
 
   /** One question to each peer that might close the hole. */
@@ -90,6 +123,11 @@ final class HoleRepair {
     private int source = -1;
     private int unfinished = 1;
     private boolean allHaveAnswered = true;
+
+    /** An earlier release does not say how far its log reaches. */
+    private boolean allAreUpgraded = true;
+
+    private long copyBeganNanos;
 
     Survey(Replica replica) {
       this.replica = replica;
@@ -113,11 +151,26 @@ final class HoleRepair {
     }
 
     private void ask(int peer) {
-      if (!links.isUp(peer) || links.wireVersionWith(peer) < WIRE_VERSION) {
+      if (!links.isUp(peer)) {
         allHaveAnswered = false;
         return;
       }
       unfinished++;
+      if (links.wireVersionWith(peer) < WIRE_VERSION) {
+        allAreUpgraded = false;
+        DamageRepair.call(
+            links,
+            peer,
+            replica,
+            BEYOND_ANY_LOG,
+            reply ->
+                heard(
+                    peer,
+                    reply instanceof PeerCopy copy
+                        ? new Range(copy.base().offset(), 0, holeEndOffset)
+                        : null));
+        return;
+      }
       links
           .rpc()
           .call(
@@ -144,48 +197,83 @@ final class HoleRepair {
       if (--unfinished > 0) {
         return;
       }
-      if (!hasHole(replica) || replica.raft().term() != term || replica.member() != member) {
-        end();
+      if (!isWanted() || replica.raft().term() != term) {
+        end(PAUSE_NANOS);
         return;
       }
       if (replica.raft().isAccepting()) {
-        replica.setLowestHeldOffset(lowestOffset);
+        // Under a retention, holes are the usual state of an upgrade, and readers cannot wait for
+        // every peer.
+        if (allHaveAnswered || !hasNoRetention(replica)) {
+          replica.setLowestHeldOffset(lowestOffset);
+        }
         if (allHaveAnswered
+            && allAreUpgraded
             && lowestOffset > replica.state().startOffset()
             && !replica.raft().isStalled()) {
           var trim = new PartitionCommand.Trim(lowestOffset);
           replica.raft().propose(Entry.Kind.COMMAND, 0, 0, trim.encode());
         }
       }
-      if (source >= 0) {
-        refill();
-      } else {
-        end();
-      }
-    }
-
-    /** The copy is stored as retained data, which release 0.2.0 could not read. */
-    private void refill() {
-      if (directory.isOn(Feature.COMPACTION)) {
+      if (source >= 0 && copies < MAX_COPIES) {
         LOG.info(
             "partition {} is copying older messages from node {}", replica.partitionId(), source);
-        replica.log().allow(replica.state().cleanup());
-        copier.refill(replica, copyFromOffset, source, _ -> end());
-        return;
+        copies++;
+        copyBeganNanos = loop.nanos();
+        DamageRepair.call(links, source, replica, 0, this::beginCopy);
+      } else {
+        end(PAUSE_NANOS);
       }
-      if (loop.nanos() >= warnAtNanos) {
-        warnAtNanos = loop.nanos() + WARNING_GAP_NANOS;
-        LOG.warn(
-            "Partition {} lacks messages here that node {} has. They are copied after `keelson"
-                + " feature raise`, so run that before any disk is replaced.",
-            replica.partitionId(),
-            source);
-      }
-      end();
     }
 
-    private void end() {
-      loop.schedule(PAUSE_NANOS, () -> underWay.remove(replica.partitionId()));
+    /** After a recovery the peers may have another history. */
+    private boolean isWanted() {
+      return hasHole(replica) && replica.member() == member;
+    }
+
+    private void beginCopy(@Nullable Reply reply) {
+      if (!isWanted()) {
+        endCopy(false);
+        return;
+      }
+      StoredLog log = replica.log();
+      log.allow(replica.state().cleanup());
+      if (reply instanceof Compacted || log.startOffset() < log.base().offset()) {
+        copier.refill(replica, copyFromOffset, source, from -> endCopy(from >= 0));
+        return;
+      }
+      Backfill backfill =
+          reply instanceof PeerCopy copy ? store.backfill(log.id(), copy.base()) : null;
+      if (backfill == null) {
+        endCopy(false);
+      } else {
+        add(backfill, reply);
+      }
+    }
+
+    private void add(Backfill backfill, @Nullable Reply reply) {
+      backfill.add(
+          isWanted() && reply instanceof PeerCopy copy ? copy.entries() : List.of(),
+          step -> {
+            if (step == Backfill.Step.WANTS_MORE) {
+              DamageRepair.call(
+                  links, source, replica, backfill.nextIndex(), next -> add(backfill, next));
+            } else {
+              endCopy(step == Backfill.Step.DONE);
+            }
+          });
+    }
+
+    private void endCopy(boolean succeeded) {
+      copies--;
+      if (succeeded) {
+        LOG.info("partition {} has copied the older messages", replica.partitionId());
+      }
+      end(PAUSE_NANOS + (succeeded ? 0 : PAUSE_AFTER_FAILURE * (loop.nanos() - copyBeganNanos)));
+    }
+
+    private void end(long pauseNanos) {
+      loop.schedule(pauseNanos, () -> underWay.remove(replica.partitionId()));
     }
   }
 

@@ -49,6 +49,13 @@ public final class Terms {
     runs.subList(0, runOf(index)).clear();
   }
 
+  /** Takes the terms up to {@code lastIndex} from {@code earlier}. */
+  void prepend(List<Run> earlier, long lastIndex) {
+    runs.removeIf(run -> run.firstIndex() <= lastIndex);
+    runs.addAll(0, earlier);
+    rememberLastRun();
+  }
+
   private int runOf(long index) {
     return BinarySearch.last(runs.size(), i -> runs.get(i).firstIndex() <= index);
   }

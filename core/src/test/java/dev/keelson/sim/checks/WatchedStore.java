@@ -5,6 +5,7 @@ import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 import dev.keelson.raft.Entry;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
+import dev.keelson.store.Backfill;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.Store;
@@ -103,6 +104,11 @@ public final class WatchedStore implements Store {
   @Override
   public @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format) {
     return store.rebuild(logId, damagedIndex, format);
+  }
+
+  @Override
+  public @Nullable Backfill backfill(long logId, StoredLog.Base from) {
+    return store.backfill(logId, from);
   }
 
   @Override

@@ -73,6 +73,7 @@ public record CommandSubmitter(Cluster cluster) {
     switch (verdict) {
       case DONE -> {}
       case NOT_FOUND -> throw missing;
+      case EXPIRY_PENDING -> throw new Problem(Problem.Kind.OUTCOME_UNKNOWN, verdict.explanation());
       case OVERTAKEN -> throw Problem.unavailable(verdict.explanation());
       case NO_LONGER_ALLOWED -> throw new Problem(Problem.Kind.FORBIDDEN, verdict.explanation());
       case FEATURE_OFF,

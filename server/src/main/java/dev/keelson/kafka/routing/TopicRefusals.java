@@ -83,6 +83,7 @@ public final class TopicRefusals {
           case INVALID_ASSIGNMENT -> Errors.INVALID_REPLICA_ASSIGNMENT;
           case NOT_MOVING -> Errors.NO_REASSIGNMENT_IN_PROGRESS;
           case NOT_DRAINED, NODE_IS_UP -> Errors.INVALID_REQUEST;
+          case EXPIRY_PENDING -> Errors.REQUEST_TIMED_OUT;
           case OVERTAKEN -> Errors.NOT_CONTROLLER;
           case NO_LONGER_ALLOWED -> Errors.CLUSTER_AUTHORIZATION_FAILED;
           case TOO_LARGE, BEING_DELETED, NO_CAPACITY -> Errors.POLICY_VIOLATION;
