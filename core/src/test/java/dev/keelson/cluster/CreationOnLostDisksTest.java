@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
@@ -17,15 +16,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** No partition is created on disks that are gone already. */
 class CreationOnLostDisksTest {
   @ParameterizedTest
-  @CsvSource({"5,2,3", "8,2,3", "4,1,1"})
+  @CsvSource({"5,2,3", "8,2,3", "4,1,1", "33,1,1", "50,20,3"})
   void streamThatIsCreatedBeforeAnyoneHasNoticedGetsItsLeaders(int nodes, int lost, int replicas) {
     assertAllAreLed(nodes, lost, replicas);
-  }
-
-  @Test
-  @KnownBug(id = "F15", failsWith = "partitions with no leader")
-  void thatHoldsInALargeClusterToo() {
-    assertAllAreLed(33, 1, 1);
   }
 
   @Test

@@ -13,12 +13,14 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * elect, and nothing can show later that it had saved nothing. It belongs to the control loop.
  */
 public final class RollCall {
-  /** A larger cluster would need too many calls, and goes by what gossip says of its nodes. */
-  private static final int MAX_NODES_TO_CALL = 32;
+  /** Each may need a connection, and its handshake takes the control loop's time. */
+  private static final int MAX_CALLS_AT_ONCE = 32;
 
   private static final long ANSWER_WITHIN_NANOS = Nanos.seconds(1);
 
@@ -49,7 +51,7 @@ public final class RollCall {
   private final MetadataCache cache;
   private final NodeHealth health;
   private final List<Waiter> nextWaiters = new ArrayList<>();
-  private Set<Integer> absent = Set.of();
+  private Set<Integer> absent = new HashSet<>();
   private long absentUntilNanos;
   private final Map<Integer, Long> probedUntilNanos = new HashMap<>();
   private boolean isCalling;
@@ -131,6 +133,7 @@ public final class RollCall {
     private final List<Waiter> waiters;
     private final int tolerated;
     private final Set<Integer> unheard = new HashSet<>();
+    private final Queue<Node> uncalled = new ArrayDeque<>();
     private int calls;
     private boolean isOver;
 
@@ -140,22 +143,21 @@ public final class RollCall {
     }
 
     void begin() {
-      List<Node> active = Placer.active(cache.metadata());
-      if (active.size() <= MAX_NODES_TO_CALL) {
-        active.stream().filter(node -> node.id() != peers.self()).forEach(this::call);
+      for (Node node : Placer.active(cache.metadata())) {
+        int id = node.id();
+        if (id != peers.self()
+            && (peers.isUp(id) || loop.nanos() >= probedUntilNanos.getOrDefault(id, 0L))) {
+          unheard.add(id);
+          uncalled.add(node);
+        }
       }
-      endIfDone();
+      proceed();
     }
 
     /** It opens no link: each would have to be watched, and would slow the next failover. */
     private void call(Node node) {
       int id = node.id();
-      boolean isLinked = peers.isUp(id);
-      if (!isLinked && loop.nanos() < probedUntilNanos.getOrDefault(id, 0L)) {
-        return;
-      }
-      unheard.add(id);
-      if (isLinked) {
+      if (peers.isUp(id)) {
         calls++;
         peers
             .rpc()
@@ -188,15 +190,22 @@ public final class RollCall {
       if (!isOver && Objects.equals(incarnation, node.incarnation())) {
         unheard.remove(node.id());
       }
-      endIfDone();
+      proceed();
     }
 
-    private void endIfDone() {
+    private void proceed() {
+      while (!isOver && calls < MAX_CALLS_AT_ONCE && !uncalled.isEmpty()) {
+        call(uncalled.remove());
+      }
       if (!isOver && (calls == 0 || unheard.size() <= tolerated)) {
         isOver = true;
         isCalling = false;
-        absent = unheard.size() <= tolerated ? Set.of() : unheard;
-        absentUntilNanos = loop.nanos() + ABSENT_FOR_NANOS;
+        if (unheard.size() > tolerated) {
+          absent = unheard;
+          absentUntilNanos = loop.nanos() + ABSENT_FOR_NANOS;
+        } else {
+          absent.retainAll(unheard); // An earlier round's commands may be yet to be decided.
+        }
         waiters.forEach(waiter -> waiter.done.run());
         beginIfDue();
       }

@@ -3,6 +3,7 @@ package dev.keelson.cluster.member;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
@@ -15,21 +16,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
- * Addresses are spread by the controller, which cannot be elected if its own replicas have moved.
- * So a replica of the controller that is not where the metadata says links to the seeds, which
- * learn its address from that, and asks them where the other replicas are. It belongs to the
- * control loop.
+ * Addresses are spread by the controller, which cannot be elected until its replicas have found
+ * each other and their other peers. So a node that is not where the metadata says calls the seeds,
+ * which note its address. If it has a replica of the controller, it also links to them, and asks
+ * them where the nodes that it misses are. It belongs to the control loop.
  */
 final class AddressFinder {
-  private static final long ROUND_NANOS = Nanos.seconds(1);
+  private static final long CALL_NANOS = Nanos.seconds(1);
   private static final int WIRE_VERSION = 3;
 
   private final Loop loop;
   private final Peers peers;
   private final Cluster cluster;
   private final Address own;
+  private final Backoff pauses;
   private final Set<Integer> seeds = new TreeSet<>();
 
   AddressFinder(Loop loop, Peers peers, Cluster cluster, Address own) {
@@ -37,19 +40,25 @@ final class AddressFinder {
     this.peers = peers;
     this.cluster = cluster;
     this.own = own;
+    pauses = new Backoff(loop, Nanos.millis(250), Nanos.seconds(2));
     peers
         .rpc()
-        .respond(Service.ADDRESSES, ByteBuffer::remaining, (_, _, reply) -> reply.accept(answer()));
+        .respond(
+            Service.ADDRESSES,
+            AddressFinder::decodeNodes,
+            (_, nodes, reply) -> {
+              var out = new Encoder();
+              reply.accept(out.list(hintsOn(nodes), at -> at.write(out)).end().written());
+            });
   }
 
   /** Goes on until the controller has registered this node's address. */
   void start() {
     Node registered = cluster.metadata().node(peers.self());
-    if (registered != null
-        && !registered.peer().equals(own)
-        && controllerReplicas().contains(peers.self())) {
+    if (registered != null && !registered.peer().equals(own)) {
       peers.seeds().forEach(seed -> peers.duplicateIds().lookAt(seed, this::ask));
-      loop.schedule(ROUND_NANOS, this::start);
+      lookAt(hintsOn(missing()));
+      loop.schedule(pauses.nextNanos(), this::start);
     } else if (!seeds.isEmpty()) {
       seeds.clear();
       peers.keep(Service.ADDRESSES, seeds);
@@ -57,46 +66,58 @@ final class AddressFinder {
   }
 
   private void ask(int seed) {
-    if (!cluster.isSyncedWithController() && seeds.add(seed)) {
+    List<Integer> missing = missing();
+    if (missing.isEmpty() || cluster.isSyncedWithController()) {
+      return;
+    }
+    if (seeds.add(seed)) {
       peers.keep(Service.ADDRESSES, seeds);
     }
     if (peers.isUp(seed) && peers.wireVersionWith(seed) >= WIRE_VERSION) {
+      var out = new Encoder();
       peers
           .rpc()
           .call(
               seed,
               Service.ADDRESSES,
-              ByteBuffer.allocate(0),
-              ROUND_NANOS,
-              AddressFinder::decode,
-              found -> {
-                if (found != null) {
-                  found.forEach(address -> peers.duplicateIds().lookAt(address, _ -> {}));
-                }
-              });
+              out.list(missing, node -> out.number(node)).end().written(),
+              CALL_NANOS,
+              AddressFinder::decodeAddresses,
+              found -> lookAt(found == null ? List.of() : found));
     }
   }
 
-  private List<Integer> controllerReplicas() {
+  private void lookAt(List<Address> addresses) {
+    addresses.forEach(address -> peers.duplicateIds().lookAt(address, _ -> {}));
+  }
+
+  /** The nodes for which this node's replica of the controller waits, if it has one. */
+  private List<Integer> missing() {
     Placement placement = cluster.metadata().placement(Cluster.CONTROLLER_PARTITION);
-    return placement == null
-        ? List.of()
-        : placement.allSlots().stream().map(slot -> slot.node()).toList();
+    List<Integer> replicas =
+        placement == null
+            ? List.of()
+            : placement.allSlots().stream().map(slot -> slot.node()).toList();
+    return Stream.concat(replicas.stream(), peers.recoveryFence().state().missing().stream())
+        .distinct()
+        .filter(
+            node -> replicas.contains(peers.self()) && node != peers.self() && !peers.isUp(node))
+        .toList();
   }
 
-  /** The addresses of the controller's replicas that are linked to this node. */
-  private ByteBuffer answer() {
-    List<Address> known =
-        controllerReplicas().stream()
-            .filter(peers::isUp)
-            .map(peers.duplicateIds()::addressOf)
-            .filter(Objects::nonNull)
-            .toList();
-    var out = new Encoder();
-    return out.list(known, address -> address.write(out)).end().written();
+  private List<Address> hintsOn(List<Integer> nodes) {
+    return nodes.stream()
+        .map(peers.duplicateIds()::lastCalledFrom)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
-  private static List<Address> decode(ByteBuffer bytes) {
+  private static List<Integer> decodeNodes(ByteBuffer bytes) {
+    var in = new Decoder(bytes);
+    return in.end(in.list(in::integer));
+  }
+
+  private static List<Address> decodeAddresses(ByteBuffer bytes) {
     var in = new Decoder(bytes);
     return in.end(in.list(() -> Address.read(in)));
   }

@@ -11,7 +11,9 @@ import dev.keelson.peer.transport.BootstrapRpc;
 import dev.keelson.peer.transport.HandshakeMessage;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.peer.transport.PeerTable;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -45,6 +47,7 @@ public final class DuplicateIds {
   private final IntFunction<Hello> helloTo;
   private final Predicate<Hello> isInSameCluster;
   private final Set<Integer> probing = new HashSet<>();
+  private final Map<Integer, Address> calledFrom = new HashMap<>();
 
   DuplicateIds(
       Loop loop,
@@ -158,9 +161,15 @@ public final class DuplicateIds {
         });
   }
 
-  /** Where the node is looked for now, which the metadata may not yet say. */
-  public @Nullable Address addressOf(int node) {
-    return table.addressOf(node);
+  void calledBy(Hello caller) {
+    if (table.addressOf(caller.node()) != null && isInSameCluster.test(caller)) {
+      calledFrom.put(caller.node(), caller.address());
+    }
+  }
+
+  /** The address that a node gave when it last called. It is only a hint, for {@link #lookAt}. */
+  public @Nullable Address lastCalledFrom(int node) {
+    return calledFrom.get(node);
   }
 
   /** Takes a node's new address from its hello, unless another process holds the old one. */

@@ -214,6 +214,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   @Override
   public void onCalled(Hello caller) {
     bootstrap.calledBy(caller);
+    duplicateIds.calledBy(caller);
   }
 
   @Override

@@ -11,16 +11,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every node starts at a new address, with its disk. */
 class NewAddressesTest {
-  /** In the last, no seed has a replica of the controller. */
+  /** Where the first seed is above 3, no seed has a replica of the controller. */
   @ParameterizedTest
-  @CsvSource({"3,1,0", "3,1,20", "6,1,0", "6,1,20", "6,4,0"})
+  @CsvSource({"3,1,0", "3,1,20", "6,1,0", "6,1,20", "6,4,0", "20,1,0", "20,10,1"})
   void clusterFormsAgainWithAllItsMessages(int nodes, int firstSeed, int gapSeconds) {
     var cluster = Simulation.ofNodes(nodes).withStream("scans");
     cluster.await("the publish", cluster.publish("scans", "parcel")::isSaved);
     cluster.runFor(seconds(3));
     List<SimNode> all = cluster.nodes();
-    all.forEach(node -> cluster.readdress(node, 10 + node.id()));
-    cluster.useSeedsFrom(10 + firstSeed);
+    all.forEach(node -> cluster.readdress(node, 100 + node.id()));
+    cluster.useSeedsFrom(100 + firstSeed);
 
     for (SimNode node : all.reversed()) {
       node.start();
@@ -29,6 +29,23 @@ class NewAddressesTest {
     cluster.runFor(seconds(30));
 
     assertThat(all).allMatch(node -> node.core().cluster().isReady());
+    assertThat(cluster.readAll("scans")).containsExactly("parcel");
+  }
+
+  /** Each takes over the address of the next, as pods may. */
+  @ParameterizedTest
+  @CsvSource({"3,0", "6,0", "3,2", "6,1"})
+  void soItDoesIfTheyExchangeAddresses(int nodes, int staysDown) {
+    var cluster = Simulation.ofNodes(nodes).withStream("scans");
+    cluster.await("the publish", cluster.publish("scans", "parcel")::isSaved);
+    cluster.runFor(seconds(3));
+    cluster.nodes().forEach(node -> cluster.readdress(node, node.id() % nodes + 1));
+    List<SimNode> started = cluster.nodes().stream().filter(n -> n.id() != staysDown).toList();
+
+    started.forEach(SimNode::start);
+    cluster.runFor(seconds(30));
+
+    assertThat(started).allMatch(node -> node.isRunning() && node.core().cluster().isReady());
     assertThat(cluster.readAll("scans")).containsExactly("parcel");
   }
 }
