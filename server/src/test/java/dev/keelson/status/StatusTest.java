@@ -28,7 +28,8 @@ class StatusTest {
     cluster.runFor(seconds(8));
 
     assertThat(verdict())
-        .startsWith("healthy: node 2 is further away than its peers; its 2 partitions moved");
+        .startsWith(
+            "healthy: node 2 is further away than its peers, or has narrower links; its 2 partitions moved");
   }
 
   @Test
@@ -146,7 +147,8 @@ class StatusTest {
     cluster.runFor(seconds(5));
 
     assertThat(verdict(cluster.node(1)))
-        .startsWith("healthy: node 1 is further away than its peers; its 2 partitions moved");
+        .startsWith(
+            "healthy: node 1 is further away than its peers, or has narrower links; its 2 partitions moved");
     assertThat(http.connect(cluster.node(1)).get("/readyz").status()).isEqualTo(503);
     assertThat(http.connect(cluster.node(1)).get("/healthz").status()).isEqualTo(200);
     assertThat(http.metric(cluster.node(1), "disk_fitness{fitness=\"sick\"}")).isEqualTo(1);

@@ -4,7 +4,7 @@ package dev.keelson.peer.health;
 public enum Sickness {
   STALLING("keeps standing still, or is short of CPU"),
   LOSING_PACKETS("seems to be losing packets"),
-  FAR_AWAY("is further away than its peers");
+  FAR_AWAY("is further away than its peers, or has narrower links");
 
   private final String words;
 

@@ -46,6 +46,10 @@ final class Link {
   private long dataMovedAtNanos;
   private long heartbeatAtNanos;
 
+  // A recent heartbeat's count of the data sent, and when that heartbeat came.
+  private long announcedBytes;
+  private long announcedAtNanos;
+
   // A frame counts as hearing from the other end too, so the shard that reads them updates these.
   private final AtomicLong heardAtNanos = new AtomicLong();
   private final AtomicLong longestOverrunNanos = new AtomicLong();
@@ -202,6 +206,7 @@ final class Link {
     heardAtNanos.updateAndGet(atNanos -> Math.max(atNanos, Math.min(atNanos + nanos, nowNanos)));
     dataMovedAtNanos = Math.min(dataMovedAtNanos + nanos, nowNanos);
     heartbeatAtNanos = Math.min(heartbeatAtNanos + nanos, nowNanos);
+    announcedAtNanos = Math.min(announcedAtNanos + nanos, nowNanos);
   }
 
   void close() {
@@ -217,7 +222,9 @@ final class Link {
       long stillNanos = loop.nanos() - dataMovedAtNanos - TICK_SLACK_NANOS;
       peer.watch()
           .onHeartbeat(
-              Math.max(loop.nanos() - heartbeat.echoNanos(), stillNanos), heartbeat.lateness());
+              Math.max(loop.nanos() - heartbeat.echoNanos(), stillNanos),
+              backlogNanos(heartbeat),
+              heartbeat.lateness());
     }
     heartbeatAtNanos = loop.nanos();
     onHeard();
@@ -228,6 +235,15 @@ final class Link {
       progress.onRecoveryVersion(
           heartbeat.lastRecoveryVersion(), heartbeat.isInformed(), heartbeat.echoNanos());
     }
+  }
+
+  /** At least how long the data has been on its way that was sent before an earlier heartbeat. */
+  private long backlogNanos(Heartbeat heartbeat) {
+    if (data.receivedBytes() >= announcedBytes) {
+      announcedBytes = heartbeat.sentBytes();
+      announcedAtNanos = loop.nanos();
+    }
+    return loop.nanos() - announcedAtNanos;
   }
 
   /** A heartbeat or a frame has come. Any loop may call. */

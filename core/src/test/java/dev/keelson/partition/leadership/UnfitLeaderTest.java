@@ -67,7 +67,6 @@ class UnfitLeaderTest {
   }
 
   @Test
-  @KnownBug(id = "F13", failsWith = "led by the narrow node")
   void leaderWhoseConnectionsAreTooNarrowIsReplaced() {
     OpenLoad load = OpenLoad.on(Simulation.setup(3), 3, 900);
     load.runFor(seconds(16));

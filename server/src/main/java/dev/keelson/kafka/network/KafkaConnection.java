@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -33,6 +34,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   private static final Logger log = LoggerFactory.getLogger(KafkaConnection.class);
 
   public static final int MAX_CALLS = Pipeline.MAX_CALLS;
+
+  private static final AttributeKey<KafkaConnection> OF_CHANNEL =
+      AttributeKey.valueOf("kafkaConnection");
 
   private enum State {
     OPEN,
@@ -71,6 +75,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   /** The call that must be answered, or release its hold, before another request starts. */
   private @Nullable Call holder;
 
+  /** {@link #NEVER} while a request is unanswered. */
+  private volatile long idleSinceNanos;
+
   private Habit habit = Habit.NONE;
 
   private boolean starting;
@@ -89,6 +96,19 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     requests = new RequestBuffer(shared.requestBudget, allocator);
     socket = new LoopSocket(channel, shared.control, shared.pollers, this);
     pipeline = new Pipeline(socket, shared.responseBudget);
+    idleSinceNanos = shared.control.nanos();
+    channel.attr(OF_CHANNEL).set(this);
+  }
+
+  /**
+   * For how long a Kafka client has asked nothing on this channel; 0 for any other channel. Only
+   * for the control loop.
+   */
+  public static long idleNanos(Channel channel) {
+    KafkaConnection connection = channel.attr(OF_CHANNEL).get();
+    return connection == null
+        ? 0
+        : Math.max(0, connection.shared.control.nanos() - connection.idleSinceNanos);
   }
 
   /** Any loop may use it to reach this connection. */
@@ -146,6 +166,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       arrived.release();
       return;
     }
+    idleSinceNanos = NEVER;
     // When a client hangs up, all that is left is read, wanted or not. Without room to spare that
     // would be copied again for each read.
     boolean draining = !socket.isReading();
@@ -396,6 +417,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     } else if (requests.hasPrefix() || state == State.ORPHANED) {
       socket.post(start); // In another cycle, or a flood of requests would never let this one end.
     } else {
+      if (!pipeline.hasCalls() && !pipeline.awaitsSocket()) {
+        idleSinceNanos = socket.owner().nanos();
+      }
       moveIfDue();
     }
   }

@@ -1,5 +1,6 @@
 package dev.keelson.node.net;
 
+import dev.keelson.kafka.network.KafkaConnection;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.Memory;
@@ -64,7 +65,9 @@ public final class ClientPorts {
     long filesForSignIn = Math.min(FILES_FOR_SIGN_IN, FileTable.MAX_CLIENTS / 8);
     served =
         new ConnectionLimit(
-            FileTable.MAX_CLIENTS - filesForSignIn, heap.lastingShare(memory.connectionBytes()));
+            FileTable.MAX_CLIENTS - filesForSignIn,
+            heap.lastingShare(memory.connectionBytes()),
+            KafkaConnection::idleNanos);
     authenticated = ConnectionBudget.forAuthenticated(heap, memory.connectionBufferBytes());
     unauthenticated =
         ConnectionBudget.forUnauthenticated(heap, memory.unauthenticatedClientBytes());

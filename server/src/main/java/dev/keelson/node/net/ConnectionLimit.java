@@ -1,20 +1,30 @@
 package dev.keelson.node.net;
 
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Nanos;
 import io.netty.channel.Channel;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 
 /**
  * Bounds the number and the fixed cost of the clients that a node serves. When the node is full,
  * the address with the most connections gives up its newest for a newcomer from an address with
- * fewer. So one host that opens connections without end locks out only itself.
+ * fewer. So one host that opens connections without end locks out only itself. Failing that, an
+ * idle connection gives way: Kafka's clients keep spare ones, and need new ones when leaders move.
  */
 public final class ConnectionLimit {
+  /** Longer than a consumer leaves between two heartbeats. */
+  private static final long IDLE_NANOS = Nanos.seconds(6);
+
+  private static final int MAX_TRIED_FOR_NEWCOMER = 256;
+
   /** The connections from one address. */
   private record Source(long arrival, SequencedSet<Channel> channels) {
     int size() {
@@ -26,13 +36,18 @@ public final class ConnectionLimit {
 
   private final long maxConnections;
   private final HeapAccount.Share share;
-  private final Map<Channel, Admission> admitted = new HashMap<>();
+  private final ToLongFunction<Channel> idleNanos;
+
+  /** In the order in which they are next tried for idleness. */
+  private final SequencedMap<Channel, Admission> admitted = new LinkedHashMap<>();
+
   private final Map<Object, Source> sources = new HashMap<>();
   private final TreeSet<Source> bySize =
       new TreeSet<>(Comparator.comparingInt(Source::size).thenComparingLong(Source::arrival));
   private long arrivals;
 
-  ConnectionLimit(long maxConnections, HeapAccount.Share share) {
+  ConnectionLimit(long maxConnections, HeapAccount.Share share, ToLongFunction<Channel> idleNanos) {
+    this.idleNanos = idleNanos;
     this.maxConnections = maxConnections;
     this.share = share;
   }
@@ -44,10 +59,12 @@ public final class ConnectionLimit {
     long limitBytes = Math.max(share.limitBytes(), share.usedBytes());
     while (admitted.size() >= maxConnections || share.usedBytes() + bytes > limitBytes) {
       Source own = sources.get(address);
-      if (bySize.isEmpty() || bySize.last().size() <= (own == null ? 0 : own.size()) + 1) {
+      int owned = own == null ? 0 : own.size();
+      if (!bySize.isEmpty() && bySize.last().size() > owned + 1) {
+        displaceOne();
+      } else if (!displaceIdle(owned)) {
         return false;
       }
-      displaceOne();
     }
     Source source =
         sources.computeIfAbsent(
@@ -64,10 +81,27 @@ public final class ConnectionLimit {
   /** Closes the newest connection of the address with the most, if there is any. */
   void displaceOne() {
     if (!bySize.isEmpty()) {
-      Channel displaced = bySize.last().channels().getLast();
-      remove(displaced);
-      Wire.abort(displaced);
+      displace(bySize.last().channels().getLast());
     }
+  }
+
+  /** An address that has fewer connections than the newcomer's keeps even its idle ones. */
+  private boolean displaceIdle(int newcomersConnections) {
+    for (int i = Math.min(admitted.size(), MAX_TRIED_FOR_NEWCOMER); i > 0; i--) {
+      Map.Entry<Channel, Admission> next = admitted.firstEntry();
+      admitted.putLast(next.getKey(), next.getValue());
+      if (next.getValue().source().size() >= newcomersConnections
+          && idleNanos.applyAsLong(next.getKey()) > IDLE_NANOS) {
+        displace(next.getKey());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void displace(Channel channel) {
+    remove(channel);
+    Wire.abort(channel);
   }
 
   public long usedBytes() {

@@ -3,16 +3,23 @@ package dev.keelson.node.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.Memory;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionLimitTest {
+  private final Set<Channel> idle = new HashSet<>();
   private final ConnectionLimit limit =
-      new ConnectionLimit(100, HeapAccount.unlimited().lastingShare(1000));
+      new ConnectionLimit(
+          100,
+          HeapAccount.unlimited().lastingShare(1000),
+          channel -> idle.contains(channel) ? Nanos.seconds(7) : 0);
 
   @Test
   void aHostThatFillsTheNodeLocksOutOnlyItself() {
@@ -38,9 +45,20 @@ class ConnectionLimitTest {
   }
 
   @Test
+  void anIdleConnectionGivesWayButNotToAHostThatHasMore() {
+    List<Channel> fleet = Stream.generate(() -> connect(new Object(), 1)).limit(100).toList();
+    idle.addAll(fleet.subList(40, 60));
+
+    List<Channel> hog = Stream.generate(() -> connect("hog", 1)).limit(20).toList();
+
+    assertThat(hog).filteredOn(Channel::isOpen).isEqualTo(hog.subList(0, 2));
+    assertThat(fleet).filteredOn(each -> !each.isOpen()).hasSize(2).isSubsetOf(idle);
+  }
+
+  @Test
   void anotherBudgetsOverdraftCostsOneConnectionForEachNewcomerAndNoMore() {
     var heap = new HeapAccount(1000);
-    var shared = new ConnectionLimit(100, heap.lastingShare(1000));
+    var shared = new ConnectionLimit(100, heap.lastingShare(1000), _ -> 0);
     for (int i = 0; i < 50; i++) {
       shared.admit(new EmbeddedChannel(), "fleet", 10);
     }
