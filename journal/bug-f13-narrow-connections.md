@@ -1,11 +1,16 @@
-# F13: A leader whose connections are too narrow is never replaced (open)
+# F13: A leader whose connections are too narrow was never replaced
 
 **How it showed.** With 8 Mb/s on each of a leader's connections and 12 Mb/s of publishes, the median wait reached 15 s, and the status said that all was well.
 
-**Cause.** A link counts as late when its data has stopped, but not when its data is merely far behind. Heartbeats have a connection of their own.
+**Cause.** A link counted as late when its data had stopped, but not when its data was merely far behind. Heartbeats have a connection of their own.
 
-**Fix.** Not yet tried. The age of a link's oldest unsent byte could count as lateness, if an overload that all nodes share is kept from doing the same.
+**Fix.** Each heartbeat says how much data was sent before it. The time for which that data is then awaited counts as the link's delay, less the time that
+10 MB/s would need for what has come meanwhile (`Link.backlogNanos`). So a link that is backed up because it carries a great deal is not late, and
+load still makes no node sick. The rule for sick nodes is unchanged.
 
-**Test.** `UnfitLeaderTest.leaderWhoseConnectionsAreTooNarrowIsReplaced`, which is expected to fail.
+The first try counted only a backlog of over half a second. It passed in the simulator and failed on real processes, where twenty clients that each wait for their answer keep the backlog at 0.3 s.
 
-**Cost.** None so far.
+**Test.** `UnfitLeaderTest.leaderWhoseConnectionsAreTooNarrowIsReplaced`. On real processes the median wait after 45 s fell from 15 s to 5 ms.
+
+**Cost.** A node whose links are full at more than 10 MB/s each is still taken for busy. Where all links are narrower than that, and only one node has too much for them,
+its partitions move, as they do for any fault that follows the leader.

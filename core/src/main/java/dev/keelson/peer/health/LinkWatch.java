@@ -12,33 +12,27 @@ public final class LinkWatch {
   /** A lost link counts as the shortest silence that would have ended it. */
   private static final long LOSS_NANOS = Nanos.millis(125);
 
-  /** A burst or a catch-up drains sooner, so data that queues longer has too narrow a way. */
-  private static final long ALLOWED_BACKLOG_NANOS = Nanos.millis(500);
-
   final LateTime late = new LateTime();
   private Lateness theirs = Lateness.NONE;
   private int periodsUnheard = LateTime.PERIODS;
   private boolean isDown;
   private long worstDelayNanos;
-  private long worstBacklogNanos;
   private long theirWorstNanos;
   private long lastLateNanos;
 
   /**
    * Takes a heartbeat that has just come.
    *
-   * @param delayNanos the heartbeat's round trip or, if longer, the time for which data that was
-   *     sent before it has not moved
-   * @param backlogNanos how far the data, though it moves, is behind the heartbeats
+   * @param delayNanos the heartbeat's round trip or, if longer, how late the data is that was sent
+   *     before it
    * @param report null if the peer's release is too early to send one
    */
-  public void onHeartbeat(long delayNanos, long backlogNanos, @Nullable Lateness report) {
+  public void onHeartbeat(long delayNanos, @Nullable Lateness report) {
     isDown = false;
     if (report != null) {
       theirs = report;
       periodsUnheard = 0;
       worstDelayNanos = Math.max(worstDelayNanos, delayNanos - report.waitNanos());
-      worstBacklogNanos = Math.max(worstBacklogNanos, backlogNanos);
       theirWorstNanos = Math.max(theirWorstNanos, report.linkNanos());
     }
   }
@@ -49,14 +43,9 @@ public final class LinkWatch {
   }
 
   void endPeriod(long period, long ownWaitNanos) {
-    // A busy loop lets data queue for far longer than any of its work waits.
-    if (Math.max(ownWaitNanos, theirs.waitNanos()) <= LateTime.ALLOWED_NANOS) {
-      worstDelayNanos = Math.max(worstDelayNanos, worstBacklogNanos - ALLOWED_BACKLOG_NANOS);
-    }
     lastLateNanos = Math.max(0, worstDelayNanos - ownWaitNanos - LateTime.ALLOWED_NANOS);
     late.put(period, Math.max(lastLateNanos, theirWorstNanos));
     worstDelayNanos = 0;
-    worstBacklogNanos = 0;
     theirWorstNanos = 0;
     periodsUnheard++;
   }

@@ -30,6 +30,9 @@ final class Link {
   /** Data is looked at once a tick, so data that moves can seem to have stood still this long. */
   private static final long TICK_SLACK_NANOS = Nanos.millis(25);
 
+  /** 10 MB/s. */
+  private static final long SLOWEST_NANOS_PER_BYTE = 100;
+
   private final Loop loop;
   private final Peer peer;
   private final Hello hello;
@@ -49,6 +52,7 @@ final class Link {
   // A recent heartbeat's count of the data sent, and when that heartbeat came.
   private long announcedBytes;
   private long announcedAtNanos;
+  private long arrivedBytesWhenAnnounced;
 
   // A frame counts as hearing from the other end too, so the shard that reads them updates these.
   private final AtomicLong heardAtNanos = new AtomicLong();
@@ -220,11 +224,10 @@ final class Link {
     echoOffsetNanos = heartbeat.sentAtNanos() - loop.nanos();
     if (heartbeat.echoNanos() >= 0) {
       long stillNanos = loop.nanos() - dataMovedAtNanos - TICK_SLACK_NANOS;
+      long dataNanos = Math.max(stillNanos, backlogNanos(heartbeat));
       peer.watch()
           .onHeartbeat(
-              Math.max(loop.nanos() - heartbeat.echoNanos(), stillNanos),
-              backlogNanos(heartbeat),
-              heartbeat.lateness());
+              Math.max(loop.nanos() - heartbeat.echoNanos(), dataNanos), heartbeat.lateness());
     }
     heartbeatAtNanos = loop.nanos();
     onHeard();
@@ -237,13 +240,22 @@ final class Link {
     }
   }
 
-  /** At least how long the data has been on its way that was sent before an earlier heartbeat. */
+  /**
+   * How long data that an earlier heartbeat announced has been awaited, beyond the time that any
+   * sound network needs for what has come meanwhile. So a narrow link is late, and a busy one is
+   * not.
+   */
   private long backlogNanos(Heartbeat heartbeat) {
     if (data.receivedBytes() >= announcedBytes) {
       announcedBytes = heartbeat.sentBytes();
       announcedAtNanos = loop.nanos();
+      arrivedBytesWhenAnnounced = data.channel().arrivedBytes();
     }
-    return loop.nanos() - announcedAtNanos;
+    long arrivedBytes = data.channel().arrivedBytes() - arrivedBytesWhenAnnounced;
+    return loop.nanos()
+        - announcedAtNanos
+        - arrivedBytes * SLOWEST_NANOS_PER_BYTE
+        - TICK_SLACK_NANOS;
   }
 
   /** A heartbeat or a frame has come. Any loop may call. */

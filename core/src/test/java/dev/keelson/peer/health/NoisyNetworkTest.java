@@ -97,7 +97,7 @@ class NoisyNetworkTest {
           if (to != from) {
             Lateness report =
                 from < firstOfEarlierRelease ? sender.detector.report(sender.links.get(to)) : null;
-            nodes.get(to).links.get(from).onHeartbeat(roundTripNanos(from, to), 0, report);
+            nodes.get(to).links.get(from).onHeartbeat(roundTripNanos(from, to), report);
           }
         }
       }
