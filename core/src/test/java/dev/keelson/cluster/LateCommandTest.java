@@ -162,6 +162,22 @@ class LateCommandTest {
     assertThat(scans().settings().retentionMillis()).isEqualTo(-1);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DELETION", "SETTINGS", "PARTITIONS", "MOVE", "UNPINNING"})
+  void streamThatWasMadeAgainIsNotSaidToBeMissing(Kind kind) {
+    Command forTheOldStream = pair(kind).late();
+    cluster.cutOff(List.of(cluster.node(4)));
+    cluster.runFor(seconds(3));
+    cluster.submit(cluster.node(1), new Command.DeclareDead(4));
+    cluster.submit(cluster.node(1), new Command.DeleteTopics(List.of(scans().id())));
+    assertThat(cluster.submit(cluster.node(1), Stories.createTopic("scans"))).isEqualTo(DONE);
+    List<CommandResult> late = ask(4, forTheOldStream, YES, YES);
+
+    cluster.network().heal();
+
+    assertThat(answer(late)).isEqualTo(OVERTAKEN);
+  }
+
   @Test
   void retriesEndWhenTheClientGoes() {
     long leavesAtNanos = cluster.nanos() + seconds(2);

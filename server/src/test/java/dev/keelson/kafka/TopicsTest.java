@@ -4,9 +4,12 @@ import static dev.keelson.kafka.KafkaRequests.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.kafka.routing.Routing;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -117,6 +120,28 @@ class TopicsTest {
 
     assertThat(node.cluster.commands).isEmpty();
     assertThat(node.memoryPartitions.publishes).isEmpty();
+  }
+
+  @Test
+  void repeatedDeletionByIdIsPendingUntilTheNodesHaveHeard() {
+    var topic = node.cluster.addTopic("scans", 1, TopicSettings.DEFAULT);
+    node.cluster.apply(new Change.TopicDeleted(topic.id()));
+    var byId = new DeleteTopicsRequestData.DeleteTopicState().setTopicId(Routing.idOf(topic));
+    var request = new DeleteTopicsRequestData().setTopics(List.of(byId));
+    Supplier<Errors> ask =
+        () -> {
+          client.send(6, request);
+          node.runMillis(15_000);
+          var answers = client.answer(DeleteTopicsResponseData.class).responses();
+          return Errors.forCode(answers.iterator().next().errorCode());
+        };
+
+    assertThat(ask.get()).isEqualTo(Errors.REQUEST_TIMED_OUT);
+
+    for (int id = 1; id <= 3; id++) {
+      node.cluster.apply(new Change.Checkpointed(id, node.cluster.metadata().version()));
+    }
+    assertThat(ask.get()).isEqualTo(Errors.UNKNOWN_TOPIC_ID);
   }
 
   @Test

@@ -7,8 +7,10 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Backoff;
 import dev.keelson.loop.CoalescedTask;
@@ -18,6 +20,7 @@ import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -25,6 +28,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the controller, and sends a request until it is decided, its client has gone, or the time
@@ -93,7 +98,43 @@ public final class ControllerClient {
                   : new ControllerRequest.Basis(requester.id(), version);
           return new ControllerRequest.Submit(id, sinceVersion, repeated, command, actor, basis);
         };
-    start(attempt, requester, command.items(), done);
+    List<@Nullable Topic> meant = requester.equals(Requester.NONE) ? List.of() : topicsOf(command);
+    start(attempt, requester, command.items(), result -> done.accept(mindNamesakes(meant, result)));
+  }
+
+  /** The stream of each item, as this node knows it. Empty for other commands. */
+  private List<@Nullable Topic> topicsOf(Command command) {
+    Metadata known = cache.metadata();
+    Stream<@Nullable Topic> topics =
+        switch (command) {
+          case Command.DeleteTopics(var ids) -> ids.stream().map(known::topic);
+          case Command.AddPartitions add -> Stream.of(add.topic()).map(known::topic);
+          case Command.AlterSettings alter -> Stream.of(alter.topic()).map(known::topic);
+          case Command.Unpin(var id) -> Stream.of(id).map(known::topic);
+          case Command.Reassign(var moves) ->
+              moves.stream().map(move -> known.topicOf(move.partitionId()));
+          default -> Stream.empty();
+        };
+    return topics.toList();
+  }
+
+  /** A client that named a stream must not hear that there is none, if there is a newer one. */
+  private CommandResult mindNamesakes(List<@Nullable Topic> meant, CommandResult result) {
+    if (meant.isEmpty() || !(result instanceof CommandResult.Decided decided)) {
+      return result;
+    }
+    var verdicts = new ArrayList<>(decided.verdicts());
+    for (int item = 0; item < Math.min(verdicts.size(), meant.size()); item++) {
+      Topic old = meant.get(item);
+      Topic now = old == null ? null : cache.metadata().topic(old.name());
+      if (verdicts.get(item) == Verdict.NOT_FOUND
+          && old != null
+          && now != null
+          && !now.id().equals(old.id())) {
+        verdicts.set(item, Verdict.OVERTAKEN);
+      }
+    }
+    return new CommandResult.Decided(verdicts);
   }
 
   /** For requests that do no harm if they are carried out twice. */
@@ -131,11 +172,11 @@ public final class ControllerClient {
     long version = requester.version();
     for (PastVersion past : pastVersions.reversed()) {
       if (past.untilNanos() <= requester.arrivedNanos() || requester.equals(Requester.NONE)) {
-        break;
+        return version;
       }
       version = Math.min(version, past.version());
     }
-    return version;
+    return 0; // It arrived before all that is remembered.
   }
 
   /**

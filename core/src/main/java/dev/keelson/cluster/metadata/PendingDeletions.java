@@ -2,7 +2,9 @@ package dev.keelson.cluster.metadata;
 
 import dev.keelson.cluster.metadata.Change.PendingDeletion;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,6 +43,18 @@ public final class PendingDeletions {
   /** Who has yet to save a deletion of this stream that was made up to that version. */
   public SortedSet<Integer> awaitedFor(String name, long version) {
     return awaited(Hash.of(name), version);
+  }
+
+  /** The same, for all streams but the {@code existing} ones. */
+  public SortedSet<Integer> awaitedForAllBut(Collection<Topic> existing, long version) {
+    var names = new HashSet<>(byName.keySet());
+    names.removeAll(List.of(ACCOUNTS, FORMER_PROCESSES));
+    if (!names.isEmpty()) {
+      existing.forEach(topic -> names.remove(Hash.of(topic.name())));
+    }
+    var nodes = new TreeSet<Integer>();
+    names.forEach(name -> nodes.addAll(awaited(name, version)));
+    return nodes;
   }
 
   /** Who has yet to save the passwords and rules as they were at that version. */

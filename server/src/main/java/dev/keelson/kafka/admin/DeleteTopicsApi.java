@@ -3,6 +3,7 @@ package dev.keelson.kafka.admin;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Unheard;
+import dev.keelson.cluster.metadata.PendingDeletions;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
@@ -11,8 +12,10 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.record.Refusal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Deletes topics, by name or by ID. */
 public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
+  /** {@code name} is empty if the request gave only an ID that no topic has. */
   private record Deletion(String name, DeletableTopicResult answer) {}
 
   private final Cluster cluster;
@@ -85,7 +89,8 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
       }
       // A request that is repeated finds no topic, and must not pass for a deletion that is done.
       if (refusal == null
-          || (topic == null && call.may(AclOperation.DELETE, ResourceType.TOPIC, name))) {
+          || (topic == null
+              && (name.isEmpty() || call.may(AclOperation.DELETE, ResourceType.TOPIC, name)))) {
         deletions.add(new Deletion(name, answer));
       }
     }
@@ -110,16 +115,18 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
     long version = cluster.metadata().version();
     List<Deletion> gone =
         deletions.stream().filter(each -> cluster.metadata().topic(each.name()) == null).toList();
+    List<String> names = gone.stream().map(Deletion::name).distinct().toList();
     new Unheard(call.loop(), cluster)
         .await(
-            pending -> {
+            _ -> {
               var nodes = new TreeSet<Integer>();
-              gone.forEach(each -> nodes.addAll(pending.awaitedFor(each.name(), version)));
+              names.forEach(name -> nodes.addAll(awaitedFor(name, version)));
               return nodes;
             },
             _ -> {
+              var byName = new HashMap<String, SortedSet<Integer>>();
               for (Deletion each : gone) {
-                var nodes = cluster.metadata().pendingDeletions().awaitedFor(each.name(), version);
+                var nodes = byName.computeIfAbsent(each.name(), name -> awaitedFor(name, version));
                 if (!nodes.isEmpty()) {
                   fill(
                       each.answer(), new Refusal(Errors.REQUEST_TIMED_OUT, Unheard.explain(nodes)));
@@ -127,6 +134,14 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
               }
               call.reply(response);
             });
+  }
+
+  /** Pending deletions keep no IDs, so an ID that is unknown may be that of any of them. */
+  private SortedSet<Integer> awaitedFor(String name, long version) {
+    PendingDeletions pending = cluster.metadata().pendingDeletions();
+    return name.isEmpty()
+        ? pending.awaitedForAllBut(cluster.metadata().topics(), version)
+        : pending.awaitedFor(name, version);
   }
 
   private static void fill(DeletableTopicResult answer, @Nullable Refusal refusal) {
