@@ -145,7 +145,9 @@ final class CoordinatorForwarder {
               if (answer != null && answer.overtakenAt() > 0) {
                 overtaken(request, to, answer);
               } else if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
-                finish(request, answer);
+                // The answer may come minutes later. The refusal leaves open what has been done.
+                boolean isAllowed = requester.isAllowed().getAsBoolean();
+                finish(request, isAllowed ? answer : Answer.refusal(Errors.NOT_COORDINATOR));
               } else if (loop.nanos() >= request.deadlineNanos) {
                 finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
               } else {

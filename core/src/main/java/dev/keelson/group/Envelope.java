@@ -1,15 +1,20 @@
 package dev.keelson.group;
 
 import dev.keelson.group.state.Caller;
+import dev.keelson.group.state.PartitionKey;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -121,6 +126,7 @@ record Envelope(
     fields.ignorable(1, seen, null, fields::bits);
     int seenAt = ADDRESS_BYTES + 1 + fields.written().remaining() - Long.BYTES;
     fields.ignorable(2, origin, null, fields::number);
+    fields.ignorable(3, topicIds(), List.<UUID>of(), ids -> fields.list(ids, fields::uuid));
     ByteBuffer header = fields.end().written();
     var sizes = new ObjectSerializationCache();
     var out =
@@ -142,6 +148,7 @@ record Envelope(
     short version = (short) in.integer();
     Long seen = in.tagged(1, in::bits);
     Integer origin = in.tagged(2, in::integer);
+    List<UUID> topicIds = in.tagged(3, () -> in.list(in::uuid), List.of());
     in.end();
     if (version < request.lowestSupportedVersion() || version > request.highestSupportedVersion()) {
       throw new IllegalArgumentException("a request has the unknown version " + version);
@@ -152,7 +159,20 @@ record Envelope(
         || (request instanceof DeleteGroupsRequestData delete && delete.groupsNames().isEmpty())) {
       throw new IllegalArgumentException("a request names no group");
     }
+    if (request instanceof OffsetCommitRequestData commit
+        && commit.topics().size() == topicIds.size()) {
+      var ids = topicIds.iterator();
+      commit.topics().forEach(topic -> topic.setTopicId(PartitionKey.inKafka(ids.next())));
+    }
     return new Envelope(caller, via, held, nonce, metadataVersion, seen, origin, version, request);
+  }
+
+  /** A commit travels in a version that has only names, but must not reach a topic's namesake. */
+  private List<UUID> topicIds() {
+    return request instanceof OffsetCommitRequestData commit
+            && commit.topics().stream().noneMatch(topic -> topic.topicId().equals(Uuid.ZERO_UUID))
+        ? commit.topics().stream().map(topic -> PartitionKey.inMetadata(topic.topicId())).toList()
+        : List.of();
   }
 
   /** Whether this is a heartbeat that asks the coordinator to remember nothing. */

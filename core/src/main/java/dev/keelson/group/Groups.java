@@ -34,6 +34,7 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -258,6 +259,7 @@ public final class Groups {
     boolean namesTopics =
         request instanceof OffsetCommitRequestData
             || request instanceof OffsetFetchRequestData
+            || request instanceof OffsetDeleteRequestData
             || (request instanceof ConsumerGroupHeartbeatRequestData beat
                 && beat.subscribedTopicNames() != null);
     boolean awaitsMembers =

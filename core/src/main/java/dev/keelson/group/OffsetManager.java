@@ -8,6 +8,7 @@ import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.group.state.PartitionKey;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -67,16 +69,26 @@ final class OffsetManager {
     for (var topic : request.topics()) {
       var results = new OffsetCommitResponseTopic().setName(topic.name());
       for (var partition : topic.partitions()) {
+        Errors error =
+            isDeleted(topic.topicId())
+                ? Errors.UNKNOWN_TOPIC_ID
+                : commit(request.groupId(), topic.name(), partition, via);
         results
             .partitions()
             .add(
                 new OffsetCommitResponsePartition()
                     .setPartitionIndex(partition.partitionIndex())
-                    .setErrorCode(commit(request.groupId(), topic.name(), partition, via).code()));
+                    .setErrorCode(error.code()));
       }
       response.topics().add(results);
     }
     return response;
+  }
+
+  /** The node that sent the id knew it, and this node's metadata is at least as new. */
+  private boolean isDeleted(Uuid id) {
+    return !id.equals(Uuid.ZERO_UUID)
+        && cluster.metadata().topic(PartitionKey.inMetadata(id)) == null;
   }
 
   private Errors commit(

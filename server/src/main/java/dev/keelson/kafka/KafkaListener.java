@@ -208,6 +208,11 @@ public final class KafkaListener implements ApiRegistry {
     connections.dismissAll();
   }
 
+  /** For the APIs that are registered afterwards. */
+  public MetadataWaiters metadataWaiters() {
+    return metadataWaiters;
+  }
+
   /** For the HTTP listener to charge too. */
   public Quotas quotas() {
     return quotas;

@@ -108,7 +108,8 @@ class GroupApisTest {
             Runnable::run,
             Runnable::run,
             List.of());
-    GroupApis.register(listener, node.loop(), rig.groupsOn(node), core.cluster());
+    GroupApis.register(
+        listener, node.loop(), rig.groupsOn(node), core.cluster(), listener.metadataWaiters());
     listener.authorizeWith(
         new KafkaAuthorizer() {
           @Override

@@ -1,11 +1,14 @@
 package dev.keelson.http;
 
+import static dev.keelson.loop.Nanos.micros;
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.sim.Simulation;
+import dev.keelson.socket.ClientProbe;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,43 @@ class LateRequestTest {
 
     assertThat(requireNonNull(cluster.metadata().topic("scans")).settings().retentionMillis())
         .isNotEqualTo(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void changeWaitsForTheEndOfItsConnectionThatMayBeARoundTripBehind(boolean wasGivenUp) {
+    var client =
+        new SimHttpClient(
+            cluster,
+            cluster.node(1).loop(),
+            http.listenerOf(cluster.node(1)),
+            HttpAuthorizer.OPEN,
+            channel -> channel.attr(ClientProbe.ROUND_TRIP_NANOS).set(millis(50)));
+    client.send(SimHttpClient.request("PATCH /v1/streams/scans", "{\"retentionMillis\":1000}"));
+    cluster.runFor(millis(50));
+    if (wasGivenUp) {
+      client.hangUp();
+    }
+    cluster.runFor(seconds(2));
+
+    long retention = requireNonNull(cluster.metadata().topic("scans")).settings().retentionMillis();
+    assertThat(retention != 1_000).isEqualTo(wasGivenUp);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET /v1/status", "GET /v1/streams/scans"})
+  void readIsAuthorizedAgainWhenItIsAnswered(String line) {
+    var isAllowed = new AtomicBoolean(true);
+    SimHttpClient client =
+        http.connect(
+            cluster.node(1),
+            (_, _, done) ->
+                done.accept(new HttpAuthorizer.Admitted("eve", _ -> true, isAllowed::get)));
+    cluster.node(2).pause();
+    cluster.node(3).pause();
+    cluster.node(1).loop().execute(() -> cluster.after(micros(100), () -> isAllowed.set(false)));
+
+    assertThat(client.call(line, "").status()).isEqualTo(403);
   }
 
   @ParameterizedTest

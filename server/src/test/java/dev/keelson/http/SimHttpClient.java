@@ -7,12 +7,14 @@ import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -30,6 +32,16 @@ public final class SimHttpClient {
 
   SimHttpClient(
       Simulation cluster, SimLoop loop, HttpListener listener, HttpAuthorizer authorizer) {
+    this(cluster, loop, listener, authorizer, _ -> {});
+  }
+
+  SimHttpClient(
+      Simulation cluster,
+      SimLoop loop,
+      HttpListener listener,
+      HttpAuthorizer authorizer,
+      Consumer<Channel> prepare) {
+    prepare.accept(channel);
     this.cluster = cluster;
     this.loop = loop;
     loop.execute(() -> listener.serve(channel, authorizer, bytes -> heldBytes = bytes));

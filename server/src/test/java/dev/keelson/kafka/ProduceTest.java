@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -188,6 +189,17 @@ class ProduceTest {
 
     node.runBackground();
     assertThat(publishedCounts()).containsExactly(3, 2, 1);
+  }
+
+  @Test
+  void batchIsAuthorizedAgainAfterItsScan() {
+    client.send(12, produce("scans", batch(Compression.gzip().build(), "c".repeat(500_000))));
+    node.allowOnly(AclOperation.READ);
+    node.runBackground();
+
+    assertThat(errorOf(client.answer(ProduceResponseData.class)))
+        .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    assertThat(publishedCounts()).isEmpty();
   }
 
   @Test

@@ -8,6 +8,7 @@ import static dev.keelson.kafka.KafkaRequests.metadata;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.TestKafkaListener.Wire;
 import java.util.List;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
@@ -49,6 +50,21 @@ class UnconfirmedAnswersTest {
         .isEqualTo(expected.code());
     assertThat(listed.topics().getFirst().partitions().getFirst().errorCode())
         .isEqualTo(expected.code());
+  }
+
+  @Test
+  void endOffsetIsAuthorizedAgainAfterTheWaitForALeader() {
+    long partitionId = node.cluster.addTopic("scans", 1, TopicSettings.DEFAULT).partitionId(0);
+    client.send(7, listOffsets("scans", -1));
+    node.runMillis(100);
+
+    node.allowOnly();
+    node.memoryPartitions.lead(partitionId, 1);
+    node.runMillis(100);
+
+    var listed = client.answer(ListOffsetsResponseData.class);
+    assertThat(Errors.forCode(listed.topics().getFirst().partitions().getFirst().errorCode()))
+        .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
   }
 
   @Test

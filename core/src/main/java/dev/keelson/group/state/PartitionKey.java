@@ -12,7 +12,11 @@ import org.apache.kafka.common.Uuid;
 /** A partition as the consumer protocol names it: by its topic's ID, and its number there. */
 public record PartitionKey(Uuid topicId, int partition) implements Comparable<PartitionKey> {
   public static Uuid idOf(Topic topic) {
-    return new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
+    return inKafka(topic.id());
+  }
+
+  public static Uuid inKafka(UUID topicId) {
+    return new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits());
   }
 
   public static UUID inMetadata(Uuid topicId) {

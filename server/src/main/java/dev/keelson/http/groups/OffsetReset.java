@@ -1,7 +1,9 @@
 package dev.keelson.http.groups;
 
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.group.state.PartitionKey;
 import dev.keelson.http.groups.GroupReport.Answers;
+import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Permission;
 import dev.keelson.http.network.Problem;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -65,6 +68,27 @@ final class OffsetReset {
     if (!now.group().members().isEmpty()) {
       throw GroupClient.hasMembers(group);
     }
+    boolean knowsAll =
+        request.stream() == null
+            ? now.offsets().topics().stream()
+                .allMatch(
+                    t -> knows(t.name(), t.partitions().stream().map(p -> p.partitionIndex())))
+            : request.partitions() != null
+                && knows(request.stream(), request.partitions().stream());
+    if (knowsAll) {
+      begin(now);
+    } else {
+      // That a stream does not exist, or has no further partitions, needs the controller's word.
+      ConfirmedMetadata.require(client.cluster(), exchange, () -> begin(now));
+    }
+  }
+
+  private boolean knows(String stream, Stream<@Nullable Integer> partitions) {
+    Topic topic = client.cluster().metadata().topic(stream);
+    return topic != null && partitions.allMatch(p -> p == null || p < topic.partitions());
+  }
+
+  private void begin(Answers now) {
     Map<String, Map<Integer, Long>> committed = new HashMap<>();
     for (var topic : now.offsets().topics()) {
       var byPartition = new HashMap<Integer, Long>();
@@ -166,9 +190,10 @@ final class OffsetReset {
   private OffsetCommitRequestData commitRequest() {
     var commit = new OffsetCommitRequestData().setGroupId(group);
     for (int i = 0; i < targets.size(); i++) {
-      String name = targets.get(i).topic().name();
-      if (commit.topics().isEmpty() || !commit.topics().getLast().name().equals(name)) {
-        commit.topics().add(new OffsetCommitRequestTopic().setName(name));
+      Topic topic = targets.get(i).topic();
+      if (commit.topics().isEmpty() || !commit.topics().getLast().name().equals(topic.name())) {
+        var named = new OffsetCommitRequestTopic().setName(topic.name());
+        commit.topics().add(named.setTopicId(PartitionKey.idOf(topic)));
       }
       var partition = new OffsetCommitRequestPartition().setCommittedOffset(offsets[i]);
       partition.setPartitionIndex(targets.get(i).partition());

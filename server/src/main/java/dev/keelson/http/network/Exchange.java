@@ -7,6 +7,9 @@ import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +35,7 @@ public final class Exchange {
   private final HttpAuthorizer.Admitted admitted;
   private final Body body;
   private final @Nullable RequestAudit audit;
+  private final List<Permission> required = new ArrayList<>(0);
   private @Nullable HttpConnection connection;
   private @Nullable Request request;
   private Runnable onAnswer = () -> {};
@@ -64,18 +68,29 @@ public final class Exchange {
 
   /** Runs the route. Only for the connection's loop. */
   void start() {
-    onLoop(() -> attempt(this::runRoute));
+    onLoop(
+        () -> {
+          if (connection != null && isChange()) {
+            connection.probe().await(loop, () -> attempt(this::runRoute));
+          } else {
+            attempt(this::runRoute);
+          }
+        });
+  }
+
+  private boolean isChange() {
+    return audit != null && loop.equals(loop.loops().control());
   }
 
   private void runRoute() {
-    if (audit != null && connection != null && loop.equals(loop.loops().control())) {
+    if (audit != null && connection != null && isChange()) {
       requester =
           new Requester(
               loop.random().nextLong(1, Long.MAX_VALUE),
               audit.metadataVersion(),
               loop.nanos() - connection.tcpState().silentNanos(),
               () -> connection != null && connection.tcpState().isOpen(),
-              admitted.isStillAllowed());
+              this::isStillAllowed);
     }
     // The request has waited for its body, and perhaps for its turn. A publish checks for itself.
     if (!route.carriesMessages()) {
@@ -94,9 +109,18 @@ public final class Exchange {
 
   /** Throws the {@link Problem} that refuses the request, if its user has lost the right to it. */
   public void requireStillAllowed() {
-    if (!admitted.isStillAllowed().getAsBoolean()) {
-      throw new Problem(Problem.Kind.FORBIDDEN, Verdict.NO_LONGER_ALLOWED.explanation());
+    if (!isStillAllowed()) {
+      throw noLongerAllowed();
     }
+  }
+
+  private boolean isStillAllowed() {
+    return admitted.isStillAllowed().getAsBoolean()
+        && (required.isEmpty() || required.stream().allMatch(admitted.may()));
+  }
+
+  private static Problem noLongerAllowed() {
+    return new Problem(Problem.Kind.FORBIDDEN, Verdict.NO_LONGER_ALLOWED.explanation());
   }
 
   private void onLoop(Runnable task) {
@@ -129,6 +153,7 @@ public final class Exchange {
     if (!may(permission)) {
       throw Problem.forbidden(user(), permission);
     }
+    required.add(permission);
   }
 
   /** The request's body. It is dropped when the request is answered, if not before. */
@@ -190,7 +215,9 @@ public final class Exchange {
       audit.answered(user(), response.message().status(), problem);
     }
     if (end() && connection != null) {
-      connection.reply(response);
+      // Whatever a read has waited for, it tells nothing to a user who has lost the right to it.
+      boolean isWithheld = route.method().equals(HttpMethod.GET) && !isStillAllowed();
+      connection.reply(isWithheld ? noLongerAllowed().response() : response);
     }
   }
 

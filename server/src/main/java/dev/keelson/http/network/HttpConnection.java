@@ -7,6 +7,7 @@ import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.quota.Quotas;
+import dev.keelson.socket.ClientProbe;
 import dev.keelson.socket.LoopSocket;
 import dev.keelson.socket.Poller;
 import dev.keelson.socket.TcpState;
@@ -113,6 +114,7 @@ public final class HttpConnection implements LoopSocket.Handler {
 
   private final Shared shared;
   private final Channel channel;
+  private final ClientProbe probe;
   private final LoopSocket socket;
   private final boolean isEncrypted;
   private final HttpAuthorizer authorizer;
@@ -145,6 +147,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     this.authorizer = authorizer;
     this.shared = shared;
     this.channel = channel;
+    probe = new ClientProbe(channel);
     this.onHeldBytes = onHeldBytes;
     isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     socket = new LoopSocket(channel, shared.control(), shared.pollers(), this);
@@ -498,6 +501,11 @@ public final class HttpConnection implements LoopSocket.Handler {
 
   void publishTook(long nanos) {
     pacer.onAnswered(nanos);
+  }
+
+  /** Only for the control loop. */
+  ClientProbe probe() {
+    return probe;
   }
 
   /** Only for the control loop. */

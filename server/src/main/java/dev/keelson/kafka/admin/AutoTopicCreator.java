@@ -77,12 +77,13 @@ public final class AutoTopicCreator {
     }
     if (!topics.isEmpty()) {
       boolean onCluster = call.mayOnCluster(AclOperation.CREATE);
+      ResourceType type = onCluster ? ResourceType.CLUSTER : ResourceType.TOPIC;
+      List<Call.Right> rights =
+          (onCluster ? List.of(Resource.CLUSTER_NAME) : names)
+              .stream().map(name -> new Call.Right(AclOperation.CREATE, type, name)).toList();
       cluster.submit(
           call.actorAt(cluster.self()),
-          call.requester(
-              AclOperation.CREATE,
-              onCluster ? ResourceType.CLUSTER : ResourceType.TOPIC,
-              onCluster ? List.of(Resource.CLUSTER_NAME) : names),
+          call.requester(rights),
           new Command.CreateTopics(topics),
           result -> conclude(topics, result));
     }

@@ -130,8 +130,6 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     // In this order: what is published after the client has given up lies beyond the offset.
     if (!call.requester().isWaiting().getAsBoolean()) {
       end(answer, Errors.REQUEST_TIMED_OUT, parts);
-    } else if (topic != null && !call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name())) {
-      end(answer, Errors.TOPIC_AUTHORIZATION_FAILED, parts);
     } else if (topic != null && topic.settings().internal()) {
       end(answer, TopicRefusals.INTERNAL_TOPIC.error(), parts);
     } else if (topic != null && topic.settings().compacts() && !topic.settings().deletes()) {

@@ -6,23 +6,19 @@ import dev.keelson.cluster.AuditRecord.Result;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Dispatcher;
 import java.security.Signature;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /** An API that changes something, with its outcomes read from its responses. */
 public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
-  /** Kafka's names are regular enough that an API which is added later is covered too. */
-  private static final Pattern CHANGES =
-      Pattern.compile("Create|Delete|Alter|Update|Elect|Unregister");
-
   /** Returns an API that changes nothing as it is. */
   public static <R> Api<R> of(Api<R> api, Cluster cluster) {
-    boolean changes = CHANGES.matcher(api.signature().key().name).find();
+    boolean changes = Dispatcher.isAdministrative(api.signature().key());
     return changes ? new AuditedApi<>(api, cluster) : api;
   }
 

@@ -4,10 +4,12 @@ import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.kafka.network.Call;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
@@ -50,6 +52,16 @@ record CoordinatorRelay(Groups groups) {
     return call.reserve(3L * part.size(new ObjectSerializationCache(), version));
   }
 
+  /** Turns "no such topic" into "ask again", unless the controller has confirmed the metadata. */
+  static short ifConfirmed(Call call, short error) {
+    boolean denies =
+        error == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()
+            || error == Errors.UNKNOWN_TOPIC_ID.code();
+    return denies && !call.isMetadataConfirmed()
+        ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code()
+        : error;
+  }
+
   /**
    * Calls {@code done} once.
    *
@@ -77,10 +89,22 @@ record CoordinatorRelay(Groups groups) {
     GroupReply<R> reply = GroupReply.to(done, failure);
     if (call.may(operation, ResourceType.GROUP, group)) {
       var caller = new Caller(call.clientId(), "/" + call.client().host(), call.client().user());
-      var requester = call.requester(operation, ResourceType.GROUP, List.of(group));
-      groups.call(group, caller, requester, request, version, reply);
+      var rights =
+          Stream.concat(
+              Stream.of(new Call.Right(operation, ResourceType.GROUP, group)),
+              topicsChangedBy(request)
+                  .map(topic -> new Call.Right(AclOperation.READ, ResourceType.TOPIC, topic)));
+      groups.call(group, caller, call.requester(rights.toList()), request, version, reply);
     } else {
       reply.refuse(Errors.GROUP_AUTHORIZATION_FAILED);
     }
+  }
+
+  private static Stream<String> topicsChangedBy(ApiMessage request) {
+    return switch (request) {
+      case OffsetCommitRequestData commit -> commit.topics().stream().map(topic -> topic.name());
+      case OffsetDeleteRequestData delete -> delete.topics().stream().map(topic -> topic.name());
+      default -> Stream.empty();
+    };
   }
 }

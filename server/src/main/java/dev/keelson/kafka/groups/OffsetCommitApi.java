@@ -5,6 +5,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.routing.MetadataWaiters;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +20,10 @@ import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResp
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** Saves how far a group has read. It is answered once the offsets are on a majority of disks. */
-record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster)
+record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters waiters)
     implements Api<OffsetCommitRequestData> {
   /** Later versions give topics' IDs, which are turned into names for the coordinator. */
   private static final short LAST_VERSION_WITH_NAMES = 9;
@@ -33,11 +35,30 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster)
 
   @Override
   public void handle(Call call, OffsetCommitRequestData request) {
+    waiters.awaitTopics(
+        call,
+        () -> request.topics().stream().allMatch(topic -> isKnown(call, topic)),
+        () -> call.attempt(() -> commit(call, request)));
+  }
+
+  private @Nullable Topic find(Call call, OffsetCommitRequestTopic asked) {
+    return call.version() > LAST_VERSION_WITH_NAMES
+        ? cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId()))
+        : cluster.metadata().topic(asked.name());
+  }
+
+  private boolean isKnown(Call call, OffsetCommitRequestTopic asked) {
+    Topic topic = find(call, asked);
+    return topic != null
+        && asked.partitions().stream().allMatch(p -> topic.partitionId(p.partitionIndex()) >= 0);
+  }
+
+  private void commit(Call call, OffsetCommitRequestData request) {
     List<OffsetCommitRequestTopic> allowed = new ArrayList<>();
     List<OffsetCommitResponseTopic> denied = new ArrayList<>();
     Map<String, Uuid> idsByName = new HashMap<>();
     for (var topic : request.topics()) {
-      if (call.version() > LAST_VERSION_WITH_NAMES && !addName(topic)) {
+      if (call.version() > LAST_VERSION_WITH_NAMES && !addName(call, topic)) {
         denied.add(failed(topic, Errors.UNKNOWN_TOPIC_ID));
       } else if (call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
         allowed.add(topic);
@@ -60,12 +81,15 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster)
         response -> {
           response.topics().forEach(topic -> topic.setTopicId(idsByName.get(topic.name())));
           response.topics().addAll(denied);
+          response.topics().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .forEach(p -> p.setErrorCode(CoordinatorRelay.ifConfirmed(call, p.errorCode())));
           call.reply(response);
         });
   }
 
-  private boolean addName(OffsetCommitRequestTopic asked) {
-    Topic topic = cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId()));
+  private boolean addName(Call call, OffsetCommitRequestTopic asked) {
+    Topic topic = find(call, asked);
     if (topic != null) {
       asked.setName(topic.name());
     }

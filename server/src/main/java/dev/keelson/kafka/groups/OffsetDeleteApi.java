@@ -1,7 +1,10 @@
 package dev.keelson.kafka.groups;
 
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.routing.MetadataWaiters;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
@@ -15,7 +18,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** Forgets a group's offsets in topics that it no longer reads. */
-record OffsetDeleteApi(CoordinatorRelay relay) implements Api<OffsetDeleteRequestData> {
+record OffsetDeleteApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters waiters)
+    implements Api<OffsetDeleteRequestData> {
   @Override
   public Signature<OffsetDeleteRequestData> signature() {
     return new Signature<>(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequestData::new);
@@ -23,7 +27,19 @@ record OffsetDeleteApi(CoordinatorRelay relay) implements Api<OffsetDeleteReques
 
   @Override
   public void handle(Call call, OffsetDeleteRequestData request) {
+    waiters.awaitTopics(
+        call,
+        () -> request.topics().stream().allMatch(this::isKnown),
+        () -> call.attempt(() -> delete(call, request)));
+  }
 
+  private boolean isKnown(OffsetDeleteRequestTopic asked) {
+    Topic topic = cluster.metadata().topic(asked.name());
+    return topic != null
+        && asked.partitions().stream().allMatch(p -> topic.partitionId(p.partitionIndex()) >= 0);
+  }
+
+  private void delete(Call call, OffsetDeleteRequestData request) {
     var allowed = new OffsetDeleteRequestData().setGroupId(request.groupId());
     List<OffsetDeleteResponseTopic> denied = new ArrayList<>();
     for (var topic : request.topics()) {
@@ -41,6 +57,9 @@ record OffsetDeleteApi(CoordinatorRelay relay) implements Api<OffsetDeleteReques
         error -> new OffsetDeleteResponseData().setErrorCode(error.code()),
         response -> {
           response.topics().addAll(denied);
+          response.topics().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .forEach(p -> p.setErrorCode(CoordinatorRelay.ifConfirmed(call, p.errorCode())));
           call.reply(response);
         });
   }

@@ -6,6 +6,7 @@ import dev.keelson.group.state.PartitionKey;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
+import dev.keelson.kafka.routing.MetadataWaiters;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +35,7 @@ import org.apache.kafka.common.resource.ResourceType;
  * request can name several groups, and each group's coordinator is asked in version 7. The member
  * epoch of version 9 is not checked, since anyone who may describe a group may read its offsets.
  */
-record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
+record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters waiters)
     implements Api<OffsetFetchRequestData> {
   private static final short LAST_VERSION_FOR_ONE_GROUP = 7;
   private static final short FIRST_VERSION_WITH_IDS = 10;
@@ -48,8 +49,23 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
   public void handle(Call call, OffsetFetchRequestData request) {
     if (call.version() <= LAST_VERSION_FOR_ONE_GROUP) {
       fetch(call, request, call::reply);
-      return;
+    } else {
+      waiters.awaitTopics(
+          call,
+          () -> call.version() < FIRST_VERSION_WITH_IDS || knowsEveryId(request),
+          () -> call.attempt(() -> fetchGroups(call, request)));
     }
+  }
+
+  private boolean knowsEveryId(OffsetFetchRequestData request) {
+    return request.groups().stream()
+        .filter(group -> group.topics() != null)
+        .flatMap(group -> group.topics().stream())
+        .allMatch(
+            asked -> cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId())) != null);
+  }
+
+  private void fetchGroups(Call call, OffsetFetchRequestData request) {
     var response = new OffsetFetchResponseData();
     Set<String> seen = new HashSet<>();
     Countdown.forEach(
@@ -88,20 +104,30 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
         request,
         one -> {
           Errors error = Errors.forCode(one.errorCode());
+          boolean deniesInDoubt = !result.topics().isEmpty() && !call.isMetadataConfirmed();
           if (error == Errors.NONE
-              && !CoordinatorRelay.mayKeep(call, one, LAST_VERSION_FOR_ONE_GROUP)) {
+              && (deniesInDoubt
+                  || !CoordinatorRelay.mayKeep(call, one, LAST_VERSION_FOR_ONE_GROUP)
+                  || !addAll(result, one, idsAsked, call.version()))) {
             error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
           }
-          if (error == Errors.NONE) {
-            one.topics().forEach(topic -> add(result, topic, idsAsked, call.version()));
-          } else {
+          if (error != Errors.NONE) {
             result.setErrorCode(error.code()).topics().clear();
           }
           done.run();
         });
   }
 
-  private void add(
+  /** False if the coordinator knows a topic whose id this node cannot give. */
+  private boolean addAll(
+      OffsetFetchResponseGroup result,
+      OffsetFetchResponseData fetched,
+      Map<String, Uuid> idsAsked,
+      short version) {
+    return fetched.topics().stream().allMatch(topic -> add(result, topic, idsAsked, version));
+  }
+
+  private boolean add(
       OffsetFetchResponseGroup result,
       OffsetFetchResponseTopic fetched,
       Map<String, Uuid> idsAsked,
@@ -112,7 +138,7 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
       Uuid id =
           idsAsked.getOrDefault(fetched.name(), known == null ? null : PartitionKey.idOf(known));
       if (id == null) {
-        return;
+        return false;
       }
       topic.setTopicId(id);
     }
@@ -128,6 +154,7 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
                   .setErrorCode(partition.errorCode()));
     }
     result.topics().add(topic);
+    return true;
   }
 
   private static OffsetFetchResponseTopics unknown(OffsetFetchRequestTopics asked) {

@@ -66,7 +66,8 @@ public final class Call extends Pipeline.Entry {
     void answered(ApiMessage response, boolean isRecorded);
   }
 
-  private record Right(AclOperation operation, ResourceType type, String name) {}
+  /** What a client needs for a part of its request. */
+  public record Right(AclOperation operation, ResourceType type, String name) {}
 
   private static final class Audit {
     final Actor actor;
@@ -187,12 +188,8 @@ public final class Call extends Pipeline.Entry {
     return requester(Objects.requireNonNull(audit, "this API is not audited").usedRights);
   }
 
-  /** The client of a request on the control loop that needs this right on each of the names. */
-  public Requester requester(AclOperation operation, ResourceType type, List<String> names) {
-    return requester(names.stream().map(name -> new Right(operation, type, name)).toList());
-  }
-
-  private Requester requester(List<Right> rights) {
+  /** The client of a request on the control loop that needs these rights. */
+  public Requester requester(List<Right> rights) {
     KafkaAuthorizer authorizer = connection.shared.dispatcher.authorizer();
     return client()
         .requester(

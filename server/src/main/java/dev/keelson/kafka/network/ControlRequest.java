@@ -21,6 +21,21 @@ final class ControlRequest {
   }
 
   void arrive() {
+    if (changesSomething()) {
+      connection.probe.await(connection.shared.control, this::getInLine);
+    } else {
+      getInLine();
+    }
+  }
+
+  private boolean changesSomething() {
+    return switch (call.api()) {
+      case OFFSET_COMMIT, JOIN_GROUP, LEAVE_GROUP, CONSUMER_GROUP_HEARTBEAT -> true;
+      default -> Dispatcher.isAdministrative(call.api());
+    };
+  }
+
+  private void getInLine() {
     isWaiting = true;
     tryAgain();
   }

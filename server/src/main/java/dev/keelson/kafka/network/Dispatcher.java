@@ -4,16 +4,25 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.budget.HeavyRequests;
 import dev.keelson.loop.Loop;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes requests, and hands each to its API. Once the APIs are registered, any loop may call. */
 public final class Dispatcher {
+  /** Kafka's names are regular enough that an API which is added later is covered too. */
+  private static final Set<ApiKeys> ADMINISTRATIVE =
+      Arrays.stream(ApiKeys.values())
+          .filter(api -> api.name.matches(".*(Create|Delete|Alter|Update|Elect|Unregister).*"))
+          .collect(Collectors.toUnmodifiableSet());
+
   /** A request that the protocol has no way to answer, so that the connection must close. */
   static final class BadRequestException extends Exception {
     private static final long serialVersionUID = 1;
@@ -91,6 +100,11 @@ public final class Dispatcher {
 
   public long failures() {
     return failures.get();
+  }
+
+  /** Whether the API is for an operator's change, as opposed to a producer's or a consumer's. */
+  public static boolean isAdministrative(ApiKeys api) {
+    return ADMINISTRATIVE.contains(api);
   }
 
   void countFailure() {

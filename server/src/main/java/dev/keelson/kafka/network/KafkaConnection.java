@@ -7,6 +7,7 @@ import dev.keelson.kafka.budget.RequestThrottle;
 import dev.keelson.kafka.budget.ShardAffinity;
 import dev.keelson.kafka.network.Dispatcher.BadRequestException;
 import dev.keelson.loop.ShardLoop;
+import dev.keelson.socket.ClientProbe;
 import dev.keelson.socket.LoopSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -52,6 +53,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   }
 
   final Connections shared;
+  final ClientProbe probe;
   private final ByteBufAllocator allocator;
   private final LoopSocket socket;
   private final ClientContext client;
@@ -83,6 +85,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     allocator = channel.alloc();
     isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     client = new ClientContext(channel);
+    probe = new ClientProbe(channel);
     quota =
         new ConnectionQuota(
             shared.quotas.newMeter(), shared.quotas.largePublishes().newClient(), client);

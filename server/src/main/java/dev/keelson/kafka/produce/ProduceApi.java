@@ -217,7 +217,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     private void scanned(RecordScan.Result result) {
       if (nextPart < parts.size()) {
         Part part = parts.get(nextPart++);
-        part.publish(RecordBatches.view(part.bytes), result);
+        if (part.isAllowed()) {
+          part.publish(RecordBatches.view(part.bytes), result);
+        } else {
+          part.refuse(Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED));
+        }
       }
       publishRest();
     }
@@ -366,6 +370,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         return requireNonNull(topic).settings();
       }
 
+      boolean isAllowed() {
+        String name = topic == null ? topicName : topic.name();
+        return name.isEmpty() || call.may(AclOperation.WRITE, ResourceType.TOPIC, name);
+      }
+
       private @Nullable Refusal checkRequest() {
         if (acks < -1 || acks > 1) {
           return Refusal.of(Errors.INVALID_REQUIRED_ACKS);
@@ -373,8 +382,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         if (transactional) {
           return RecordBatches.NO_TRANSACTIONS;
         }
-        String name = topic == null ? topicName : topic.name();
-        if (!name.isEmpty() && !call.may(AclOperation.WRITE, ResourceType.TOPIC, name)) {
+        if (!isAllowed()) {
           return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
         }
         if (topic == null) {

@@ -186,9 +186,20 @@ public final class Routing {
   /** Calls {@code answer} once a majority has confirmed that this node leads, or {@code refuse}. */
   public void confirmLeader(
       Call call, Question question, Consumer<LeaderHandle> answer, Consumer<Errors> refuse) {
-    if (call.may(question.operation(), ResourceType.TOPIC, question.topic())) {
+    BooleanSupplier isAllowed =
+        () -> call.may(question.operation(), ResourceType.TOPIC, question.topic());
+    Consumer<LeaderHandle> ifStillAllowed =
+        leadership -> {
+          if (isAllowed.getAsBoolean()) {
+            answer.accept(leadership);
+          } else {
+            refuse.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
+          }
+        };
+    if (isAllowed.getAsBoolean()) {
       BooleanSupplier confirmation = partitionOf(question) < 0 ? confirmMetadata() : () -> false;
-      confirmBy(loop.nanos() + MAX_LEADER_WAIT_NANOS, confirmation, question, answer, refuse);
+      confirmBy(
+          loop.nanos() + MAX_LEADER_WAIT_NANOS, confirmation, question, ifStillAllowed, refuse);
     } else {
       refuse.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
