@@ -91,6 +91,9 @@ public final class Exchange {
               loop.nanos() - connection.tcpState().silentNanos(),
               () -> connection != null && connection.tcpState().isOpen(),
               this::isStillAllowed);
+      if (!requester.isWaiting().getAsBoolean()) {
+        throw Problem.clientGone();
+      }
     }
     // The request has waited for its body, and perhaps for its turn. A publish checks for itself.
     if (!route.carriesMessages()) {
