@@ -263,6 +263,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public void keepThroughRecovery(Assignment next, long generation, Runnable retry) {
     long newName = new ReplicaSlot(links.self(), generation).member(links.incarnation());
     RecoveryPoint point = next.recovery();
+    state.forgetBelow(0); // What a leader said of entries to come is not true of the new history.
     long kept = givenUp.keptIndex(point, next.initialVoters().contains(newName));
     if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
@@ -295,7 +296,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return assignment != null
         && !isController()
         && raft.membership().voters().size()
-            < Math.min(assignment.recovery().minVoters(), assignment.slots().size());
+            < Math.min(
+                assignment.recovery().minVoters(),
+                RecoveryPoint.minVotersOf(assignment.slots().size()));
   }
 
   /**
