@@ -20,7 +20,7 @@ final class AccountCommands {
   private static final ApiError NO_CONTROLLER =
       new ApiError(Errors.REQUEST_TIMED_OUT, "The controller did not answer. Try again.");
 
-  private record Edit(Command command, Consumer<ApiError> onFailure) {}
+  private record Edit(Command command, Runnable onChange, Consumer<ApiError> onFailure) {}
 
   private final Cluster cluster;
   private final Call call;
@@ -36,7 +36,11 @@ final class AccountCommands {
   }
 
   void add(Command command, Consumer<ApiError> onFailure) {
-    unsent.add(new Edit(command, onFailure));
+    add(command, () -> {}, onFailure);
+  }
+
+  void add(Command command, Runnable onChange, Consumer<ApiError> onFailure) {
+    unsent.add(new Edit(command, onChange, onFailure));
   }
 
   /**
@@ -91,8 +95,10 @@ final class AccountCommands {
   private void conclude(Edit edit, CommandResult result) {
     switch (result) {
       case CommandResult.Decided decided -> {
-        // What was to be deleted is gone either way.
-        if (decided.verdict() != Verdict.DONE && decided.verdict() != Verdict.NOT_FOUND) {
+        // What was to be deleted and is not found is gone all the same.
+        if (decided.verdict() == Verdict.DONE) {
+          edit.onChange().run();
+        } else if (decided.verdict() != Verdict.NOT_FOUND) {
           Errors error =
               switch (decided.verdict()) {
                 case OVERTAKEN -> Errors.NOT_CONTROLLER;

@@ -5,6 +5,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.StoredAccounts;
+import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -20,8 +21,10 @@ import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DeleteAclsResponse;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes the access rules that match some filters. */
 record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAclsRequestData> {
@@ -49,17 +52,41 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
             StoredAccounts.delete(rule),
             error -> match.setErrorCode(error.error().code()).setErrorMessage(error.message()));
       }
+      // The rule may be on its way to the controller, from a client that has given it up.
+      AclBinding absent = result.matchingAcls().isEmpty() ? onlyRuleOf(parse(filter)) : null;
+      if (absent != null) {
+        commands.add(
+            StoredAccounts.delete(absent),
+            () -> result.matchingAcls().add(DeleteAclsResponse.matchingAcl(absent, ApiError.NONE)),
+            error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+      }
       // Also with no match, which is what a request that is repeated finds.
       commands.confirmRevocation(
           error -> {
-            if (result.matchingAcls().stream()
-                .allMatch(match -> match.errorCode() == Errors.NONE.code())) {
+            if (result.errorCode() == Errors.NONE.code()
+                && result.matchingAcls().stream()
+                    .allMatch(match -> match.errorCode() == Errors.NONE.code())) {
               result.setErrorCode(error.error().code()).setErrorMessage(error.message());
             }
           });
     }
     call.holdLaterRequests();
     commands.run(() -> call.reply(response));
+  }
+
+  /** Null unless exactly one rule that can be kept would match. */
+  private static @Nullable AclBinding onlyRuleOf(AclBindingFilter filter) {
+    if (!filter.matchesAtMostOne() || !filter.patternFilter().patternType().isSpecific()) {
+      return null;
+    }
+    ResourcePatternFilter pattern = filter.patternFilter();
+    AccessControlEntryFilter entry = filter.entryFilter();
+    var rule =
+        new AclBinding(
+            new ResourcePattern(pattern.resourceType(), pattern.name(), pattern.patternType()),
+            new AccessControlEntry(
+                entry.principal(), entry.host(), entry.operation(), entry.permissionType()));
+    return StoredAccounts.fault(rule) == null ? rule : null;
   }
 
   private static AclBindingFilter parse(DeleteAclsFilter filter) {
