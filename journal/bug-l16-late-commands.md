@@ -13,7 +13,11 @@ The version is the one at which the request reached the machine, by the kernel's
 
 The version alone was not enough, since a woken node may catch up before it reads the request. Neither was the connection alone, since a command can wait between two nodes.
 
-**Test.** `LateCommandTest` (each kind of command, a change of controller, level 1), `LateRequestTest`, `LateDeleteRecordsTest`, `NodeAwayIT`.
+Both together still let through a request that was sent into a cut between the client and the node. The client's kernel delivers it when the cut heals, and sends the end of the connection
+only once it has been acknowledged. On real processes that deleted a stream in 3 rounds of 3. So a change now has the kernel acknowledge it at once, and waits two round trips before it starts (`ClientProbe`).
+A rule that is named exactly is revoked at the controller even if it is not there, since its grant may be on the way. A command for a stream that has been made again is told to ask again, and not that there is none.
 
-**Cost.** One system call for each attempt. Commands for one target take a round each, where they shared one. A command that changes nothing is now written to the controller's log, unless it is a creation.
+**Test.** `LateGrantTest`, `LateCommandTest` (each kind of command, a change of controller, level 1), `LateRequestTest`, `LateDeleteRecordsTest`, `NodeAwayIT`.
+
+**Cost.** One system call for each attempt and each new connection. A change waits a millisecond and two round trips, unless its connection has had one within 200 ms. Commands for one target take a round each, where they shared one. A command that changes nothing is now written to the controller's log, unless it is a creation.
 A client must stay connected until it is answered. A request that has waited over a second may get 503 or `NOT_CONTROLLER`. The new fields are ignorable, so no feature level is needed.

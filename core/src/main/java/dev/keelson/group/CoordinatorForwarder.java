@@ -146,9 +146,7 @@ final class CoordinatorForwarder {
       finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
       return;
     }
-    boolean mayUseSeen =
-        seenAtNanos <= requester.arrivedNanos() || requester.isRecent(loop.nanos());
-    request.encoded.setSeen(mayUseSeen ? seen : 0);
+    request.encoded.setSeen(requester.isRecent(seenAtNanos) ? seen : LateRequests.BEFORE_ALL);
     long sentIn = search;
     peers
         .rpc()
@@ -247,6 +245,7 @@ final class CoordinatorForwarder {
     path = pathTo(coordinator);
     searching = false;
     seen = 0;
+    seenAtNanos = loop.nanos();
     for (PendingRequest request : List.copyOf(pending)) {
       // A request counts as held only if it waited beyond the cycle in which it arrived. A
       // coordinator that is already on this node is found within that cycle.

@@ -47,7 +47,7 @@ final class CoordinatorRuntime {
   private final Set<OpenRequest> open = new LinkedHashSet<>();
   private final Deque<OpenRequest> unstarted = new ArrayDeque<>();
   private final GroupRequestBudget budget;
-  private final LateRequests lateRequests = new LateRequests();
+  private final LateRequests lateRequests;
   private boolean loaded;
   private long nextWarningNanos = Long.MIN_VALUE;
 
@@ -64,6 +64,7 @@ final class CoordinatorRuntime {
     this.loop = loop;
     this.cluster = cluster;
     this.leadership = leadership;
+    this.lateRequests = new LateRequests(leadership.endOffset() > 0);
     this.state =
         new GroupStateLog(
             loop, clock, leadership, stateBytes, () -> cluster.metadata().isOn(Feature.SAFEGUARDS));

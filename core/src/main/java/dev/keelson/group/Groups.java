@@ -221,6 +221,17 @@ public final class Groups {
   }
 
   /**
+   * For a change that takes long to prepare. A commit of nothing finds out how far the group has
+   * got, so that the change is refused only if another comes in between.
+   */
+  public void beginChange(String group, Requester requester) {
+    var nothing = new OffsetCommitRequestData().setGroupId(group);
+    GroupReply<OffsetCommitResponseData> ignored =
+        GroupReply.to(_ -> {}, _ -> new OffsetCommitResponseData());
+    call(group, NO_CALLER, requester, nothing, RESET_VERSION, ignored);
+  }
+
+  /**
    * Commits offsets for an operator, if the group has no members. Unlike a consumer's commit, this
    * may move an offset back from any node.
    */

@@ -2,6 +2,7 @@ package dev.keelson.group;
 
 import dev.keelson.cluster.metadata.Hash;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Members and groups share a fixed number of places. A collision only costs a second attempt.
  */
 final class LateRequests {
+  /** The count for a request that may be older than this coordinator, and than what it missed. */
+  static final long BEFORE_ALL = -1;
+
   private static final int PLACES = 1_024;
 
   /** What a request may change. */
@@ -33,7 +37,15 @@ final class LateRequests {
   private final long[] latest = new long[PLACES];
   private final long[] latestFrom = new long[PLACES];
   private final long[] latestFromOther = new long[PLACES];
-  private long count;
+
+  /** Never 0, which in an answer means that the request was admitted. */
+  private long count = 1;
+
+  /** {@code hasPast} if an earlier coordinator may have carried out a request. */
+  LateRequests(boolean hasPast) {
+    Arrays.fill(latest, hasPast ? 0 : BEFORE_ALL);
+    Arrays.fill(latestFromOther, hasPast ? 0 : BEFORE_ALL);
+  }
 
   long count() {
     return count;

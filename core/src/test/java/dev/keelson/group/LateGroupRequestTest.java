@@ -100,6 +100,23 @@ class LateGroupRequestTest {
     assertThat(rig.await(clientOf(forwarder).commit(7))).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void nextCoordinatorDoesNotVouchForWhatIsOlderThanItself() {
+    SimNode forwarder = rig.otherNodes().getFirst();
+    rig.await(clientOf(forwarder).commit(5));
+    forwarder.pause();
+    var late = clientOf(forwarder).commit(1_000);
+    rig.cluster.runFor(seconds(2));
+    rig.await(rig.consumer().commit(0));
+    rig.coordinator().restart();
+
+    wake(forwarder);
+
+    assertThat(rig.await(late)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(rig.await(rig.consumer().fetch(0))).isZero();
+    assertThat(rig.await(clientOf(forwarder).commit(7))).isEqualTo(Errors.NONE);
+  }
+
   /** The client was still there when the node passed the request on. */
   @Test
   void commitThatIsOvertakenBetweenTheNodesIsNotObeyed() {

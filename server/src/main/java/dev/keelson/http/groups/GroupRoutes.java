@@ -124,6 +124,7 @@ public final class GroupRoutes {
   }
 
   private void delete(GroupClient client) {
+    groups.beginChange(client.exchange().request().name(), client.exchange().requester());
     Runnable deleted = () -> client.exchange().reply(Response.noContent());
     readExisting(client, answers -> client.delete(answers.group().groupId(), deleted));
   }
@@ -131,6 +132,7 @@ public final class GroupRoutes {
   private void reset(GroupClient client) {
     Exchange exchange = client.exchange();
     String name = exchange.request().name();
+    groups.beginChange(name, exchange.requester());
     exchange.offLoop(
         () -> Json.read(exchange.body().bytes(), ResetRequest.class).checked(),
         request -> {

@@ -197,6 +197,21 @@ class GroupRoutesTest {
     assertThat(client.get("/v1/groups/dispatch").text("/lag")).isEqualTo("3");
   }
 
+  @Test
+  void resetThatTakesSecondsIsNotTakenForALateOne() {
+    reset("dispatch", "'offset':2,'stream':'scans'");
+    int coordinator = coordinatorOf("dispatch").id();
+    SimNode slow = cluster.node(coordinator == 3 ? 2 : 3);
+    SimNode asked = cluster.node(6 - coordinator - slow.id());
+    var placed = List.of(List.of(slow.id()));
+    cluster.withTopics(List.of(new NewTopic("lone", 1, 1, TopicSettings.DEFAULT, placed)));
+    reset(http.connect(cluster.node(coordinator)), "dispatch", "'to':'latest','stream':'lone'");
+    slow.pause();
+    cluster.after(seconds(2), slow::resume);
+
+    assertThat(offsets(reset(http.connect(asked), "dispatch", "'to':'earliest'"))).containsOnly(0);
+  }
+
   private ReceivedResponse reset(String group, String fields) {
     return reset(client, group, fields);
   }
