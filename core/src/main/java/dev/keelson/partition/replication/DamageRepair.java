@@ -2,6 +2,7 @@ package dev.keelson.partition.replication;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -219,7 +220,7 @@ public final class DamageRepair {
     // A log from before a recovery may differ from the caller's, even if it has yet to hear of
     // that.
     if (replica == null || replica.isFenced() || !replica.mayCommit()) {
-      serveSetAside(partitionId, wanted, reply, () -> reply.accept(ByteBuffer.allocate(0)));
+      serveSetAside(replica, wanted, reply, () -> reply.accept(ByteBuffer.allocate(0)));
       return;
     }
     if (wanted <= replica.log().baseIndex() && hasRetainedData(replica)) {
@@ -230,7 +231,7 @@ public final class DamageRepair {
     long index = Math.max(wanted, base.index() + 1);
     Consumer<List<Entry>> send = entries -> reply.accept(encode(base, index, entries));
     if (index == wanted && !holdsCommitted(replica, index)) {
-      serveSetAside(partitionId, wanted, reply, () -> send.accept(List.of()));
+      serveSetAside(replica, wanted, reply, () -> send.accept(List.of()));
     } else if (!holdsCommitted(replica, index)) {
       send.accept(List.of());
     } else if (replica.log().cached(index) != null) {
@@ -247,14 +248,24 @@ public final class DamageRepair {
     }
   }
 
-  /** A replica that a recovery has set aside whole may have the only good copy. */
+  /**
+   * A replica that a recovery has set aside whole may have the only good copy of the survivor's
+   * entries. It has no later ones, though a rival's may look so: its terms can be used again.
+   */
   private void serveSetAside(
-      long partitionId, long index, Consumer<ByteBuffer> reply, Runnable otherwise) {
+      @Nullable Replica replica, long index, Consumer<ByteBuffer> reply, Runnable otherwise) {
+    Assignment assignment = replica == null ? null : replica.assignment();
+    if (assignment == null || index > assignment.recovery().lastIndex()) {
+      otherwise.run();
+      return;
+    }
+    long lastIndex = assignment.recovery().lastIndex();
     store.readSetAside(
-        partitionId,
+        assignment.partitionId(),
         index,
         CHUNK_BYTES,
-        entries -> {
+        found -> {
+          List<Entry> entries = found.stream().filter(each -> each.index() <= lastIndex).toList();
           if (entries.isEmpty()) {
             otherwise.run();
           } else {

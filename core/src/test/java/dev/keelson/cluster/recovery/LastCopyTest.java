@@ -24,6 +24,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome;
 import dev.keelson.peer.identity.RecoveryFence;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -33,10 +34,12 @@ import dev.keelson.sim.clients.Publish.Sequence;
 import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.sim.clients.SimConsumer;
 import dev.keelson.store.disk.SimDisk.Kind;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -229,6 +232,33 @@ class LastCopyTest {
 
     assertThat(cluster.readAll("scans")).isEqualTo(SHARED);
     others.forEach(node -> assertThat(setAsideOn(node)).containsAll(SHARED).containsAll(AHEAD));
+  }
+
+  /** Beyond the survivor's log, a rival's entry may have the same index and term as a new one. */
+  @Test
+  void entriesThatWereGivenUpAreNotOfferedForARepair() {
+    loseTheOthersWhileTheyAreAhead();
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    long partitionId = cluster.partitionOf("scans");
+    long index = requireNonNull(survivor.log(partitionId)).lastIndex() + 1;
+
+    var replyBytes = new ArrayList<@Nullable Integer>();
+    survivor
+        .core()
+        .peers()
+        .rpc()
+        .call(
+            others.getFirst().id(),
+            Service.REPAIR,
+            ByteBuffer.allocate(16).putLong(partitionId).putLong(index).flip(),
+            seconds(3),
+            ByteBuffer::remaining,
+            replyBytes::add);
+    cluster.await("the reply", () -> !replyBytes.isEmpty());
+
+    assertThat(replyBytes.getFirst()).isLessThan(AHEAD.getFirst().length());
   }
 
   @ParameterizedTest

@@ -44,7 +44,7 @@ public final class PartitionHistory {
   private final RunHistory history;
   private final List<WrittenEntry> byIndex = new ArrayList<>();
   private final List<WrittenEntry> committed = new ArrayList<>();
-  private final Set<Long> termsLed = new HashSet<>();
+  private final Set<List<Long>> termsLed = new HashSet<>();
   private final List<WrittenEntry> membershipChanges = new ArrayList<>();
 
   /**
@@ -147,13 +147,18 @@ public final class PartitionHistory {
   /** A replica appends an entry after {@code previous}. The first to do so must be the leader. */
   WrittenEntry append(WrittenEntry previous, Entry entry, SimNode node) {
     WrittenEntry known = find(entry.index(), entry.term());
-    if (known == null) {
+    if (known == null || sideOf(known.previous()) != sideOf(previous)) {
       return originate(new WrittenEntry(entry, previous, node.processId()), entry, node);
     }
     if (!known.previous().equals(previous) || !known.hasContentOf(entry)) {
       throw LOGS_MATCH.broken("%s has another %s of %s".formatted(node, known, this));
     }
     return known;
+  }
+
+  /** An overruled node brings its term ceiling along, so its side's terms can be used again. */
+  private long sideOf(WrittenEntry entry) {
+    return mayHaveRivals() ? entry.recoveryVersion : 0;
   }
 
   private WrittenEntry originate(WrittenEntry written, Entry entry, SimNode node) {
@@ -167,7 +172,9 @@ public final class PartitionHistory {
     answers.written(written);
     WrittenEntry previous = written.previous();
     boolean opensTerm = previous.term != written.term;
-    if (opensTerm ? !termsLed.add(written.term) : previous.author != written.author) {
+    if (opensTerm
+        ? !termsLed.add(List.of(written.term, sideOf(previous)))
+        : previous.author != written.author) {
       throw ONE_LEADER_PER_TERM.broken("%s wrote %s of %s".formatted(node, written, this));
     }
     if (opensTerm) {

@@ -258,7 +258,7 @@ public final class WatchedLog implements StoredLog {
           } else {
             requireSound(
                 entry,
-                isGivenUp
+                isGivenUp || history.mayHaveRivals()
                     ? history.find(entry.index(), entry.term())
                     : history.committedAt(entry.index()));
           }
