@@ -121,6 +121,113 @@ class RestartRuleTest extends OnePartition {
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
   }
 
+  /** The original's machine has stayed up, so its start is clean. */
+  @Test
+  void originalThatStartsAfterItsCloneHasRunIsToldByAPeerThatHardlyMetTheClone() {
+    cluster.runFor(seconds(2));
+    suspect.crash();
+    SimDisk.Backup original = suspect.disk().backup();
+    suspect.restartOnSnapshot(original);
+    cluster.await("its link", () -> stale.isLinkedToProcess(suspect.processId()));
+    cluster.await("the comparison", () -> !suspect.replicas().isAnyInDoubt());
+    cluster.runFor(millis(20));
+    stale.crash();
+    cluster.runFor(seconds(8));
+    saveParcelVia(leader);
+    leader.pause();
+    suspect.crash();
+
+    suspect.tamper(disk -> disk.revertWithMemoryTo(original));
+    suspect.start();
+    stale.start();
+    cluster.runFor(seconds(10));
+
+    leader.resume();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  /** It sees just what a cluster of one sees after a reboot, and that must serve. */
+  @Test
+  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED|COMMITTED_NEVER_CHANGES|leads alone")
+  void firstNodeThatGoesBackToBeforeAnyOtherJoinedWaitsToo() {
+    cluster = Simulation.ofNodes(1).withStream("scans", 1);
+    suspect = cluster.node(1);
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    cluster.addNode();
+    cluster.addNode();
+    cluster.awaitReady();
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(partitionId(), List.of(1, 2, 3)))));
+    cluster.runFor(seconds(10));
+    saveParcelVia(suspect);
+    suspect.host().isolate();
+
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(seconds(5));
+
+    assertThat(suspect.leadership(partitionId())).as("it leads alone").isNull();
+  }
+
+  /** Nobody remembers the disk, and the replica is deleted only after a slow write. */
+  @Test
+  void onlyVoterThatGoesBackToBeforeItWasMovedAwayNeverLeads() {
+    var scans = new NewTopic("scans", 1, 1, TopicSettings.DEFAULT, List.of(List.of(4)));
+    cluster = Simulation.ofNodes(5).withTopics(List.of(scans));
+    suspect = cluster.node(4);
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(partitionId(), List.of(5)))));
+    cluster.runFor(seconds(10));
+    saveParcelVia(cluster.node(5));
+    cluster.nodes().forEach(suspect::cutFrom);
+
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(seconds(3));
+    suspect.disk().setSyncNanos(millis(300));
+    cluster.network().heal();
+
+    assertThat(cluster.runUntil(() -> suspect.leadership(partitionId()) != null, seconds(20)))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5, 20})
+  void wholeClusterComesBackFromAPowerCutInAnyOrderWithoutAnOperator(int nodes) {
+    cluster = Simulation.ofNodes(nodes).withStream("scans", Math.min(3, nodes));
+    cluster.withStream("single", 1);
+    saveParcelVia(cluster.leaderOf("scans"));
+    cluster.nodes().forEach(SimNode::cutPower);
+
+    for (SimNode node : cluster.nodes().reversed()) {
+      node.start();
+      cluster.runFor(millis(1_500));
+    }
+
+    new Operator(cluster).awaitWhole();
+    assertThat(cluster.nodes()).noneMatch(node -> node.replicas().isAnyInDoubt());
+    new Operator(cluster).save("single", PARCEL);
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @Test
+  void powerCutDoesNotMakeAClusterWaitForNodesThatItHadAlreadyReplaced() {
+    cluster = Simulation.setup(5).rebuildAfterNanos(seconds(5)).start().withStreams("s", 10);
+    List<SimNode> left = cluster.nodes().subList(2, 5);
+    for (SimNode lost : cluster.nodes().subList(0, 2)) {
+      lost.cutPower();
+      cluster.runFor(seconds(40));
+    }
+
+    left.forEach(SimNode::cutPower);
+    left.forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+
+    assertThat(left).noneMatch(node -> node.replicas().isAnyInDoubt());
+    assertThat(left).allMatch(node -> node.core().cluster().isSyncedWithController());
+  }
+
   @Test
   void noNumberOfRestartsEndsTheDoubt() {
     stale.host().isolate();

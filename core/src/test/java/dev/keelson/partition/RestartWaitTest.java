@@ -37,6 +37,7 @@ class RestartWaitTest extends OnePartition {
 
   @Test
   void copiedFolderWaitsBeyondTheLimit() {
+    form(Simulation.setup(3).restartWaitNanos(LIMIT_NANOS));
     rollBackBehindTheStaleNodesBack(SimNode::restartOnCopyOf);
     assertNothingIsLostIfTheLeaderReturnsAfter(3 * LIMIT_NANOS);
   }
@@ -67,6 +68,7 @@ class RestartWaitTest extends OnePartition {
 
   @Test
   void twoRestoredFoldersDoNotVouchForEachOther() {
+    form(Simulation.setup(3).restartWaitNanos(LIMIT_NANOS));
     stale.host().isolate();
     cluster.runFor(seconds(1));
     var leaders = leader.disk().backup();
@@ -136,6 +138,7 @@ class RestartWaitTest extends OnePartition {
 
   @Test
   void crashDoesNotCutShortTheWaitThatARemountBegan() {
+    form(Simulation.setup(3).restartWaitNanos(LIMIT_NANOS));
     rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
     cluster.runFor(seconds(3));
     suspect.restart();
@@ -168,6 +171,7 @@ class RestartWaitTest extends OnePartition {
 
   @Test
   void timeSpentCutOffIsNoPartOfTheWait() {
+    form(Simulation.setup(3).restartWaitNanos(LIMIT_NANOS));
     rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
     suspect.host().isolate();
     cluster.runFor(2 * LIMIT_NANOS);
@@ -176,7 +180,19 @@ class RestartWaitTest extends OnePartition {
   }
 
   @Test
+  void timeSpentPausedIsNoPartOfTheWait() {
+    form(Simulation.setup(3).restartWaitNanos(LIMIT_NANOS));
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
+    cluster.runFor(seconds(2));
+    suspect.pause();
+    cluster.runFor(2 * LIMIT_NANOS);
+    suspect.resume();
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  @Test
   void nodeThatRebootsWaitsThoughAPeerSawItGo() {
+    form(Simulation.setup(3).restartWaitNanos(LIMIT_NANOS));
     leader.cutPower();
     cluster.runFor(seconds(2));
     suspect.cutPower();

@@ -142,6 +142,10 @@ public final class LogComparison {
       endDoubt();
       return;
     }
+    if (links.restartWait().isOverIfAlone() && isOnlyVoter()) {
+      endDoubt();
+      return;
+    }
     if (needsController() && !hasAskedController) {
       hasAskedController = true;
       directory.whenMetadataIsCurrent(() -> assignmentIsCurrent = true);
@@ -193,9 +197,11 @@ public final class LogComparison {
 
   /** An only voter can take on others with no witness. Only the controller knows of them all. */
   private boolean needsController() {
-    return !assignmentIsCurrent
-        && !replica.isController()
-        && best().membership().voters().equals(List.of(replica.raft().self()));
+    return !assignmentIsCurrent && !replica.isController() && isOnlyVoter();
+  }
+
+  private boolean isOnlyVoter() {
+    return best().membership().voters().equals(List.of(replica.raft().self()));
   }
 
   /**

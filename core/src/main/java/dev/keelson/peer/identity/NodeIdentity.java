@@ -77,7 +77,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     this.listener = listener;
     rollbackDetector = new RollbackDetector(settings.node(), loop, store);
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
-    fence = new RecoveryFence(loop.nanos(), settings.restartWaitNanos());
+    fence = new RecoveryFence(store, loop.nanos(), settings.restartWaitNanos());
     lineage = new Lineage(listener::onRival);
     ceiling = new TermCeiling(store, listener::onCeilingRaised);
     IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
@@ -109,7 +109,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   private void onFounded(Founding founding) {
     restartWait.begin();
-    fence.begin(loop.nanos());
+    boolean isFounder =
+        founding.founders().stream()
+            .anyMatch(any -> any.node() == settings.node() && any.incarnation() == incarnation());
+    fence.begin(loop.nanos(), isFounder && isFirstRun());
     duplicateIds.checkOwnId(founding);
     founding
         .founders()

@@ -1,11 +1,18 @@
 package dev.keelson.peer.identity;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node from voting, committing and acknowledging while a peer may know of a recovery that
@@ -22,9 +29,10 @@ import java.util.TreeMap;
  * out, it stays shut until every peer within reach has said what it knows, in a new heartbeat.
  *
  * <p>The peers that know may all be out of reach. So a node that has started or woken is
- * <i>informed</i> only once it has heard a peer that is, or all of its peers but one: a node that
- * is alone can save nothing after a recovery. Until then the partitions that it shares with the
- * missing nodes wait, and so does the controller.
+ * <i>informed</i> only once it has heard a peer that is, or all of the cluster's nodes but one: a
+ * node that is alone can save nothing after a recovery. Until then the partitions that it shares
+ * with the missing nodes wait, and so does the controller. Nodes that an operator has given up are
+ * not missed.
  *
  * <p>It belongs to the control loop. A shard learns of an opening by message, and so only after the
  * messages that stop its replicas.
@@ -49,6 +57,9 @@ public final class RecoveryFence {
 
   private static final long NEVER = Long.MAX_VALUE;
 
+  private static final String GIVEN_UP_NOTE = "given-up-nodes";
+
+  private final Store store;
   private final long limitNanos;
   private final Map<Integer, Told> unheard = new TreeMap<>();
 
@@ -58,8 +69,16 @@ public final class RecoveryFence {
   /** The peers that have been heard since the start or the last pause. */
   private final Set<Integer> heard = new HashSet<>();
 
+  /** The peers that a recovery has gone on without, and that have had no link here since. */
+  private final Set<Integer> givenUp = new TreeSet<>();
+
+  /** The cluster's other nodes. Null for as long as the metadata names no node. */
+  private @Nullable List<Integer> others;
+
   private List<Integer> missing = List.of();
   private boolean informed;
+  private boolean seeking;
+  private boolean hasGivenUpAbsentNodes;
   private boolean hasPaused;
   private long metadataVersion;
   private long lastRecoveryVersion;
@@ -69,15 +88,31 @@ public final class RecoveryFence {
   private long toldAtNanos;
   private long openUntilNanos;
 
-  RecoveryFence(long nowNanos, long limitNanos) {
+  RecoveryFence(Store store, long nowNanos, long limitNanos) {
+    this.store = store;
+    byte[] note = store.note(GIVEN_UP_NOTE);
+    if (note != null) {
+      var in = new Decoder(ByteBuffer.wrap(note));
+      givenUp.addAll(in.end(in.list(in::integer)));
+    }
     this.limitNanos = limitNanos;
     tickedAtNanos = nowNanos;
     review();
   }
 
-  /** Called once links can be opened. */
-  void begin(long nowNanos) {
+  /** Called once links can be opened. A node that founds the cluster has missed nothing. */
+  void begin(long nowNanos, boolean founds) {
     wokeAtNanos = nowNanos;
+    informed = founds;
+  }
+
+  public void expect(List<Integer> otherNodes) {
+    others = otherNodes;
+  }
+
+  /** Whether its neighbours have not informed this node, so that it had better hear every node. */
+  public boolean isSeeking() {
+    return seeking;
   }
 
   boolean isOpen(long nowNanos) {
@@ -103,11 +138,27 @@ public final class RecoveryFence {
     long awakeNanos = Math.max(0, nowNanos - wokeAtNanos);
     boolean hasWaited = awakeNanos > RestartWait.REACHABLE_PEERS_NANOS;
     awaited.removeIf(node -> hasWaited || !peers.contains(node));
+    if (hasGivenUpAbsentNodes) {
+      hasGivenUpAbsentNodes = false;
+      peers.stream().filter(node -> !linked.contains(node)).forEach(givenUp::add);
+      saveGivenUp();
+    }
+    if (informed && hasWaited && givenUp.retainAll(peers)) {
+      saveGivenUp(); // This node would not notice the return of one that it no longer dials.
+    }
     if (!informed) {
-      missing = peers.stream().filter(node -> !heard.contains(node)).sorted().toList();
-      if (hasWaited
-          ? missing.size() <= 1 || awakeNanos >= limitNanos
-          : missing.isEmpty() && !peers.isEmpty()) {
+      seeking |= hasWaited;
+      missing =
+          Stream.concat(peers.stream(), others == null ? Stream.empty() : others.stream())
+              .filter(node -> !heard.contains(node) && !givenUp.contains(node))
+              .distinct()
+              .sorted()
+              .toList();
+      if (hasWaited && (missing.size() <= 1 || awakeNanos >= limitNanos)) {
+        missing = List.of();
+      }
+      // A node with no metadata does not know whom it misses, and must not assure others.
+      if (missing.isEmpty() && others != null) {
         becomeInformed();
       }
     }
@@ -125,7 +176,13 @@ public final class RecoveryFence {
 
   private void becomeInformed() {
     informed = true;
+    seeking = false;
     missing = List.of();
+  }
+
+  private void saveGivenUp() {
+    var out = new Encoder();
+    store.putNote(GIVEN_UP_NOTE, out.list(givenUp, out::number).end().toArray(), () -> {});
   }
 
   /** An operator has confirmed a plan, and so has given up the nodes that do not answer. */
@@ -137,6 +194,7 @@ public final class RecoveryFence {
   /** Call this only after the replicas have been sent the metadata. */
   public void onMetadata(long version, long recoveryVersion) {
     if (recoveryVersion != lastRecoveryVersion && recoveryVersion > orderedAbove) {
+      hasGivenUpAbsentNodes = true;
       becomeInformed();
     }
     metadataVersion = version;
@@ -154,6 +212,9 @@ public final class RecoveryFence {
     if (!hasPaused) {
       heard.add(node);
     }
+    if (givenUp.remove(node)) {
+      saveGivenUp();
+    }
     onTold(node, theirRecoveryVersion);
   }
 
@@ -164,6 +225,7 @@ public final class RecoveryFence {
       if (isInformed) {
         becomeInformed();
       }
+      seeking = !informed;
       onTold(node, theirRecoveryVersion);
     }
   }

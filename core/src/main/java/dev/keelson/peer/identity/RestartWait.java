@@ -31,12 +31,17 @@ public final class RestartWait {
    *
    * @param hasWaitedForReachablePeers whether every reachable peer has had time to open a link.
    *     Until then no replica takes part.
+   * @param isOverIfAlone whether the limit has passed, if time with no link is counted too. That is
+   *     for an only voter, which needs no link.
    * @param trustedAbove a slot that was given at a later version of the metadata has no past that
    *     the node could have forgotten
    * @param trustedAtStart for each partition, the generation that an earlier process found sound
    */
   public record Progress(
-      boolean hasWaitedForReachablePeers, long trustedAbove, Map<Long, Long> trustedAtStart) {
+      boolean hasWaitedForReachablePeers,
+      boolean isOverIfAlone,
+      long trustedAbove,
+      Map<Long, Long> trustedAtStart) {
     public boolean trusts(long partitionId, long generation) {
       return generation > trustedAbove
           || trustedAtStart.getOrDefault(partitionId, -1L) == generation;
@@ -57,6 +62,7 @@ public final class RestartWait {
   private final Map<Long, Long> trusted = new TreeMap<>();
   private final Map<Long, Long> trustedAtStart;
   private long trustedAbove = Long.MAX_VALUE;
+  private long waitedNanos;
   private long reachableWaitEndsNanos = Long.MAX_VALUE;
   private boolean waitedForReachablePeers;
   private boolean unsaved;
@@ -91,7 +97,11 @@ public final class RestartWait {
   }
 
   public Progress progress() {
-    return new Progress(waitedForReachablePeers, trustedAbove, trustedAtStart);
+    return new Progress(
+        waitedForReachablePeers,
+        loop.nanos() - startedAtNanos >= limitNanos,
+        trustedAbove,
+        trustedAtStart);
   }
 
   /** A replica is no longer in doubt. */
@@ -123,10 +133,15 @@ public final class RestartWait {
     reachableWaitEndsNanos = loop.nanos() + REACHABLE_PEERS_NANOS;
   }
 
-  public void tick(List<Integer> linked, Set<Integer> wanted) {
+  /**
+   * Time in which this node is paused or has no link does not count toward the limit, because an
+   * absent peer could not have reached it then.
+   */
+  public void tick(long awakeNanos, List<Integer> linked, Set<Integer> wanted) {
+    waitedNanos += linked.isEmpty() ? 0 : awakeNanos;
     boolean allLinked = !linked.isEmpty() && linked.size() == wanted.size();
     waitedForReachablePeers |= allLinked || loop.nanos() > reachableWaitEndsNanos;
-    if (loop.nanos() - startedAtNanos >= limitNanos) {
+    if (waitedNanos >= limitNanos) {
       trustSlotsAbove(EVERY_SLOT);
     }
     save();

@@ -105,6 +105,9 @@ final class RollbackDetector {
       known.removeFirst();
     }
     known.add(new DurableMark(node, incarnation, boot, 0));
+    // This run may be a clone's, and only this mark can then stop the original from starting clean.
+    unsaved = true;
+    save();
     return known.getLast();
   }
 

@@ -120,7 +120,8 @@ public final class Links implements Peers {
       sickNode.endPeriod(nowNanos, table.linkWatches());
     }
     boolean fitnessChanged = health.assess(table.up().stream().map(this::diskOf).toList());
-    identity.restartWait().tick(table.up(), table.nodes());
+    long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
+    identity.restartWait().tick(awakeNanos, table.up(), table.nodes());
     publish(true);
     if (endsPeriod || lateNanos > TICK_NANOS || fitnessChanged) {
       manager.sendHeartbeats();

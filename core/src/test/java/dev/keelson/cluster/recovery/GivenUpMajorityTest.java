@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -14,6 +15,8 @@ import dev.keelson.sim.clients.Publish;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 2 and 3 are given up by a recovery, and return while those that know of it are away. */
 class GivenUpMajorityTest {
@@ -67,6 +70,82 @@ class GivenUpMajorityTest {
     cluster.runFor(millis(200));
 
     assertSavesNothingAfter(_ -> {});
+  }
+
+  /** Some of them have no neighbour among the two nodes that are left. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 7, 9, 16})
+  void nodesThatHearAllTheirOwnNeighboursDoNotAssureThemThatNothingHasHappened(int nodes) {
+    form(nodes);
+    others = List.of(cluster.node(1), cluster.node(nodes));
+    old = cluster.nodes().stream().filter(node -> !others.contains(node)).toList();
+
+    recoverAfter(SimNode::crash);
+
+    assertSavesNothingAfter(SimNode::start);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 9, 30})
+  void clusterThatRestartsWithoutOneNodeServesAtOnce(int nodes) {
+    form(nodes);
+    cluster.nodes().forEach(SimNode::crash);
+
+    cluster.nodes().stream().skip(1).forEach(SimNode::start);
+    cluster.runFor(seconds(2));
+
+    assertThat(cluster.currentLeaderOf(Cluster.CONTROLLER_PARTITION)).isNotNull();
+    assertThat(cluster.currentLeaderOf(cluster.partitionOf("scans"))).isNotNull();
+  }
+
+  /** It knows of no peer but the one that has called it, and so has heard them all. */
+  @Test
+  void emptyNodeDoesNotAssureThemThatNothingHasHappened() {
+    recoverAfter(SimNode::crash);
+    SimNode emptied = cluster.node(4);
+    emptied.wipe();
+    others = List.of(cluster.node(1), cluster.node(5));
+
+    assertSavesNothingAfter(
+        node -> {
+          node.start();
+          emptied.start();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void survivorThatRestartsOrStandsStillDoesNotWaitForThem(boolean restarts) {
+    form(3);
+    new Operator(cluster).save("scans", "parcel 1");
+    recoverAfter(SimNode::crash);
+    SimNode survivor = others.getFirst();
+
+    if (restarts) {
+      survivor.restart();
+    } else {
+      survivor.pause();
+      cluster.runFor(seconds(2));
+      survivor.resume();
+    }
+    cluster.runFor(seconds(2));
+
+    assertThat(survivor.replicas().waiting().awaitedNodes()).isEmpty();
+    assertThat(survivor.leadership(Cluster.CONTROLLER_PARTITION)).isNotNull();
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 1");
+  }
+
+  @Test
+  void onceTheyHaveRejoinedTheyAreWaitedForAgain() {
+    recoverAfter(SimNode::crash);
+    old.forEach(SimNode::start);
+    new Operator(cluster).awaitWhole();
+
+    cluster.nodes().forEach(SimNode::crash);
+    others.forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+
+    assertThat(others.getFirst().replicas().waiting().awaitedNodes()).containsExactly(2, 3);
   }
 
   @Test
