@@ -1,5 +1,8 @@
 package dev.keelson.peer;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Takes what the node at the other end of one link reports of itself. */
 public interface PeerProgress {
   /** Called for each heartbeat, at each tick, and as the link closes. */
@@ -11,8 +14,9 @@ public interface PeerProgress {
   /**
    * Called for each heartbeat.
    *
-   * @param isInformed false if the node may itself have missed a recovery
+   * @param heard the nodes that it has heard, while it may itself have missed a recovery. Else
+   *     null.
    * @param sentAfterNanos by this node's clock, a time before which the heartbeat was not sent
    */
-  void onRecoveryVersion(long version, boolean isInformed, long sentAfterNanos);
+  void onRecoveryVersion(long version, @Nullable List<Integer> heard, long sentAfterNanos);
 }

@@ -70,9 +70,6 @@ public final class ClusterMember implements Cluster {
    */
   private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(5);
 
-  /** About as many links as a node of a large cluster has anyway. */
-  private static final int MAX_NODES_TO_HEAR_ALL = 12;
-
   private final Loop loop;
   private final Peers peers;
   private final Partitions partitions;
@@ -95,7 +92,6 @@ public final class ClusterMember implements Cluster {
   private long historyId;
   private boolean caughtUp;
   private boolean isCutOff;
-  private boolean seeksAll;
 
   private boolean awaitingController = true;
 
@@ -135,6 +131,7 @@ public final class ClusterMember implements Cluster {
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
     replicaManager.setDirectory(new PartitionDirectory(loop, this, gossip, client, barrier));
+    peers.recoveryFence().setCluster(this::nodesThatAreNotAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
@@ -317,10 +314,6 @@ public final class ClusterMember implements Cluster {
   private void check() {
     gossip.health().check(replicaManager.disk().fitness());
     registration.check();
-    if (seeksAll != shouldSeekAll()) {
-      seeksAll = !seeksAll;
-      relink.ask();
-    }
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {
       down = downNow;
@@ -346,30 +339,17 @@ public final class ClusterMember implements Cluster {
     Set<Integer> neighbours = reconciler.coReplicas();
     neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
     isCutOff = isCutOffFrom(neighbours);
-    if (!metadata().nodes().isEmpty()) {
-      List<Integer> others =
-          metadata().nodes().stream()
-              .filter(node -> node.id() != self() && node.state() != Node.State.AWAY)
-              .map(Node::id)
-              .toList();
-      peers.recoveryFence().expect(others);
-      neighbours.addAll(seeksAll ? others : List.of());
-    }
     if (isCutOff) {
       neighbours.addAll(peers.up()); // Any of these may be the only way to the rest of the cluster.
     }
     gossip.gossipPeers().choose(neighbours);
   }
 
-  /**
-   * After all nodes have been away, one of them must hear the others before any is informed. In a
-   * large cluster that is left to the controller's replicas.
-   */
-  private boolean shouldSeekAll() {
-    Placement controllers = metadata().placement(CONTROLLER_PARTITION);
-    return peers.recoveryFence().isSeeking()
-        && (metadata().nodes().size() <= MAX_NODES_TO_HEAR_ALL
-            || (controllers != null && controllers.slotOf(self()) != null));
+  private List<Integer> nodesThatAreNotAway() {
+    return metadata().nodes().stream()
+        .filter(node -> node.state() != Node.State.AWAY)
+        .map(Node::id)
+        .toList();
   }
 
   private boolean isCutOffFrom(Set<Integer> nodes) {

@@ -17,6 +17,7 @@ import dev.keelson.store.Store;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,7 +78,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     this.listener = listener;
     rollbackDetector = new RollbackDetector(settings.node(), loop, store);
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
-    fence = new RecoveryFence(store, loop.nanos(), settings.restartWaitNanos());
+    fence = new RecoveryFence(settings.node(), store, loop.nanos(), settings.restartWaitNanos());
     lineage = new Lineage(listener::onRival);
     ceiling = new TermCeiling(store, listener::onCeilingRaised);
     IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
@@ -112,7 +113,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     boolean isFounder =
         founding.founders().stream()
             .anyMatch(any -> any.node() == settings.node() && any.incarnation() == incarnation());
-    fence.begin(loop.nanos(), isFounder && isFirstRun());
+    fence.begin(loop.nanos(), isFounder);
     duplicateIds.checkOwnId(founding);
     founding
         .founders()
@@ -218,6 +219,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   public void onCalled(Hello caller) {
     bootstrap.calledBy(caller);
     duplicateIds.calledBy(caller);
+    if (bootstrap.isInSameCluster(caller)) {
+      fence.onCalled(caller.node(), caller.lastRecoveryVersion());
+    }
   }
 
   @Override
@@ -274,8 +278,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   }
 
   @Override
-  public boolean isInformed() {
-    return fence.isInformed(loop.nanos());
+  public @Nullable List<Integer> heardSoFar() {
+    return fence.heardSoFar(loop.nanos());
   }
 
   @Override
@@ -294,8 +298,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
       }
 
       @Override
-      public void onRecoveryVersion(long version, boolean isInformed, long sentAfterNanos) {
-        fence.onHeartbeat(hello.node(), version, isInformed, sentAfterNanos);
+      public void onRecoveryVersion(
+          long version, @Nullable List<Integer> heard, long sentAfterNanos) {
+        fence.onHeartbeat(hello.node(), version, heard, sentAfterNanos);
       }
     };
   }

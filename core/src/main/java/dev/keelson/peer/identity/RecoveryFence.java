@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ public final class RecoveryFence {
 
   private static final String GIVEN_UP_NOTE = "given-up-nodes";
 
+  private final int self;
   private final Store store;
   private final long limitNanos;
   private final Map<Integer, Told> unheard = new TreeMap<>();
@@ -66,18 +68,18 @@ public final class RecoveryFence {
   /** The peers that have not been heard since the last pause, while they may be within reach. */
   private final Set<Integer> awaited = new HashSet<>();
 
-  /** The peers that have been heard since the start or the last pause. */
-  private final Set<Integer> heard = new HashSet<>();
+  /** The nodes that have been heard since the start or the last pause, here or by a peer. */
+  private final Set<Integer> heard = new TreeSet<>();
 
   /** The peers that a recovery has gone on without, and that have had no link here since. */
   private final Set<Integer> givenUp = new TreeSet<>();
 
-  /** The cluster's other nodes. Null for as long as the metadata names no node. */
-  private @Nullable List<Integer> others;
+  /** The nodes that the metadata counts on. There are none until this node has some metadata. */
+  private Supplier<List<Integer>> cluster = List::of;
 
   private List<Integer> missing = List.of();
   private boolean informed;
-  private boolean seeking;
+  private boolean isFounder;
   private boolean hasGivenUpAbsentNodes;
   private boolean hasPaused;
   private long metadataVersion;
@@ -88,7 +90,8 @@ public final class RecoveryFence {
   private long toldAtNanos;
   private long openUntilNanos;
 
-  RecoveryFence(Store store, long nowNanos, long limitNanos) {
+  RecoveryFence(int self, Store store, long nowNanos, long limitNanos) {
+    this.self = self;
     this.store = store;
     byte[] note = store.note(GIVEN_UP_NOTE);
     if (note != null) {
@@ -100,27 +103,29 @@ public final class RecoveryFence {
     review();
   }
 
-  /** Called once links can be opened. A node that founds the cluster has missed nothing. */
-  void begin(long nowNanos, boolean founds) {
+  /** Called once links can be opened. */
+  void begin(long nowNanos, boolean isFounder) {
     wokeAtNanos = nowNanos;
-    informed = founds;
+    this.isFounder = isFounder;
   }
 
-  public void expect(List<Integer> otherNodes) {
-    others = otherNodes;
-  }
-
-  /** Whether its neighbours have not informed this node, so that it had better hear every node. */
-  public boolean isSeeking() {
-    return seeking;
+  public void setCluster(Supplier<List<Integer>> nodes) {
+    cluster = nodes;
   }
 
   boolean isOpen(long nowNanos) {
     return nowNanos <= openUntilNanos;
   }
 
-  boolean isInformed(long nowNanos) {
-    return informed && isOpen(nowNanos);
+  /**
+   * What this node tells its peers: whom it has heard, or null if it is informed. While the fence
+   * is shut it says nothing, since it may have heard of a recovery that it cannot yet pass on.
+   */
+  @Nullable List<Integer> heardSoFar(long nowNanos) {
+    if (!isOpen(nowNanos)) {
+      return List.of();
+    }
+    return informed ? null : List.copyOf(heard);
   }
 
   public State state() {
@@ -147,20 +152,7 @@ public final class RecoveryFence {
       saveGivenUp(); // This node would not notice the return of one that it no longer dials.
     }
     if (!informed) {
-      seeking |= hasWaited;
-      missing =
-          Stream.concat(peers.stream(), others == null ? Stream.empty() : others.stream())
-              .filter(node -> !heard.contains(node) && !givenUp.contains(node))
-              .distinct()
-              .sorted()
-              .toList();
-      if (hasWaited && (missing.size() <= 1 || awakeNanos >= limitNanos)) {
-        missing = List.of();
-      }
-      // A node with no metadata does not know whom it misses, and must not assure others.
-      if (missing.isEmpty() && others != null) {
-        becomeInformed();
-      }
+      countMissing(peers, hasWaited, awakeNanos >= limitNanos);
     }
     // What a lost peer has told is given up only for another recovery, which may be its rival.
     unheard
@@ -174,9 +166,25 @@ public final class RecoveryFence {
     review();
   }
 
+  private void countMissing(Set<Integer> peers, boolean hasWaited, boolean isOverLimit) {
+    List<Integer> nodes = cluster.get();
+    missing =
+        Stream.concat(peers.stream(), nodes.stream())
+            .filter(node -> node != self && !heard.contains(node) && !givenUp.contains(node))
+            .distinct()
+            .sorted()
+            .toList();
+    if (hasWaited && (missing.size() <= 1 || isOverLimit)) {
+      missing = List.of();
+    }
+    // An empty node does not know whom it misses, and must not assure others.
+    if (missing.isEmpty() && (!nodes.isEmpty() || (isFounder && (hasWaited || !peers.isEmpty())))) {
+      becomeInformed();
+    }
+  }
+
   private void becomeInformed() {
     informed = true;
-    seeking = false;
     missing = List.of();
   }
 
@@ -213,6 +221,13 @@ public final class RecoveryFence {
     return lastRecoveryVersion;
   }
 
+  /** A node at a new address can only call, until the controller has registered it. */
+  void onCalled(int node, long theirRecoveryVersion) {
+    if (!informed && !hasPaused && theirRecoveryVersion <= lastRecoveryVersion) {
+      heard.add(node);
+    }
+  }
+
   /** A handshake too may have waited in a socket during a pause. */
   void onLinkUp(int node, long theirRecoveryVersion) {
     if (!hasPaused) {
@@ -225,13 +240,15 @@ public final class RecoveryFence {
   }
 
   /** A heartbeat that waited in a socket during the pause says nothing of what happened since. */
-  void onHeartbeat(int node, long theirRecoveryVersion, boolean isInformed, long sentAfterNanos) {
+  void onHeartbeat(
+      int node, long theirRecoveryVersion, @Nullable List<Integer> theyHeard, long sentAfterNanos) {
     if (sentAfterNanos >= wokeAtNanos && (awaited.remove(node) || !informed)) {
       heard.add(node);
-      if (isInformed) {
+      if (theyHeard == null) {
         becomeInformed();
+      } else {
+        heard.addAll(theyHeard);
       }
-      seeking = !informed;
       onTold(node, theirRecoveryVersion);
     }
   }

@@ -5,6 +5,7 @@ import dev.keelson.peer.health.Lateness;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     none.
  * @param lastRecoveryVersion the metadata version of the latest recovery that the sender knows of
  * @param lateness null from a release that does not report it
- * @param isInformed false while the sender may have missed a recovery
+ * @param heard the nodes that the sender has heard of since it was away, for as long as it may have
+ *     missed a recovery. Null afterwards.
  */
 record Heartbeat(
     long durablePosition,
@@ -36,7 +38,7 @@ record Heartbeat(
     long echoNanos,
     long lastRecoveryVersion,
     @Nullable Lateness lateness,
-    boolean isInformed) {
+    @Nullable List<Integer> heard) {
 
   /**
    * In the field where earlier releases expect a verdict on their lateness, this says "unknown".
@@ -49,7 +51,7 @@ record Heartbeat(
     out.flag(wanted).bits(NO_VERDICT).bits(sentAtNanos).bits(echoNanos);
     out.ignorable(1, lastRecoveryVersion, 0L, out::number);
     out.ignorable(2, lateness, null, report -> report.write(out));
-    return out.ignorable(9, isInformed, true, out::flag).end();
+    return out.ignorable(9, heard, null, nodes -> out.list(nodes, out::number)).end();
   }
 
   static Heartbeat read(Decoder in) {
@@ -66,7 +68,7 @@ record Heartbeat(
             in.bits(),
             in.tagged(1, in::number, 0L),
             in.tagged(2, () -> Lateness.read(in)),
-            in.tagged(9, in::flag, true)));
+            in.tagged(9, () -> in.list(in::integer))));
   }
 
   private static Decoder skipVerdict(Decoder in) {

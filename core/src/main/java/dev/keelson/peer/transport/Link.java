@@ -226,7 +226,7 @@ final class Link {
     progress.onHighestTerm(heartbeat.highestTerm());
     if (heartbeat.echoNanos() >= 0) {
       progress.onRecoveryVersion(
-          heartbeat.lastRecoveryVersion(), heartbeat.isInformed(), heartbeat.echoNanos());
+          heartbeat.lastRecoveryVersion(), heartbeat.heard(), heartbeat.echoNanos());
     }
   }
 

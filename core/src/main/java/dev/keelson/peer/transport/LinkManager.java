@@ -38,8 +38,8 @@ public final class LinkManager implements Relays.Dialer {
     /** The metadata version of the latest recovery that this node knows of. */
     long lastRecoveryVersion();
 
-    /** False while this node may have missed a recovery. */
-    boolean isInformed();
+    /** See {@link Heartbeat#heard}. */
+    @Nullable List<Integer> heardSoFar();
 
     /** Called before anything is read from a new link. Returns who takes the peer's reports. */
     PeerProgress onLinkUp(Hello hello);
@@ -308,7 +308,7 @@ public final class LinkManager implements Relays.Dialer {
         -1,
         identity.lastRecoveryVersion(),
         Lateness.NONE,
-        identity.isInformed());
+        identity.heardSoFar());
   }
 
   private Heartbeat heartbeat(Peer peer, Link link) {
@@ -324,7 +324,7 @@ public final class LinkManager implements Relays.Dialer {
         link.echoNanos(),
         identity.lastRecoveryVersion(),
         sickNode.report(peer.watch()),
-        identity.isInformed());
+        identity.heardSoFar());
   }
 
   /**

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,7 @@ public final class FaultsInForce {
      */
     final BitSet reached = new BitSet();
 
+    final Set<Integer> incarnations = new HashSet<>();
     boolean healthy;
 
     /** Whether a start was not clean, and the node has not been seen to end its doubts since. */
@@ -241,7 +244,9 @@ public final class FaultsInForce {
     Integer incarnation = node.promises.incarnation();
     if (incarnation != null) {
       machine.incarnation = incarnation;
-      machine.suspect = incarnation.equals(machine.suspect) ? incarnation : null;
+      // A snapshot can bring back an earlier incarnation, and that is no new disk.
+      boolean isNew = machine.incarnations.add(incarnation);
+      machine.suspect = isNew || machine.suspect == null ? null : incarnation;
     }
     machine.healthy = healthy;
     machine.process = node.processId();
