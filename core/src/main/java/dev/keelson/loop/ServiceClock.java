@@ -3,8 +3,9 @@ package dev.keelson.loop;
 /**
  * The clock by which data ages. It counts only the time in which the node is seen to run: it
  * continues from a saved reading, and adds up the short steps between its own ticks. A pause of the
- * node and a jump of its monotonic clock look alike, and neither counts. So whatever the machine's
- * clocks do in one step, data expires late rather than early. Any loop may read it.
+ * node and a jump of its monotonic clock look alike, and neither counts. Nor is a step longer than
+ * the wall clock says, in case the monotonic clock runs fast. So whatever one clock does, data
+ * expires late rather than early. Any loop may read it.
  */
 public final class ServiceClock {
   private static final long TICK_NANOS = Nanos.millis(100);
@@ -21,6 +22,10 @@ public final class ServiceClock {
   private final Loop loop;
   private final long savedMillis;
   private volatile Reading last;
+  private long wallMillis;
+
+  /** What the wall clock has counted and this one has not, since the two are not read together. */
+  private long spareWallNanos;
 
   /**
    * Ticks on {@code loop} for as long as that runs.
@@ -31,6 +36,7 @@ public final class ServiceClock {
     this.loop = loop;
     this.savedMillis = savedMillis;
     last = new Reading(0, loop.nanos());
+    wallMillis = loop.wallMillis();
     loop.every(TICK_NANOS, () -> advance(0));
   }
 
@@ -40,6 +46,15 @@ public final class ServiceClock {
 
   /** Counts the present step, and {@code extraNanos} more, by which a test makes days pass. */
   public void advance(long extraNanos) {
-    last = new Reading(last.serviceNanosAt(loop.nanos()) + extraNanos, loop.nanos());
+    long nowNanos = loop.nanos();
+    long earlierWallMillis = wallMillis;
+    wallMillis = loop.wallMillis();
+    long wallNanos =
+        spareWallNanos
+            + Nanos.millis(
+                Math.clamp(wallMillis - earlierWallMillis, 0, Nanos.toMillis(MAX_STEP_NANOS)));
+    long stepNanos = Math.min(last.serviceNanosAt(nowNanos) - last.serviceNanos, wallNanos);
+    spareWallNanos = Math.min(wallNanos - stepNanos, TICK_NANOS);
+    last = new Reading(last.serviceNanos + stepNanos + extraNanos, nowNanos);
   }
 }

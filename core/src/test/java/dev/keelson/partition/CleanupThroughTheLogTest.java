@@ -258,6 +258,19 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  void monotonicClockThatRunsFastExpiresNoMessage() {
+    create(set(RETENTION_MS, 30_000));
+    writeKeys();
+
+    for (int step = 0; step < 400; step++) {
+      cluster.node(5).loop().jumpMonotonicClock(millis(100));
+      cluster.runFor(millis(50));
+    }
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
   void jumpsOfMonotonicClocksExpireNoTombstone() {
     createCompacted();
     saveValueAndTombstone();
