@@ -5,8 +5,8 @@
 **Cause.** `ServiceClock` believed any step of the monotonic clock, and a message expires once it is too old on any replica.
 
 **Fix.** The clock ticks ten times a second, and counts at most 0.2 s for each step. Messages, tombstones and groups' offsets all age by it.
-A monotonic clock that runs fast all the time is still believed.
+Nor does a step count for more than the wall clock says, so a monotonic clock that runs fast, or jumps again and again, gains nothing. Both clocks must run fast to make data expire early.
 
-**Test.** `CleanupThroughTheLogTest` (two tests of jumps), `CommittedOffsetsTest.monotonicClockThatJumpsExpiresNothing`.
+**Test.** `CleanupThroughTheLogTest` (three tests of monotonic clocks), `CommittedOffsetsTest.monotonicClockThatJumpsExpiresNothing`.
 
-**Cost.** Data does not age while a node is paused, or its control loop stalls, so it may expire later.
+**Cost.** Data does not age while a node is paused, or its control loop stalls, or its wall clock stands still, so it may expire later.

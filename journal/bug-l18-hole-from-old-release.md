@@ -5,13 +5,16 @@ had. When their disks were replaced in turn, they were rebuilt from it, and the 
 
 **Cause.** A log that starts after the partition's committed start was accepted as it was, by readers and by new replicas.
 
-**Fix.** `HoleRepair` notices such a log. A leader asks its followers where theirs start, and a follower asks its leader. The missing messages are copied, and
-stored as retained data, while the replica goes on serving. A leader answers "try again" for what only a follower has, where it said "out of range". If every replica
-says that it lacks them, the leader commits the new start.
+**Fix.** `HoleRepair` notices such a log. A leader asks its followers where theirs start, and a follower asks its leader. The missing Raft entries are copied with the call that
+repairs damage, and put before the log as ordinary segments (`EntryCopy`), while the replica goes on serving. So 0.2.0 can give them, and can still read the folder. Only a log that has been compacted
+since is filled with retained data. A first fix always used retained data, and so had to wait for feature level 2: a disk that was replaced before then took the last copy with it.
 
-**Still open.** Release 0.2.0 could not read retained data, so the copy waits for feature level 2, and the node's log says so. A disk that is replaced before then can still take the last copy with it.
-So can a snapshot from a leader with a hole, if the replica with the last copy has fallen behind the start of that leader's log. A leader does not count a peer that is down or on an earlier release, and lets readers skip what only that peer has.
+A leader answers "try again" for what only a follower has, where it said "out of range". If the stream has no retention, it does so too until every follower has answered.
+If every replica says that it lacks the messages, the leader commits the new start.
 
-**Test.** `CleanupThroughTheLogTest`: the four tests of holes, of which `holeDoesNotSpreadBeforeTheFeatureLevelIsRaised` is expected to fail.
+**Still open.** If the only replica that kept the messages has fallen behind the start of every other log, the leader's snapshot replaces them. What lies between is gone everywhere,
+and no format that 0.2.0 reads can hold a log with a gap. Under a retention, a leader does not wait for a peer that is down, since every such stream has holes in an upgrade.
 
-**Cost.** A new call, `LOG_RANGE`, at wire version 3. At level 1 a reader of the missing offsets waits until the level is raised, another replica leads, or retention passes them.
+**Test.** `CleanupThroughTheLogTest`: the tests of holes, of which `lastCopyOutlivesASnapshotFromALeaderWithAHole` is expected to fail.
+
+**Cost.** A new call, `LOG_RANGE`, at wire version 3. In an upgrade, replicas copy the few segments by which their starts differ. A reader of the missing offsets waits for the copy.

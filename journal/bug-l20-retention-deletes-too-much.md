@@ -6,12 +6,13 @@
 
 **Fix.** `M` is refused in a time. `stream set` says the new retention in words, and at a terminal asks before it lowers one. A script need not give `--yes`, so that those which exist go on working.
 
-A leader proposes an expiry only just after a commit, so none waits in a partition that was stuck already. For a majority that fails in between, a change of settings
-that may keep more asks the leaders (`CleanupBarrier`). While one has a deletion that is not committed, the answer is held back, and after five seconds it is "outcome unknown".
+A leader proposes an expiry only just after a commit, so none waits in a partition that was stuck already. For a majority that fails in between, a change of what a stream keeps
+is done only once a leader of each partition has said, and confirmed with a ReadIndex, that it has no deletion under way (`CleanupBarrier`). After five seconds the answer is "Pending".
+A first fix took a leader's silence for that word, and asked only if the change seemed to keep more. Both could call a change done before messages went.
 
-**Still open.** A leader that does not answer is not waited for. It can have such a deletion only if it also lost its majority's disks within a moment of the expiry.
-Waiting for it was tried, and would have made every longer retention fail while any leader is cut off, which is when it is wanted most. Below feature level 3 no leader is asked.
+**Still open.** While a node runs an earlier release, no leader is asked: that node could neither answer the call nor relay it.
 
-**Test.** `DeletingCommandsTest`; `CleanupThroughTheLogTest`: `messagesThatFallDueWhileNothingCommits…`, `longerRetentionIsNotCalledDone…`, and `norWhileItWaitsOnALeaderThatIsOutOfReach`, which is expected to fail.
+**Test.** `DeletingCommandsTest`; `CleanupThroughTheLogTest`: `messagesThatFallDueWhileNothingCommits…`, `longerRetentionIsNotCalledDone…` and the tests named `norWhile…`, of which `norWhileANodeRunsAnEarlierRelease` is expected to fail.
 
-**Cost.** An expiry comes 0.2 s later, and takes one more entry in an idle partition. Such a change of settings takes a round trip more, by a new call, `CLEANUP_BARRIER`.
+**Cost.** An expiry comes 0.2 s later, and takes one more entry in an idle partition. Such a change of settings takes two round trips more, by a new call, `CLEANUP_BARRIER`.
+It is carried out, but answered as pending, while any of the stream's partitions has no majority within reach.

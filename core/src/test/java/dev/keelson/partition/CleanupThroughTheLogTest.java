@@ -151,6 +151,15 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  @KnownBug(id = "L20", failsWith = "EXPIRY_PENDING")
+  void norWhileANodeRunsAnEarlierRelease() {
+    runEarlierReleaseOn(3);
+    freezeFollowersJustBeforeAnExpiry();
+
+    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+  }
+
+  @Test
   void longerRetentionIsDoneThoughTheLeaderHasJustBeenPaused() {
     create(set(RETENTION_MS, 60_000));
     cluster.node(4).pause();

@@ -156,6 +156,9 @@ paths:
     patch:
       operationId: changeStream
       summary: Change some of a stream's settings
+      description: >-
+        A change of retention or compaction gets 504, with a detail that begins "Pending", while a
+        partition has no majority within reach. It has been made, but what was due before may still go.
       x-needs: ALTER_CONFIGS on the stream
       requestBody:
         content:
