@@ -30,6 +30,9 @@ public final class Cleaner {
   /** In flush intervals, of which one is 2 s on a real disk. */
   private static final int INTERVALS_AFTER_FAILURE = 15;
 
+  /** Each pass writes such a batch's segment again, and will most likely fare no better. */
+  private static final int INTERVALS_AFTER_UNFILTERABLE_BATCH = 150;
+
   /** The oldest segments of a log, and the offset up to which they are to be compacted. */
   private record Plan(List<Segment> inputs, long toOffset) {}
 
@@ -98,15 +101,17 @@ public final class Cleaner {
     }
     Consumer<Boolean> done =
         finished -> {
+          boolean isStuck = Objects.requireNonNull(pass).metUnfilterableBatch();
           if (finished) {
             stuck.remove(log.id());
-          } else if (Objects.requireNonNull(pass).metUnfilterableBatch()) {
+          } else if (isStuck) {
             stuck.add(log.id());
           }
           stuckLogs = stuck.size();
           pass = null;
           if (!finished && resting.add(log.id())) {
-            long restNanos = INTERVALS_AFTER_FAILURE * settings.flushIntervalNanos();
+            int intervals = isStuck ? INTERVALS_AFTER_UNFILTERABLE_BATCH : INTERVALS_AFTER_FAILURE;
+            long restNanos = intervals * settings.flushIntervalNanos();
             loop.schedule(restNanos, () -> resting.remove(log.id()));
           }
           cleanNext(whenOver);

@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * <p>It may stop after any replacement. The cleaned offset moves only at the end, and the only
  * tombstones that go are those below the cleaned offset with which the pass began.
  *
+ * <p>A batch that cannot be filtered is kept whole, and the rest is compacted all the same. The
+ * cleaned offset then stays, and with it the tombstones that hide the batch's replaced values.
+ *
  * <p>The loop and the cleaner's thread take turns with its fields, and never use them together.
  */
 final class CleaningPass {
@@ -60,7 +63,7 @@ final class CleaningPass {
   /**
    * @param inputs the log's oldest segments, none of which will grow
    * @param toOffset where mapping ends: in the last input, and not below the cleaned offset
-   * @param done is told whether the pass got to its end
+   * @param done is told whether the pass got to its end, and filtered every batch
    */
   CleaningPass(
       Replacement.Context context,
@@ -96,7 +99,7 @@ final class CleaningPass {
         });
   }
 
-  /** Whether the pass ended at a batch that would end the next one too. */
+  /** Whether a batch had to be kept whole. */
   boolean metUnfilterableBatch() {
     return metUnfilterableBatch;
   }
@@ -216,12 +219,13 @@ final class CleaningPass {
   private void replaceThrough(int input, Replacement output) {
     Retained before = state.retained();
     boolean isLast = isLast(input);
+    boolean isComplete = isLast && !metUnfilterableBatch;
     var marks =
         new CleanerMarks(
-            isLast ? mapToOffset : mapFromOffset,
+            isComplete ? mapToOffset : mapFromOffset,
             Math.max(before.marks().purgedOffset(), purgedOffset));
     // Tombstones age as one group. The next group begins once the last has gone.
-    boolean beginsAging = isLast && purgeBelowOffset >= before.agingOffset();
+    boolean beginsAging = isComplete && purgeBelowOffset >= before.agingOffset();
     var retained =
         new Retained(
             output.segments(),
@@ -236,7 +240,8 @@ final class CleaningPass {
     }
     replacement = null;
     if (isLast) {
-      done.accept(true);
+      state.noteCleaningEndedAt(mapToOffset);
+      done.accept(isComplete);
     } else {
       beginAt(input + 1);
     }
@@ -254,18 +259,24 @@ final class CleaningPass {
               } else if (scanned.checked.damaged()) {
                 log.foundDamage(segment, scanned.checked.upTo());
                 giveUp();
-              } else if (scanned.failure != null) {
-                LOG.warn(
-                    "partition {} cannot be compacted, because of the batch that ends before offset {}: {}",
-                    log.id(),
-                    scanned.checked.upTo().offset(),
-                    scanned.failure.toString());
-                metUnfilterableBatch = true;
-                giveUp();
               } else {
+                noteFailure(scanned);
                 then.accept(scanned);
               }
             });
+  }
+
+  private void noteFailure(Scanned scanned) {
+    long endOffset = scanned.checked.upTo().offset();
+    // A batch that has been deleted only waits for its segment to go.
+    if (scanned.failure != null && endOffset > startOffset && !metUnfilterableBatch) {
+      metUnfilterableBatch = true;
+      LOG.warn(
+          "partition {} cannot be compacted in full, and keeps its tombstones, because of the batch that ends before offset {}: {}",
+          log.id(),
+          endOffset,
+          scanned.failure.toString());
+    }
   }
 
   private Scanned read(Segment segment, Point from, RecordFormat.Filter filter) throws IOException {
@@ -297,12 +308,9 @@ final class CleaningPass {
         }
         return keptBytes < context.thread().settings.chunkBytes();
       } catch (IOException | RuntimeException | Error unfilterable) {
-        if (format.endOffset(entry.payload()) <= startOffset) {
-          kept.add(entry.payload()); // It has been deleted, and only waits for its segment to go.
-          return false;
-        }
         // Every replica has this batch, and would meet it again after each restart. Filtering has
-        // changed nothing outside this pass, so only the pass need end.
+        // changed nothing outside this pass, so the node need not stop.
+        kept.add(entry.payload());
         failure = unfilterable;
         return false;
       }

@@ -32,7 +32,7 @@ public final class CompactionTiming {
     LogState state = log.state();
     CompactionPolicy policy = compaction.policy();
     long cleanedOffset = state.marks().cleanedOffset();
-    if (cleanedOffset < log.allowed().compactBelow()) {
+    if (state.cleaningEndOffset() < log.allowed().compactBelow()) {
       return 0;
     }
     long offset = 0;

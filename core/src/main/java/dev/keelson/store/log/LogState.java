@@ -79,6 +79,7 @@ public final class LogState {
 
   private @Nullable Segment damagedRetained;
   private long cleaningToOffset;
+  private long cleaningEndOffset;
 
   /** Counts each beginning and each end of a rebuild, so it is odd while one is under way. */
   private int rebuilds;
@@ -227,10 +228,19 @@ public final class LogState {
    * cleaner which must wait for the newest segment is not kept waiting by ever newer ones.
    */
   public long aimCleaningAt(long allowedOffset) {
-    if (cleaningToOffset <= marks().cleanedOffset() || cleaningToOffset > allowedOffset) {
+    if (cleaningToOffset <= cleaningEndOffset() || cleaningToOffset > allowedOffset) {
       cleaningToOffset = allowedOffset;
     }
     return Math.max(cleaningToOffset, marks().cleanedOffset());
+  }
+
+  /** Where compaction got to. That is beyond the cleaned offset if it had to keep a batch whole. */
+  long cleaningEndOffset() {
+    return Math.max(cleaningEndOffset, marks().cleanedOffset());
+  }
+
+  public void noteCleaningEndedAt(long offset) {
+    cleaningEndOffset = offset;
   }
 
   /** Whether the segment is the newest of the Raft log, which alone may still grow. */

@@ -5,12 +5,15 @@ import static dev.keelson.store.engine.KeyedLog.eager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoredLog;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What a partition holds can end its own cleaning, and nothing else. */
@@ -56,6 +59,27 @@ class CleanerLimitsTest {
     assertThat(rig.store.uncompactableLogs()).isZero();
   }
 
+  @Test
+  void batchThatCannotBeWrittenAgainKeepsOnlyItselfAndTombstonesUntilItsKeysAreReplaced() {
+    rig.allowWhatIsDue(odd.log())
+        .compact(new StoredLog.Compaction(eager(0), new Bulky(), () -> Long.MAX_VALUE));
+    odd.save("a=1", "b=1");
+    odd.save("a=", "c=1");
+    rig.runMillis(3_000);
+    odd.save("c=2");
+    odd.save("c=3");
+    rig.runMillis(60_000);
+
+    assertThat(odd.read().values()).containsExactly("a=1", "b=1", "a=", "c=3");
+    assertThat(rig.store.uncompactableLogs()).isEqualTo(1);
+
+    odd.save("b=2");
+    rig.runMillis(60_000);
+
+    assertThat(odd.read().values()).containsExactly("c=3", "b=2");
+    assertThat(rig.store.uncompactableLogs()).isZero();
+  }
+
   /** A producer may have compressed a batch fifty times as well as the cleaner does. */
   @Test
   void batchesThatGrowAreNotAllHeldAtOnce() {
@@ -82,29 +106,43 @@ class CleanerLimitsTest {
                 eager(FOR_EVER), new Rewriting(rewrite), () -> Long.MAX_VALUE));
   }
 
-  private record Rewriting(UnaryOperator<ByteBuffer> rewrite) implements RecordFormat {
+  private record Rewriting(UnaryOperator<ByteBuffer> rewrite) implements Batches {
     @Override
     public ByteBuffer filter(ByteBuffer payload, Filter filter) {
       return rewrite.apply(payload);
     }
+  }
 
+  /** The log's first batch can be kept or dropped, but no part of it fits in a batch. */
+  private record Bulky() implements Batches {
     @Override
-    public ByteBuffer placeholder(long endOffset) {
+    public @Nullable ByteBuffer filter(ByteBuffer payload, Filter filter) throws IOException {
+      ByteBuffer kept = BatchFilter.INSTANCE.filter(payload, filter);
+      if (Payload.baseOffset(payload) == 0 && kept != null && !kept.equals(payload)) {
+        throw new IOException("too large");
+      }
+      return kept;
+    }
+  }
+
+  private interface Batches extends RecordFormat {
+    @Override
+    default ByteBuffer placeholder(long endOffset) {
       return BatchFilter.INSTANCE.placeholder(endOffset);
     }
 
     @Override
-    public boolean isPlaceholder(ByteBuffer payload) {
+    default boolean isPlaceholder(ByteBuffer payload) {
       return BatchFilter.INSTANCE.isPlaceholder(payload);
     }
 
     @Override
-    public long endOffset(ByteBuffer payload) {
+    default long endOffset(ByteBuffer payload) {
       return BatchFilter.INSTANCE.endOffset(payload);
     }
 
     @Override
-    public long timeMillis(ByteBuffer payload) {
+    default long timeMillis(ByteBuffer payload) {
       return BatchFilter.INSTANCE.timeMillis(payload);
     }
   }
