@@ -105,6 +105,14 @@ class AutoTopicCreationTest {
   }
 
   @Test
+  void refusalThatTheControllerHasNotNotedIsNotGiven() {
+    node.cluster.verdict = Verdict.OVERTAKEN;
+
+    assertThat(create("remote.storage.enable", "true").errorCode())
+        .isEqualTo(Errors.NOT_CONTROLLER.code());
+  }
+
+  @Test
   void limitsThatAreHigherInKafkaAreLoweredAndNotRefused() {
     assertThat(create("max.message.bytes", "10485760").configs())
         .anyMatch(

@@ -3,39 +3,49 @@ package dev.keelson.cluster.controller;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.MetadataDelta;
-import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Verdict;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The names whose creation was last refused, kept among the metadata's values. A client that then
  * uses such a topic must not get one with the defaults: it may have asked for a topic that keeps
- * everything, and would get one that deletes after a week. One instance serves one delta.
+ * everything, and would get one that deletes after a week.
+ *
+ * <p>So no name is forgotten to make room. The names that are most alike are replaced by their
+ * common prefix, which stands for every name that has it. One instance serves one delta.
  */
 final class RefusedTopics {
-  static final int MAX_NAMES = 2_000;
+  static final int MAX_KEY_CHARS = 96 << 10;
   private static final String PREFIX = "refused-topic/";
 
-  /** As the metadata may be full of topics, this leaves room for users, rules and quotas. */
-  private static final long MAX_METADATA_BYTES =
-      (Room.MAX_BYTES_FOR_TOPICS + Room.MAX_METADATA_BYTES) / 2;
+  /** Ends a key that stands for many names. It sorts before every character of a name. */
+  private static final String ANY = "*";
 
   private final MetadataDelta delta;
 
-  /** Null until a name is to be added. */
+  /** The keys that {@link #note} has added or removed, and has yet to put in the delta. */
+  private final Set<String> changed = new TreeSet<>();
+
+  /** Null until they are first needed. */
   private @Nullable TreeSet<String> keys;
+
+  private int keyChars;
 
   RefusedTopics(MetadataDelta delta) {
     this.delta = delta;
   }
 
   boolean contains(String name) {
-    return delta.hasValue(PREFIX + name);
+    String key = PREFIX + name;
+    String floor = keys().floor(key + ANY);
+    return floor != null
+        && (floor.equals(key) || (floor.endsWith(ANY) && key.startsWith(stem(floor))));
   }
 
   void note(List<NewTopic> topics, List<Verdict> verdicts) {
@@ -46,40 +56,79 @@ final class RefusedTopics {
           || verdicts.get(i) == Verdict.INVALID_NAME) {
         continue;
       }
-      if (delta.topic(topic.name()) != null) {
-        forget(PREFIX + topic.name());
-      } else if (!contains(topic.name())) {
-        remember(PREFIX + topic.name());
+      String key = PREFIX + topic.name();
+      if (delta.topic(topic.name()) == null) {
+        remember(topic.name());
+      } else if (delta.hasValue(key) || changed.contains(key)) {
+        remove(key);
+      }
+    }
+    for (String key : changed) {
+      boolean isKept = keys().contains(key);
+      if (isKept != delta.hasValue(key)) {
+        delta.add(
+            isKept
+                ? new Change.ValuePut(key, ByteBuffer.allocate(0))
+                : new Change.ValueDeleted(key));
+      }
+    }
+    changed.clear();
+  }
+
+  private void remember(String name) {
+    if (!contains(name)) {
+      add(PREFIX + name);
+      while (keyChars > MAX_KEY_CHARS) {
+        mergeTheMostAlike();
       }
     }
   }
 
-  private void remember(String key) {
+  /** Leaves half of the keys at most. Each user's names mostly merge under that user's prefix. */
+  private void mergeTheMostAlike() {
+    List<String> all = List.copyOf(keys());
+    int[] shared =
+        IntStream.range(1, all.size()).map(i -> commonChars(all.get(i - 1), all.get(i))).toArray();
+    int median = Arrays.stream(shared).sorted().toArray()[shared.length / 2];
+    int first = 0;
+    for (int last = 0; last < all.size(); last++) {
+      if (last == shared.length || shared[last] < median) {
+        if (last > first) {
+          all.subList(first, last + 1).forEach(this::remove);
+          add(all.get(first).substring(0, commonChars(all.get(first), all.get(last))) + ANY);
+        }
+        first = last + 1;
+      }
+    }
+  }
+
+  private void add(String key) {
+    boolean isNew = keys().add(key);
+    keyChars += isNew ? key.length() : 0;
+    changed.add(key);
+  }
+
+  private void remove(String key) {
+    boolean wasKept = keys().remove(key);
+    keyChars -= wasKept ? key.length() : 0;
+    changed.add(key);
+  }
+
+  private TreeSet<String> keys() {
     if (keys == null) {
       keys =
           new TreeSet<>(
-              delta.committed().valuesBetween(PREFIX, PREFIX + Character.MAX_VALUE).keySet());
-      keys.removeIf(known -> !delta.hasValue(known));
+              delta
+                  .committed()
+                  .valuesBetween(PREFIX, PREFIX + Character.MAX_VALUE)
+                  .navigableKeySet());
+      keyChars = keys.stream().mapToInt(String::length).sum();
     }
-    if (keys.size() >= MAX_NAMES) {
-      // Users are given prefixes, so the nearest name is most likely the same user's.
-      String before = Objects.requireNonNullElse(keys.lower(key), keys.first());
-      String after = Objects.requireNonNullElse(keys.higher(key), keys.last());
-      forget(commonChars(before, key) >= commonChars(after, key) ? before : after);
-    }
-    if (delta.sizeBytes() < MAX_METADATA_BYTES) {
-      keys.add(key);
-      delta.add(new Change.ValuePut(key, ByteBuffer.allocate(0)));
-    }
+    return keys;
   }
 
-  private void forget(String key) {
-    if (delta.hasValue(key)) {
-      delta.add(new Change.ValueDeleted(key));
-      if (keys != null) {
-        keys.remove(key);
-      }
-    }
+  private static String stem(String key) {
+    return key.substring(0, key.length() - ANY.length());
   }
 
   private static int commonChars(String one, String other) {

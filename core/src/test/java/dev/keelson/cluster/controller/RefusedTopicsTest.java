@@ -11,7 +11,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RefusedTopicsTest {
@@ -20,6 +20,11 @@ class RefusedTopicsTest {
   private Verdict create(int via, NewTopic topic) {
     var command = new Command.CreateTopics(List.of(topic));
     return ((CommandResult.Decided) cluster.submit(cluster.node(via), command)).verdict();
+  }
+
+  private List<Verdict> submit(List<NewTopic> topics) {
+    var command = new Command.CreateTopics(topics);
+    return ((CommandResult.Decided) cluster.submit(cluster.node(1), command)).verdicts();
   }
 
   @Test
@@ -40,16 +45,27 @@ class RefusedTopicsTest {
   }
 
   @Test
-  void floodOfRefusalsIsBoundedAndDisplacesItsOwnNames() {
+  void floodOfRefusalsTakesLittleRoomAndNoNameIsForgotten() {
     create(1, NewTopic.refused("accounts"));
     create(1, NewTopic.refused("payments"));
 
-    var flood =
-        IntStream.range(0, 2 * RefusedTopics.MAX_NAMES).mapToObj(i -> NewTopic.refused("own-" + i));
-    cluster.submit(cluster.node(1), new Command.CreateTopics(flood.toList()));
+    var random = new Random(1);
+    List<String> flood =
+        random
+            .ints(9_000, 0, Integer.MAX_VALUE)
+            .mapToObj(number -> "own-" + Integer.toString(number >> (number % 24), 36))
+            .distinct()
+            .toList();
+    submit(flood.stream().map(NewTopic::refused).toList());
 
-    assertThat(cluster.node(1).metadata().valuesBetween("refused-topic/", "refused-topic/~"))
-        .hasSize(RefusedTopics.MAX_NAMES);
+    var keys = cluster.node(1).metadata().values("refused-topic/").keySet();
+    assertThat(keys).anyMatch(key -> key.endsWith("*"));
+    assertThat(String.join("", keys)).hasSizeLessThanOrEqualTo(RefusedTopics.MAX_KEY_CHARS);
+    assertThat(submit(flood.stream().map(name -> NewTopic.onFirstUse(name, 1)).toList()))
+        .containsOnly(Verdict.INVALID_SETTINGS);
+    assertThat(create(2, NewTopic.named(flood.getFirst()))).isEqualTo(Verdict.DONE);
+    assertThat(create(2, NewTopic.onFirstUse("accounts-2", 1))).isEqualTo(Verdict.DONE);
+    assertThat(create(2, NewTopic.onFirstUse("orders", 1))).isEqualTo(Verdict.DONE);
     assertThat(create(2, NewTopic.onFirstUse("accounts", 1))).isEqualTo(Verdict.INVALID_SETTINGS);
     assertThat(create(2, NewTopic.onFirstUse("payments", 1))).isEqualTo(Verdict.INVALID_SETTINGS);
   }

@@ -33,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.config.ConfigDef;
@@ -149,25 +150,31 @@ public final class StreamRoutes {
     if (!Topic.isValidName(name)) {
       throw Problem.badRequest(Verdict.INVALID_NAME.explanation());
     }
+    int defaultReplicas = Placer.defaultReplicas(cluster.metadata());
     exchange.offLoop(
-        () -> Json.read(exchange.body().bytes(), CreateRequest.class),
-        wanted -> create(exchange, name, wanted));
+        () -> read(exchange, name, defaultReplicas),
+        creation ->
+            commands.submit(
+                exchange, new Command.CreateTopics(List.of(creation.topic())), creation.answer()));
   }
 
-  private void create(Exchange exchange, String name, CreateRequest wanted) {
-    NewTopic topic;
+  private record Creation(NewTopic topic, Consumer<Verdict> answer) {}
+
+  /** A refusal is given only once the controller has noted it, so that no default follows it. */
+  private Creation read(Exchange exchange, String name, int defaultReplicas) {
     try {
-      topic = wanted.named(name, Placer.defaultReplicas(cluster.metadata()));
+      CreateRequest wanted = Json.read(exchange.body().bytes(), CreateRequest.class);
+      return new Creation(
+          wanted.named(name, defaultReplicas), verdict -> created(exchange, wanted, verdict));
     } catch (Problem refusal) {
-      var refused = new Command.CreateTopics(List.of(NewTopic.refused(name)));
-      cluster.submit(
-          exchange.actor(), refused, _ -> exchange.attempt(() -> exchange.fail(refusal)));
-      return;
+      return new Creation(
+          NewTopic.refused(name),
+          verdict ->
+              exchange.fail(
+                  verdict == Verdict.OVERTAKEN
+                      ? Problem.unavailable(verdict.explanation())
+                      : refusal));
     }
-    commands.submit(
-        exchange,
-        new Command.CreateTopics(List.of(topic)),
-        verdict -> created(exchange, wanted, verdict));
   }
 
   /** A device may send its PUT at every boot, so finding what it asked for is a success. */

@@ -155,10 +155,11 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
           int defaultReplicas = Placer.defaultReplicas(cluster.metadata());
           var configs = new HashMap<Shape, List<CreatableTopicConfigs>>();
           for (int item = 0; item < answers.size(); item++) {
-            if (answers.get(item).errorCode() != Errors.NONE.code()) {
-              continue; // It was refused here, with a better reason than the controller can give.
-            }
             Refusal refusal = TopicRefusals.onItem(result, item);
+            if (answers.get(item).errorCode() != Errors.NONE.code()
+                && (refusal == null || refusal.error() == Errors.INVALID_PARTITIONS)) {
+              continue; // The controller has noted the refusal, whose reason is only known here.
+            }
             if (refusal == null) {
               describe(call, answers.get(item), topics.get(item), defaultReplicas, configs);
             } else {
