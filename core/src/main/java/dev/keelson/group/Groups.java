@@ -224,11 +224,12 @@ public final class Groups {
    * may move an offset back from any node.
    */
   public void resetOffsets(
+      Caller caller,
       Requester requester,
       OffsetCommitRequestData request,
       GroupReply<OffsetCommitResponseData> reply) {
     long partitionId = partitionOf(request.groupId());
-    send(partitionId, Envelope.VIA_OPERATOR, NO_CALLER, requester, request, RESET_VERSION, reply);
+    send(partitionId, Envelope.VIA_OPERATOR, caller, requester, request, RESET_VERSION, reply);
   }
 
   /** Copies the sizes and offsets of the groups that are coordinated here, for the metrics. */

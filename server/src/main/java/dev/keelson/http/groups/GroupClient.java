@@ -9,6 +9,7 @@ import dev.keelson.http.groups.GroupReport.Answers;
 import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
+import dev.keelson.quota.Quotas;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -31,7 +32,10 @@ import org.apache.kafka.common.protocol.Errors;
  * answer.
  */
 record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
-  private static final Caller CALLER = new Caller("", "");
+  /** The coordinator charges the user for the room and the work. */
+  private Caller caller() {
+    return new Caller("", "", exchange.user().equals(Quotas.ANONYMOUS) ? "" : exchange.user());
+  }
 
   void list(long partitionId, Consumer<ListGroupsResponseData> done, Consumer<Errors> refused) {
     groups.list(partitionId, (short) 5, reply(done, refused));
@@ -67,14 +71,14 @@ record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
             refused.accept(error);
           }
         };
-    groups.call(group, CALLER, request, (short) 1, reply(described, otherwise));
+    groups.call(group, caller(), request, (short) 1, reply(described, otherwise));
   }
 
   private void readClassic(String group, Consumer<Answers> done, Consumer<Errors> refused) {
     var request = new DescribeGroupsRequestData().setGroups(List.of(group));
     Consumer<DescribeGroupsResponseData> described =
         response -> addOffsets(GroupView.Type.CLASSIC, response.groups().getFirst(), done, refused);
-    groups.call(group, CALLER, request, (short) 5, reply(described, refused));
+    groups.call(group, caller(), request, (short) 5, reply(described, refused));
   }
 
   private void addOffsets(
@@ -82,21 +86,23 @@ record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
     var request = new OffsetFetchRequestData().setGroupId(group.groupId()).setTopics(null);
     Consumer<OffsetFetchResponseData> fetched =
         offsets -> done.accept(new Answers(type, group, offsets));
-    groups.call(group.groupId(), CALLER, request, (short) 7, reply(fetched, refused));
+    groups.call(group.groupId(), caller(), request, (short) 7, reply(fetched, refused));
   }
 
   void delete(String group, Runnable done) {
     var request = new DeleteGroupsRequestData().setGroupsNames(List.of(group));
     GroupReply<DeleteGroupsResponseData> reply =
         reply(_ -> done.run(), error -> exchange.fail(notChanged(group, error)));
-    groups.call(group, CALLER, exchange.requester(), request, (short) 2, reply);
+    groups.call(group, caller(), exchange.requester(), request, (short) 2, reply);
   }
 
   void reset(OffsetCommitRequestData request, Consumer<OffsetCommitResponseData> done) {
     GroupReply<OffsetCommitResponseData> reply =
         reply(done, error -> exchange.fail(notChanged(request.groupId(), error)));
     groups.prepare(
-        () -> exchange.attempt(() -> groups.resetOffsets(exchange.requester(), request, reply)));
+        () ->
+            exchange.attempt(
+                () -> groups.resetOffsets(caller(), exchange.requester(), request, reply)));
   }
 
   private <R extends ApiMessage> GroupReply<R> reply(Consumer<R> done, Consumer<Errors> refused) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.GroupReply;
+import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
@@ -15,9 +16,11 @@ import dev.keelson.http.network.Permission;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
@@ -195,6 +198,30 @@ class GroupRoutesTest {
     }
 
     assertThat(client.get("/v1/groups/dispatch").text("/lag")).isEqualTo("3");
+  }
+
+  @Test
+  void userWhoMakesGroupsByResetsLeavesRoomForAnother() {
+    String stream = "s".repeat(249);
+    cluster.withTopics(List.of(new NewTopic(stream, 40, 1, TopicSettings.DEFAULT)));
+    String fields = "'offset':0,'stream':'" + stream + "'";
+    reset("dispatch", "'offset':0,'stream':'scans'");
+    Groups groups = http.groupsOn(cluster.node(1));
+    Iterator<String> names =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "g".repeat(240) + i)
+            .filter(name -> groups.partitionOf(name) == groups.partitionOf("dispatch"))
+            .iterator();
+    SimHttpClient greedy = connectAs("greedy");
+
+    while (reset(greedy, names.next(), fields).status() == 200) {}
+
+    assertThat(reset(connectAs("ann"), names.next(), fields).status()).isEqualTo(200);
+  }
+
+  private SimHttpClient connectAs(String user) {
+    return http.connect(
+        cluster.node(1), (_, _, done) -> done.accept(new HttpAuthorizer.Admitted(user, _ -> true)));
   }
 
   private ReceivedResponse reset(String group, String fields) {
