@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -110,20 +111,59 @@ class UserSharesTest {
   }
 
   @Test
+  void noRequestOfAUserWhoMayDoNothingIsRecordedAsDone() {
+    for (ApiKeys api : ApiKeys.brokerApis()) {
+      for (short version : api.allVersions()) {
+        for (String list : HostileRequests.listsOf(api, version)) {
+          var requests =
+              new HostileRequests(api, version, list, HostileRequests.Keys.EQUAL, Uuid.ONE_UUID);
+          connectAs("nobody").sendBytes(requests.frame(0));
+          connectAs("nobody").sendBytes(requests.frame(1));
+        }
+      }
+      node.runMillis(1_000);
+
+      assertThat(node.cluster.reported)
+          .as(api.name)
+          .noneMatch(item -> item.result() == AuditRecord.Result.DONE);
+    }
+    assertThat(node.cluster.reported).hasSizeGreaterThan(100);
+  }
+
+  @Test
   void deletionWhoseRecordHasNoRoomIsRefused() {
     node.cluster.auditHasRoom = false;
+
+    var answer = connectAs("admin").ask(2, deletionFrom("scans"), DeleteRecordsResponseData.class);
+
+    assertThat(answer.topics().find("scans").partitions().find(0).errorCode())
+        .isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED.code());
+  }
+
+  @Test
+  void deletionFromATopicThatArrivesWhileItWaitsIsNotMadeWithNoRecord() {
+    node.cluster.checked = false;
+    TestKafkaListener.Wire admin = connectAs("admin");
+    admin.send(2, deletionFrom("late"));
+    node.runMillis(1);
+
+    node.lead("late").save(KafkaRequests.batch("a"));
+    node.runMillis(1_000);
+
+    var answer = admin.answer(DeleteRecordsResponseData.class);
+    assertThat(answer.topics().find("late").partitions().find(0).errorCode())
+        .isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED.code());
+  }
+
+  private static DeleteRecordsRequestData deletionFrom(String topic) {
     var partition = new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(1);
     var request = new DeleteRecordsRequestData();
     request
         .topics()
         .add(
             new DeleteRecordsRequestData.DeleteRecordsTopic()
-                .setName("scans")
+                .setName(topic)
                 .setPartitions(List.of(partition)));
-
-    var answer = connectAs("admin").ask(2, request, DeleteRecordsResponseData.class);
-
-    assertThat(answer.topics().find("scans").partitions().find(0).errorCode())
-        .isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED.code());
+    return request;
   }
 }

@@ -51,8 +51,8 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     // No command is involved, so the audit record is made first: this node may not outlive the
     // trim.
     boolean isRecent = call.requester().isRecent(call.loop().nanos());
-    var unrecorded = new HashSet<String>();
-    var records = new Countdown(() -> trimAll(call, request, isRecent, unrecorded));
+    var recorded = new HashSet<String>();
+    var records = new Countdown(() -> trimAll(call, request, isRecent, recorded));
     request.topics().stream()
         .filter(topic -> !topic.partitions().isEmpty() && routing.topic(topic.name()) != null)
         .filter(topic -> call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name()))
@@ -61,10 +61,11 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
         .forEach(
             items -> {
               records.begin();
-              if (!cluster
+              if (cluster
                   .audit()
                   .reportFirst(call.actor(), signature().key().name, items, records::end)) {
-                items.forEach(item -> unrecorded.add(item.target()));
+                items.forEach(item -> recorded.add(item.target()));
+              } else {
                 records.end();
               }
             });
@@ -82,7 +83,7 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
 
   /** The end has no meaning in a request that lay unread for long. */
   private void trimAll(
-      Call call, DeleteRecordsRequestData request, boolean isRecent, Set<String> unrecorded) {
+      Call call, DeleteRecordsRequestData request, boolean isRecent, Set<String> recorded) {
     var response = new DeleteRecordsResponseData();
     var parts = new Countdown(() -> call.reply(response));
     for (var topic : request.topics()) {
@@ -97,22 +98,24 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
           answer.setErrorCode(Errors.REQUEST_TIMED_OUT.code());
           continue;
         }
-        if (unrecorded.contains(topic.name())) {
-          answer.setErrorCode(Errors.THROTTLING_QUOTA_EXCEEDED.code());
-          continue;
-        }
         parts.begin();
         routing.confirmLeader(
             call,
             new Routing.Question(AclOperation.DELETE, topic.name(), index, -1),
-            leadership ->
+            leadership -> {
+              if (recorded.contains(topic.name())) {
                 trim(
                     call,
                     routing.topic(topic.name()),
                     leadership,
                     partition.offset(),
                     answer,
-                    parts),
+                    parts);
+              } else {
+                // The record had no room, or the topic or the right to it has only just arrived.
+                end(answer, Errors.THROTTLING_QUOTA_EXCEEDED, parts);
+              }
+            },
             error -> end(answer, error, parts));
       }
     }
