@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.HttpBudget;
 import dev.keelson.http.routes.ReadRoutes;
 import dev.keelson.sim.SimNode;
@@ -107,6 +108,20 @@ class MemoryTest {
     crowd.forEach(each -> each.send("x"));
     crowd.forEach(each -> assertThat(each.answer().status()).isEqualTo(200));
     assertThat(http.metric(node, BODIES)).isZero();
+  }
+
+  @Test
+  void stalledUploadsDoNotKeepAnotherUsersLongerOneWaitingForLong() {
+    HttpAuthorizer greedy =
+        (_, _, done) -> done.accept(new HttpAuthorizer.Admitted("greedy", _ -> true));
+    for (int i = 0; i < 40; i++) {
+      http.connect(node, greedy).send(PUBLISH + " HTTP/1.1\r\nContent-Length: 70000\r\n\r\n");
+    }
+    cluster.runFor(millis(100));
+    long beganNanos = cluster.nanos();
+
+    assertThat(client.call(PUBLISH, "x".repeat(100_000)).status()).isEqualTo(200);
+    assertThat(cluster.nanos() - beganNanos).isLessThan(2 * HttpBudget.GRACE_NANOS + millis(200));
   }
 
   @Test

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A memory budget for all connections together. Memory is reserved here before it is allocated.
  * Small and large reservations have a pool each, of half the capacity, so that neither kind can
  * crowd out the other. A pool that is not full grants a reservation of any size, so it is overdrawn
- * by at most one reservation. When a pool is full, requests wait, and the smallest goes first.
+ * by at most one reservation. When a pool is full, requests wait. Their users take turns, and of
+ * each user's the smallest goes first.
  *
  * <p>Any loop may reserve, and a reservation belongs to its holder's loop. The control loop is
  * involved only when a pool is full: it then serves those that wait, and picks whom to evict.
@@ -29,10 +30,10 @@ public final class HttpBudget {
   private static final int GRANTS_PER_CYCLE = 32;
   private static final long RECHECK_NANOS = Nanos.millis(50);
 
-  private static final Waiter BEFORE_ALL = new Waiter(-1, 0, _ -> {});
+  private static final Waiter BEFORE_ALL = new Waiter("", -1, 0, _ -> {});
   private static final Comparator<Mark> OLDEST_FIRST = Comparator.comparingLong(Mark::number);
 
-  private record Waiter(long bytes, long arrival, Consumer<Reservation> granted) {}
+  private record Waiter(String user, long bytes, long arrival, Consumer<Reservation> granted) {}
 
   /** A reservation that may be taken from its holder, and the means to do so from any loop. */
   private record Mark(long number, long sinceNanos, Runnable take) {}
@@ -69,7 +70,7 @@ public final class HttpBudget {
    * Calls {@code granted} in a later task of the caller's loop, when there is room, unless the wait
    * is cancelled.
    */
-  public Loop.Timer await(long bytes, Consumer<Reservation> granted) {
+  public Loop.Timer await(String user, long bytes, Consumer<Reservation> granted) {
     Pool pool = poolFor(bytes);
     var cancelled = new MutableBoolean();
     Consumer<Reservation> unlessCancelled =
@@ -81,7 +82,8 @@ public final class HttpBudget {
           }
         };
     var waiter =
-        new Waiter(bytes, numbers.getAndIncrement(), control.loops().replyHere(unlessCancelled));
+        new Waiter(
+            user, bytes, numbers.getAndIncrement(), control.loops().replyHere(unlessCancelled));
     pool.waiters.add(waiter);
     pool.serveSoon();
     return () -> {
@@ -184,7 +186,9 @@ public final class HttpBudget {
   private final class Pool {
     final NavigableSet<Waiter> waiters =
         new ConcurrentSkipListSet<>(
-            Comparator.comparingLong(Waiter::bytes).thenComparingLong(Waiter::arrival));
+            Comparator.comparing(Waiter::user)
+                .thenComparingLong(Waiter::bytes)
+                .thenComparingLong(Waiter::arrival));
     final NavigableSet<Mark> stalled = new ConcurrentSkipListSet<>(OLDEST_FIRST);
     final NavigableSet<Mark> spare = new ConcurrentSkipListSet<>(OLDEST_FIRST);
     final HeapAccount.Share share;
@@ -193,6 +197,7 @@ public final class HttpBudget {
 
     // These belong to the control loop.
     private boolean evicted;
+    private String lastServed = "";
     private Loop.Timer recheck = () -> {};
 
     Pool(HeapAccount.Share share, boolean forLargeMessages) {
@@ -242,14 +247,15 @@ public final class HttpBudget {
     }
 
     /**
-     * The oldest of the smallest waiters, or the newest of them after an eviction. Waiters that
-     * arrived together with a stalled client may all stall too, each for the whole grace period,
-     * and would keep a healthy newcomer waiting behind them.
+     * The oldest of the next user's smallest waiters, or the newest of them after an eviction.
+     * Waiters that arrived together with a stalled client may all stall too, each for the whole
+     * grace period, and would keep a healthy newcomer waiting behind them.
      */
     private @Nullable Waiter nextWaiter() {
-      Waiter first = firstWaiter();
+      Waiter ofLaterUser = waiters.higher(new Waiter(lastServed, Long.MAX_VALUE, 0, _ -> {}));
+      Waiter first = ofLaterUser != null ? ofLaterUser : firstWaiter();
       return first != null && evicted
-          ? waiters.floor(new Waiter(first.bytes(), Long.MAX_VALUE, _ -> {}))
+          ? waiters.floor(new Waiter(first.user(), first.bytes(), Long.MAX_VALUE, _ -> {}))
           : first;
     }
 
@@ -263,6 +269,7 @@ public final class HttpBudget {
           break;
         }
         evicted = false;
+        lastServed = next.user();
         waiters.remove(next);
         next.granted().accept(room);
       }

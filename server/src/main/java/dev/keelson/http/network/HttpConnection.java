@@ -338,7 +338,10 @@ public final class HttpConnection implements LoopSocket.Handler {
     if (room != null) {
       awaitBody(request, user, room);
     } else {
-      awaitRoom(shared.bodies().await(declaredBytes, later -> awaitBody(request, user, later)));
+      awaitRoom(
+          shared
+              .bodies()
+              .await(user.user(), declaredBytes, later -> awaitBody(request, user, later)));
     }
   }
 

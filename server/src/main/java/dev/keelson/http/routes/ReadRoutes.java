@@ -283,6 +283,7 @@ public final class ReadRoutes {
       maxReadBytes = Math.clamp(foundBytes, 1, TailWaiters.READ_BYTES);
       queuedWait =
           pages.await(
+              exchange.user(),
               bytes,
               granted -> {
                 room = granted;

@@ -6,8 +6,10 @@ import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.Tally;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,7 +40,10 @@ public final class ResponseBudget {
 
   // These are for the control loop.
   private final Collection<? extends BudgetedConnection> connections;
-  private final Queue<Reservation> waitingToReserve = new ArrayDeque<>();
+
+  /** Each user has a line, and the lines take turns. */
+  private final SequencedMap<String, Queue<Reservation>> waitingToReserve = new LinkedHashMap<>();
+
   private final SequencedSet<BudgetedConnection> waitingToStart = new LinkedHashSet<>();
   private final Alarm retry;
 
@@ -66,12 +71,12 @@ public final class ResponseBudget {
   }
 
   /** Charges {@code bytes} when their turn comes, and then runs {@code granted} on this loop. */
-  public Reservation reserve(int bytes, Runnable granted) {
+  public Reservation reserve(String user, int bytes, Runnable granted) {
     var reservation = new Reservation(bytes, granted);
     reservationsWanted.incrementAndGet();
     control.execute(
         () -> {
-          waitingToReserve.add(reservation);
+          waitingToReserve.computeIfAbsent(user, _ -> new ArrayDeque<>()).add(reservation);
           retry.ringBy(control.nanos() + RETRY_NANOS);
         });
     return reservation;
@@ -132,7 +137,9 @@ public final class ResponseBudget {
     while (!waitingToStart.isEmpty() && !isFull()) {
       waitingToStart.removeFirst().resume();
     }
-    for (Reservation first; (first = waitingToReserve.peek()) != null; ) {
+    while (!waitingToReserve.isEmpty()) {
+      var line = waitingToReserve.firstEntry();
+      Reservation first = line.getValue().element();
       if (first.granted != null) {
         if (!hasRoomForLarge(first.bytes)) {
           break;
@@ -140,7 +147,11 @@ public final class ResponseBudget {
         sharedBytes.addAndGet(first.bytes);
         first.home.execute(first::grant);
       }
-      waitingToReserve.remove();
+      line.getValue().remove();
+      waitingToReserve.remove(line.getKey());
+      if (!line.getValue().isEmpty()) {
+        waitingToReserve.putLast(line.getKey(), line.getValue());
+      }
       reservationsWanted.decrementAndGet();
     }
     if (!waitingToStart.isEmpty() || !waitingToReserve.isEmpty()) {

@@ -369,7 +369,9 @@ final class FetchCursor {
     boolean large = bytes > LongPoll.ANSWER_BYTES;
     if (large && !closed && offset == nextOffset && !context.responseBudget().mayTakeLarge(bytes)) {
       reservation =
-          context.responseBudget().reserve(bytes, () -> readReserved(serving, offset, bytes));
+          context
+              .responseBudget()
+              .reserve(poll.user(), bytes, () -> readReserved(serving, offset, bytes));
     } else if (bytes > 0 && context.responseBudget().isFull()) {
       endRead(offset, null);
     } else {

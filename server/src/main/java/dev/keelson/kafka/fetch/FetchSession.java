@@ -52,16 +52,16 @@ final class FetchSession {
 
   private boolean closed;
 
-  private FetchSession(FetchContext context, @Nullable AtomicLong userWeight) {
+  private FetchSession(FetchContext context, String user, @Nullable AtomicLong userWeight) {
     this.userWeight = userWeight;
     this.context = context;
-    this.poll = new LongPoll(context);
+    this.poll = new LongPoll(context, user);
     this.cursors = new CursorTable(context.loop().random().nextLong());
   }
 
   static FetchSession open(
       FetchContext context, ClientContext client, @Nullable AtomicLong userWeight) {
-    var session = new FetchSession(context, userWeight);
+    var session = new FetchSession(context, client.user(), userWeight);
     client.onClose(session::close);
     return session;
   }

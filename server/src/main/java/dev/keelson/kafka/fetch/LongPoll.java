@@ -65,6 +65,7 @@ final class LongPoll {
       @Nullable List<FetchCursor> listed) {}
 
   private final FetchContext context;
+  private final String user;
   private final Loop loop;
   private final Queue<FetchCursor> toVisit = new ArrayDeque<>();
   private final Alarm deadline;
@@ -95,7 +96,8 @@ final class LongPoll {
 
   private boolean awaitsMetadata;
 
-  LongPoll(FetchContext context) {
+  LongPoll(FetchContext context, String user) {
+    this.user = user;
     this.context = context;
     this.loop = context.loop();
     this.deadline = new Alarm(loop, this::checkDeadline);
@@ -299,6 +301,11 @@ final class LongPoll {
       }
     }
     toReport.subList(unsent, toReport.size()).clear();
+  }
+
+  /** Who has signed in on the connection, or empty. */
+  String user() {
+    return user;
   }
 
   private void reply(Call call, ByteBuf frame) {

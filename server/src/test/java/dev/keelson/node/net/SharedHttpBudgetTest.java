@@ -46,7 +46,7 @@ class SharedHttpBudgetTest {
         };
     HttpBudget.Reservation room = budget.tryReserve(BYTES);
     if (room == null) {
-      budget.await(BYTES, hold);
+      budget.await("", BYTES, hold);
     } else {
       hold.accept(room);
     }
