@@ -3,6 +3,9 @@ package dev.keelson.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import java.nio.ByteBuffer;
@@ -11,11 +14,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -96,6 +103,44 @@ class UserSharesTest {
 
     assertThat(KafkaRequests.errorOf(producer.answer(ProduceResponseData.class)))
         .isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void unreadAnswersDoNotKeepAnotherUsersLargeBatchWaitingForLong() {
+    node.lead("films").save(KafkaRequests.batch("x".repeat(2_000_000)));
+    for (int i = 0; i < 20; i++) {
+      TestKafkaListener.Wire idler = connectAs("greedy");
+      idler.stopReading();
+      idler.send(12, KafkaRequests.fetch("films", 0).setMaxWaitMs(300_000));
+    }
+    node.runMillis(10);
+
+    TestKafkaListener.Wire consumer = connectAs("dispatch");
+    consumer.send(12, KafkaRequests.fetch("films", 0).setMaxWaitMs(300_000));
+    node.runMillis(10_000);
+
+    var topic = consumer.answer(FetchResponseData.class).responses().getFirst();
+    assertThat(topic.partitions().getFirst().records().sizeInBytes()).isGreaterThan(2_000_000);
+  }
+
+  @Test
+  void shortChangesToLongSettingsAreSpacedOut() {
+    var setting = TopicSetting.LEADER_REPLICATION_THROTTLED_REPLICAS;
+    var settings = TopicSettings.DEFAULT.with(List.of(SettingEdit.set(setting, "1".repeat(4_000))));
+    var request = new IncrementalAlterConfigsRequestData().setValidateOnly(true);
+    for (int i = 0; i < 100; i++) {
+      node.cluster.addTopic("own-" + i, 1, settings);
+      var resource = new AlterConfigsResource().setResourceType(ConfigResource.Type.TOPIC.id());
+      request.resources().add(resource.setResourceName("own-" + i));
+    }
+    TestKafkaListener.Wire tenant = connectAs("greedy");
+    tenant.ask(0, request, IncrementalAlterConfigsResponseData.class);
+
+    tenant.send(0, request);
+    node.runMillis(100);
+    assertThat(tenant.hasAnswer()).isFalse();
+    node.runMillis(1_000);
+    assertThat(tenant.hasAnswer()).isTrue();
   }
 
   @Test

@@ -1,11 +1,14 @@
 package dev.keelson.cluster.metadata;
 
+import static dev.keelson.cluster.metadata.TopicSetting.itemsOf;
+
 import dev.keelson.partition.Partitions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +29,12 @@ public record SettingEdit(TopicSetting setting, Operation operation, String text
   public SettingEdit {
     if (operation == Operation.RESET) {
       text = "";
-    } else if (!(setting.parse(text) instanceof List<?>) && operation != Operation.SET) {
-      throw new IllegalArgumentException(
-          setting.key() + " is not a list. Set or delete it instead.");
+    } else {
+      Object _ = setting.parse(text);
+      if (setting.type() != ConfigDef.Type.LIST && operation != Operation.SET) {
+        throw new IllegalArgumentException(
+            setting.key() + " is not a list. Set or delete it instead.");
+      }
     }
   }
 
@@ -63,9 +69,11 @@ public record SettingEdit(TopicSetting setting, Operation operation, String text
    * tool that copies a topic from Kafka cannot ask again with another value.
    */
   public SettingEdit capped() {
-    if (operation != Operation.SET || !(setting.parse(text) instanceof Integer value)) {
+    if (operation != Operation.SET || setting.type() != ConfigDef.Type.INT) {
       return this;
-    } else if (setting == TopicSetting.MAX_MESSAGE_BYTES && value > Partitions.MAX_BATCH_BYTES) {
+    }
+    int value = (int) setting.parse(text);
+    if (setting == TopicSetting.MAX_MESSAGE_BYTES && value > Partitions.MAX_BATCH_BYTES) {
       return set(setting, Partitions.MAX_BATCH_BYTES);
     } else if (setting == TopicSetting.COMPRESSION_ZSTD_LEVEL
         && value <= CompressionType.ZSTD.maxLevel()) {
@@ -80,14 +88,11 @@ public record SettingEdit(TopicSetting setting, Operation operation, String text
       case SET -> setting.parse(text);
       case RESET -> null;
       case APPEND ->
-          Stream.concat(((List<?>) value).stream(), items().stream()).distinct().toList();
+          setting.listOf(Stream.concat(itemsOf(value).stream(), itemsOf(text).stream()).distinct());
       case SUBTRACT ->
-          ((List<?>) value)
-              .stream().filter(Predicate.not(new HashSet<>(items())::contains)).toList();
+          setting.listOf(
+              itemsOf(value).stream()
+                  .filter(Predicate.not(new HashSet<>(itemsOf(text))::contains)));
     };
-  }
-
-  private List<?> items() {
-    return (List<?>) setting.parse(text);
   }
 }

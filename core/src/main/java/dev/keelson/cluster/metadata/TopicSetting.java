@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -86,8 +87,8 @@ public enum TopicSetting {
   REMOTE_COPY_LAG_MS(LONG, 0L, atLeast(-1)),
   LOCAL_RETENTION_BYTES(LONG, -2L, atLeast(-2)),
   LOCAL_RETENTION_MS(LONG, -2L, atLeast(-2)),
-  LEADER_REPLICATION_THROTTLED_REPLICAS(LIST, List.of()),
-  FOLLOWER_REPLICATION_THROTTLED_REPLICAS(LIST, List.of()),
+  LEADER_REPLICATION_THROTTLED_REPLICAS(LIST, ""),
+  FOLLOWER_REPLICATION_THROTTLED_REPLICAS(LIST, ""),
   ERRORS_DEADLETTERQUEUE_GROUP_ENABLE(BOOLEAN, false);
 
   static final int MAX_ZSTD_LEVEL = 19;
@@ -147,7 +148,23 @@ public enum TopicSetting {
   }
 
   String format(Object value) {
-    return ConfigDef.convertToString(value, type);
+    return value instanceof String text ? text : ConfigDef.convertToString(value, type);
+  }
+
+  /** The items of a list, given as a value or as text. Kafka's parser is quadratic in spaces. */
+  static List<?> itemsOf(Object list) {
+    if (!(list instanceof String text)) {
+      return (List<?>) list;
+    }
+    return text.isBlank() ? List.of() : Stream.of(text.split(",", -1)).map(String::trim).toList();
+  }
+
+  /**
+   * The value of a list. One that may be long is kept as text, since the metadata's room counts
+   * text, and short items take fifteen times that as objects.
+   */
+  Object listOf(Stream<?> items) {
+    return defaultValue instanceof String ? format(items.toList()) : items.toList();
   }
 
   /**
@@ -160,8 +177,9 @@ public enum TopicSetting {
       throw new IllegalArgumentException(tooLong());
     }
     try {
-      Object value = ConfigDef.parseType(key, text, type);
-      return value instanceof List<?> items ? items.stream().distinct().toList() : value;
+      return type == LIST
+          ? listOf(itemsOf(text).stream().distinct())
+          : ConfigDef.parseType(key, text, type);
     } catch (ConfigException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }

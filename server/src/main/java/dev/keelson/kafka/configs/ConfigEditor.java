@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What AlterConfigs and IncrementalAlterConfigs have in common. */
 public final class ConfigEditor {
+  /** Three bytes of a setting can be an item of a list, which is nearly a field's work. */
+  private static final int WEIGHT_PER_SETTING_BYTE = 20;
+
   /** {@code operation} is its code in IncrementalAlterConfigs. */
   record Edit(String name, byte operation, @Nullable String value) {}
 
@@ -55,26 +58,29 @@ public final class ConfigEditor {
         () -> {
           var commands = new Countdown(() -> call.reply(response));
           Set<String> seen = new HashSet<>();
+          long settingBytes = 0;
           for (Target target : order.targets()) {
             if (!target.isTopic()) {
               refuseIf(checkOther(call, target), target);
             } else if (seen.add(target.name())) {
-              alterTopic(call, order, target, commands);
+              settingBytes += alterTopic(call, order, target, commands);
             } else {
               target.refuse().accept(TopicRefusals.NAMED_TWICE);
             }
           }
+          call.chargeWork(WEIGHT_PER_SETTING_BYTE * settingBytes);
           commands.seal();
         });
   }
 
-  private void alterTopic(Call call, Order order, Target target, Countdown commands) {
+  /** Returns the size of the settings that it went through, stored and given. */
+  private long alterTopic(Call call, Order order, Target target, Countdown commands) {
     Topic topic = cluster.metadata().topic(target.name());
     Refusal refusal =
         TopicRefusals.onChanging(call, AclOperation.ALTER_CONFIGS, target.name(), topic);
     if (refusal != null || topic == null) {
       refuseIf(refusal, target);
-      return;
+      return 0;
     }
     var changes = new TopicConfigs();
     target.edits().forEach(edit -> changes.edit(edit.name(), edit.operation(), edit.value()));
@@ -95,6 +101,8 @@ public final class ConfigEditor {
             commands.end();
           });
     }
+    return topic.settings().sizeBytes()
+        + changes.edits().stream().mapToLong(edit -> edit.text().length()).sum();
   }
 
   /**

@@ -267,6 +267,12 @@ public final class Call extends Pipeline.Entry {
     return true;
   }
 
+  /** Charges the user for work that the request's size does not show. Only on the control loop. */
+  public void chargeWork(long weight) {
+    connection.shared.throttles.get().spend(weight);
+    connection.shared.dispatcher.chargeWork(client().user(), weight);
+  }
+
   /**
    * Gives back the heap that was charged for the request. An API may call this before it answers,
    * if it keeps nothing of the request.

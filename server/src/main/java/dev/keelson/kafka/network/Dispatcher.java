@@ -148,6 +148,10 @@ public final class Dispatcher {
     }
   }
 
+  void chargeWork(String user, long weightBytes) {
+    heavyRequests.charge(user, weightBytes);
+  }
+
   public Collection<Api.Signature<?>> signatures() {
     return apis.values().stream().<Api.Signature<?>>map(Served::signature).toList();
   }
