@@ -140,7 +140,7 @@ final class CoordinatorRuntime {
     GroupRecordTable table = state.table();
     String user = request.envelope.caller().user();
     long refusalsBefore = table.refusals();
-    table.actFor(user, () -> coordinator.handle(request.envelope, request));
+    coordinator.handle(request.envelope, request);
     if (table.refusals() > refusalsBefore && loop.nanos() >= nextWarningNanos) {
       nextWarningNanos = loop.nanos() + WARNING_GAP_NANOS;
       LOG.warn(

@@ -104,7 +104,8 @@ final class GroupCoordinator {
 
   void handle(Envelope envelope, GroupReply<ApiMessage> reply) {
     String user = envelope.caller().user();
-    long waitNanos = reads.reserve(user, StatePacer.Work.COPY, bytesCopiedBy(envelope.request()));
+    StatePacer pacer = envelope.request() instanceof SyncGroupRequestData ? writes : reads;
+    long waitNanos = pacer.reserve(user, StatePacer.Work.COPY, bytesCopiedBy(envelope.request()));
     if (waitNanos == StatePacer.TOO_LONG || !maySave(user, envelope)) {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else if (waitNanos > 0) {
@@ -112,25 +113,45 @@ final class GroupCoordinator {
           waitNanos,
           () -> {
             if (!leadership.isOver()) {
-              carryOut(envelope, reply);
+              carryOutAndCharge(envelope, reply);
             }
           });
     } else {
-      long beforeBytes = state.changedBytes();
-      carryOut(envelope, reply);
-      if (!(envelope.request() instanceof OffsetCommitRequestData)) {
-        writes.charge(user, StatePacer.Work.SAVE, state.changedBytes() - beforeBytes);
-      }
+      carryOutAndCharge(envelope, reply);
     }
   }
 
-  /** For the questions whose answer is all of a group. They change nothing, and so can wait. */
+  private void carryOutAndCharge(Envelope envelope, GroupReply<ApiMessage> reply) {
+    String user = envelope.caller().user();
+    long beforeBytes = state.changedBytes();
+    table.actFor(user, () -> carryOut(envelope, reply));
+    if (!(envelope.request() instanceof OffsetCommitRequestData)) {
+      writes.charge(user, StatePacer.Work.SAVE, state.changedBytes() - beforeBytes);
+    }
+    // The leader is sent every member's subscription.
+    if (envelope.request() instanceof JoinGroupRequestData join
+        && activeGroups.get(join.groupId()) instanceof ClassicGroup group
+        && Membership.slot(join.memberId(), join.groupInstanceId())
+            .equals(group.summary().leaderSlot())) {
+      writes.charge(user, StatePacer.Work.COPY, group.members().savedBytes());
+    }
+  }
+
+  /** For the requests whose answer is a copy of saved state, and that no later one depends on. */
   private long bytesCopiedBy(ApiMessage request) {
     return switch (request) {
       case DescribeGroupsRequestData asked -> table.weightBytes(asked.groups().getFirst());
       case ConsumerGroupDescribeRequestData asked -> table.weightBytes(asked.groupIds().getFirst());
-      case OffsetFetchRequestData asked when asked.topics() == null ->
-          table.weightBytes(asked.groupId());
+      case OffsetFetchRequestData asked ->
+          asked.topics() == null
+              ? table.weightBytes(asked.groupId())
+              : offsets.metadataBytes(asked);
+      case SyncGroupRequestData sync -> {
+        Group group = activeGroups.get(sync.groupId());
+        GroupMember member =
+            group == null ? null : group.members().find(sync.memberId(), sync.groupInstanceId());
+        yield member == null ? 0 : member.membership().weightBytes();
+      }
       default -> 0;
     };
   }

@@ -36,6 +36,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -298,9 +299,16 @@ public final class Groups {
                   if (response != null) {
                     reply.answer(response);
                   } else {
-                    reply.refuse(answer.error());
+                    reply.refuse(retriableFor(apiKey, answer.error()));
                   }
                 }));
+  }
+
+  /** Java's consumer fails if a sync is told to wait, so it is told to join again, as in Kafka. */
+  private static Errors retriableFor(short apiKey, Errors error) {
+    return apiKey == ApiKeys.SYNC_GROUP.id && error == Errors.COORDINATOR_LOAD_IN_PROGRESS
+        ? Errors.REBALANCE_IN_PROGRESS
+        : error;
   }
 
   /**

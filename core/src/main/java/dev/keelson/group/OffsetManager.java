@@ -127,6 +127,14 @@ final class OffsetManager {
     return new OffsetFetchResponseData().setTopics(List.copyOf(topics.values()));
   }
 
+  /** The heap that the metadata of the offsets asked for takes. */
+  long metadataBytes(OffsetFetchRequestData request) {
+    return keysOf(request).stream()
+        .map(table::offset)
+        .mapToLong(offset -> offset == null ? 0 : 2L * offset.metadata().length())
+        .sum();
+  }
+
   /**
    * The keys that a request asks for, without duplicates: by repeating a key, a small request could
    * ask for an answer of any size.

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.ConsumerState;
 import dev.keelson.group.state.GroupRecord.Membership;
@@ -20,8 +22,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
@@ -31,7 +35,13 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.junit.jupiter.api.Test;
 
 /** Members whose subscriptions, which are opaque bytes to the listener, are meant to do harm. */
@@ -161,7 +171,7 @@ class HostileMembersTest {
         rig.await(answer).topics().getFirst().partitions().getFirst().errorCode());
   }
 
-  private JoinGroupResponseData join(byte[] subscription) {
+  private static JoinGroupRequestData joining(byte[] subscription) {
     var request =
         new JoinGroupRequestData().setGroupId(GroupCluster.GROUP).setProtocolType("consumer");
     request.setSessionTimeoutMs(600_000).setRebalanceTimeoutMs(30_000);
@@ -171,10 +181,14 @@ class HostileMembersTest {
             new JoinGroupRequestData.JoinGroupRequestProtocol()
                 .setName("range")
                 .setMetadata(subscription));
+    return request;
+  }
+
+  private JoinGroupResponseData join(byte[] subscription) {
     return rig.await(
         rig.call(
             rig.coordinator(),
-            request,
+            joining(subscription),
             2,
             error -> new JoinGroupResponseData().setErrorCode(error.code())));
   }
@@ -258,5 +272,84 @@ class HostileMembersTest {
     IntStream.range(0, 40).forEach(_ -> assertThat(rig.describe().members()).hasSize(1));
 
     assertThat(rig.cluster.nanos() - startNanos).isBetween(Nanos.millis(500), Nanos.seconds(2));
+  }
+
+  @Test
+  void copiesOfALongAssignmentAreSpacedOut() {
+    assertThat(longAnswersInASecond(syncOfALongAssignment(), 3)).isBetween(10L, 30L);
+  }
+
+  @Test
+  void syncThatFindsNoRoomGetsAnErrorThatConsumersSurvive() {
+    SyncGroupRequestData sync = syncOfALongAssignment();
+    Function<Errors, SyncGroupResponseData> failure =
+        error -> new SyncGroupResponseData().setErrorCode(error.code());
+
+    var answers =
+        Stream.generate(() -> rig.call(rig.coordinator(), sync, 3, failure)).limit(100).toList();
+
+    assertThat(answers.stream().map(answer -> Errors.forCode(rig.await(answer).errorCode())))
+        .containsOnly(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  private SyncGroupRequestData syncOfALongAssignment() {
+    JoinGroupResponseData joined = join(new byte[1]);
+    var sync = new SyncGroupRequestData().setGroupId(GroupCluster.GROUP);
+    sync.setMemberId(joined.memberId()).setGenerationId(joined.generationId());
+    var share = new SyncGroupRequestAssignment().setMemberId(joined.memberId());
+    ask(sync.duplicate().setAssignments(List.of(share.setAssignment(new byte[1_000_000]))), 3);
+    return sync;
+  }
+
+  @Test
+  void copiesOfAllSubscriptionsForALeaderThatReturnsAreSpacedOut() {
+    var leader = joining(new byte[1]).setGroupInstanceId("leader");
+    var joined = rig.call(rig.coordinator(), leader, 5, _ -> new JoinGroupResponseData());
+    ask(joining(new byte[1_000_000]), 2);
+    var sync = new SyncGroupRequestData().setGroupId(GroupCluster.GROUP);
+    ask(
+        sync.setMemberId(joined.join().memberId()).setGenerationId(joined.join().generationId()),
+        3);
+
+    assertThat(longAnswersInASecond(leader, 9)).isBetween(10L, 30L);
+  }
+
+  @Test
+  void copiesOfTheOffsetsThatARequestNamesAreSpacedOut() {
+    rig.cluster.withTopics(List.of(new NewTopic("wide", 60, 1, TopicSettings.DEFAULT)));
+    List<Integer> numbers = IntStream.range(0, 60).boxed().toList();
+    var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic().setName("wide");
+    for (int number : numbers) {
+      var position = new OffsetCommitRequestData.OffsetCommitRequestPartition();
+      topic
+          .partitions()
+          .add(position.setPartitionIndex(number).setCommittedMetadata("m".repeat(4_096)));
+    }
+    var commit = new OffsetCommitRequestData().setGroupId(GroupCluster.GROUP);
+    ask(commit.setTopics(List.of(topic)), 7);
+    var wanted = new OffsetFetchRequestTopic().setName("wide").setPartitionIndexes(numbers);
+    var fetch = new OffsetFetchRequestData().setGroupId(GroupCluster.GROUP);
+
+    assertThat(longAnswersInASecond(fetch.setTopics(List.of(wanted)), 7)).isBetween(20L, 60L);
+  }
+
+  private long longAnswersInASecond(ApiMessage request, int version) {
+    long endNanos = rig.cluster.nanos() + Nanos.seconds(1);
+    long answers = 0;
+    while (rig.cluster.nanos() < endNanos) {
+      int bytes = ask(request, version).size(new ObjectSerializationCache(), (short) version);
+      answers += bytes > 200_000 ? 1 : 0;
+    }
+    return answers;
+  }
+
+  /** A refusal gives an empty response. */
+  private ApiMessage ask(ApiMessage request, int version) {
+    return rig.await(
+        rig.call(
+            rig.coordinator(),
+            request,
+            version,
+            _ -> ApiMessageType.fromApiKey(request.apiKey()).newResponse()));
   }
 }
