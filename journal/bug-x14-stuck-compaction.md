@@ -7,9 +7,9 @@
 **Fix.** A compacted topic refuses a batch that unpacks to more than 8 MiB. Whatever remains of an accepted batch can then be stored, if need be uncompressed. A longer batch that is stored already is tried in
 Zstandard with the longest window, which suffices for the audit's. A partition whose compaction fails makes the status `degraded`, and counts in `keelson_partitions_uncompactable`.
 
-**Still open:** a batch that was stored before its topic was compacted, or by an earlier release, and that neither codec brings within 8 MiB. Keeping it whole would bring deleted keys back once their tombstones
-had gone, and splitting it needs entries of several batches. The status names the node, and compaction goes on once DeleteRecords has removed the batch.
+A batch that was stored before its topic was compacted, or by an earlier release, may fit in neither codec. It is kept whole, and the rest of the partition is compacted round it, so publishing its keys again gets rid of it.
+Until then the cleaned offset stays where it is. That keeps the later tombstones, without which the batch would bring deleted keys back. Splitting the batch would not help a single long record, and would give replicas different boundaries.
 
-**Test.** `RecompressionTest`, `BatchFilterTest` (which also shows what is open), `CleanerLimitsTest`, `NoticeTest`.
+**Test.** `RecompressionTest`, `BatchFilterTest`, `CleanerLimitsTest`, `NoticeTest`.
 
-**Cost.** The new limit on compacted topics. A batch may change its codec in compaction.
+**Cost.** The new limit on compacted topics. A batch may change its codec in compaction. A partition with a batch that is kept whole keeps its tombstones, is compacted every five minutes at most, and only for as many keys as the map holds.
