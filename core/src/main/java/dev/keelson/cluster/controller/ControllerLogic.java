@@ -3,12 +3,12 @@ package dev.keelson.cluster.controller;
 import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.audit.AuditRecorder;
-import dev.keelson.cluster.metadata.AccountKeys;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.cluster.metadata.History;
@@ -94,7 +94,8 @@ final class ControllerLogic {
         if (!delta.changes().isEmpty()) {
           return new ControllerReply.NotNow();
         } else if (History.isUnmerged(theirs, delta.committed())) {
-          new HistoryMerge(delta, audit, theirs).run();
+          new HistoryMerge(delta, audit, deletions, theirs).run();
+          delta.add(new CommandOrder(delta).receiptForAllAccounts(random.nextLong()));
         }
       }
       case ControllerRequest.RenewSlots(int node, var slots) ->

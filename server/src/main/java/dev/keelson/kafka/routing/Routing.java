@@ -186,9 +186,20 @@ public final class Routing {
   /** Calls {@code answer} once a majority has confirmed that this node leads, or {@code refuse}. */
   public void confirmLeader(
       Call call, Question question, Consumer<LeaderHandle> answer, Consumer<Errors> refuse) {
-    if (call.may(question.operation(), ResourceType.TOPIC, question.topic())) {
+    BooleanSupplier isAllowed =
+        () -> call.may(question.operation(), ResourceType.TOPIC, question.topic());
+    Consumer<LeaderHandle> ifStillAllowed =
+        leadership -> {
+          if (isAllowed.getAsBoolean()) {
+            answer.accept(leadership);
+          } else {
+            refuse.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
+          }
+        };
+    if (isAllowed.getAsBoolean()) {
       BooleanSupplier confirmation = partitionOf(question) < 0 ? confirmMetadata() : () -> false;
-      confirmBy(loop.nanos() + MAX_LEADER_WAIT_NANOS, confirmation, question, answer, refuse);
+      confirmBy(
+          loop.nanos() + MAX_LEADER_WAIT_NANOS, confirmation, question, ifStillAllowed, refuse);
     } else {
       refuse.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
@@ -214,10 +225,11 @@ public final class Routing {
             refuse.accept(error);
           }
         };
+    boolean isConfirmed = confirmation.getAsBoolean(); // Before the partition is looked up.
     long partitionId = partitionOf(question);
     Route route =
         partitionId < 0
-            ? new Unsettled(unknownPartition(confirmation.getAsBoolean()))
+            ? new Unsettled(unknownPartition(isConfirmed))
             : route(partitionId, question.clientEpoch());
     switch (route) {
       case Elsewhere _ -> refuse.accept(Errors.NOT_LEADER_OR_FOLLOWER);
