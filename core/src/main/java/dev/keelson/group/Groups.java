@@ -34,8 +34,10 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -224,11 +226,12 @@ public final class Groups {
    * may move an offset back from any node.
    */
   public void resetOffsets(
+      Caller caller,
       Requester requester,
       OffsetCommitRequestData request,
       GroupReply<OffsetCommitResponseData> reply) {
     long partitionId = partitionOf(request.groupId());
-    send(partitionId, Envelope.VIA_OPERATOR, NO_CALLER, requester, request, RESET_VERSION, reply);
+    send(partitionId, Envelope.VIA_OPERATOR, caller, requester, request, RESET_VERSION, reply);
   }
 
   /** Copies the sizes and offsets of the groups that are coordinated here, for the metrics. */
@@ -258,6 +261,7 @@ public final class Groups {
     boolean namesTopics =
         request instanceof OffsetCommitRequestData
             || request instanceof OffsetFetchRequestData
+            || request instanceof OffsetDeleteRequestData
             || (request instanceof ConsumerGroupHeartbeatRequestData beat
                 && beat.subscribedTopicNames() != null);
     boolean awaitsMembers =
@@ -297,9 +301,16 @@ public final class Groups {
                   if (response != null) {
                     reply.answer(response);
                   } else {
-                    reply.refuse(answer.error());
+                    reply.refuse(retriableFor(apiKey, answer.error()));
                   }
                 }));
+  }
+
+  /** Java's consumer fails if a sync is told to wait, so it is told to join again, as in Kafka. */
+  private static Errors retriableFor(short apiKey, Errors error) {
+    return apiKey == ApiKeys.SYNC_GROUP.id && error == Errors.COORDINATOR_LOAD_IN_PROGRESS
+        ? Errors.REBALANCE_IN_PROGRESS
+        : error;
   }
 
   /**
