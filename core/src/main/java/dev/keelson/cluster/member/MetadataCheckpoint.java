@@ -32,7 +32,7 @@ final class MetadataCheckpoint {
   private long savedVersion;
   private boolean saving;
 
-  /** Until then, only a version that a deletion waits for is saved. */
+  /** Until then, only a version that a deletion or a recovery waits for is saved. */
   private long restUntilNanos = Long.MIN_VALUE;
 
   /** As each version is written, {@code whenDurable} is asked what to do once it is durable. */
@@ -110,6 +110,7 @@ final class MetadataCheckpoint {
 
   private boolean isResting() {
     return loop.nanos() < restUntilNanos
+        && cache.metadata().lastRecoveryVersion() <= savedVersion
         && !cache.metadata().pendingDeletions().awaitsAfter(self, savedVersion);
   }
 

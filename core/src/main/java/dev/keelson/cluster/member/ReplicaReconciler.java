@@ -64,12 +64,6 @@ final class ReplicaReconciler {
   /** The version that {@link #wanted} reflects, or -1 before the first. */
   private long wantedVersion = -1;
 
-  /**
-   * The generation of each log that this process found, until the metadata has caught up with it. A
-   * crash can keep a log's new generation, and lose the version that gave it.
-   */
-  private final Map<Long, Long> generationsAtStart = new HashMap<>();
-
   private long savedVersion;
 
   /** The saved version whose deletions every shard has carried out. */
@@ -93,7 +87,6 @@ final class ReplicaReconciler {
     this.cache = cache;
     this.coReplicasChanged = coReplicasChanged;
     reporter = new ControllerReporter(loop, client, this::nextDeletionReport);
-    store.logs().forEach(log -> generationsAtStart.put(log.id(), log.generation()));
     forgotten = new ForgottenSlots(store);
     renewals = new ControllerReporter(loop, client, () -> forgotten.request(self, this::isWanted));
     checkpoint = new MetadataCheckpoint(loop, self, store, cache, this::deletionAsOfNow);
@@ -118,7 +111,6 @@ final class ReplicaReconciler {
           }
           changed.partitionIds().forEach(this::refresh);
           wantedVersion = cache.version();
-          generationsAtStart.values().removeIf(generation -> generation <= wantedVersion);
           checkpoint.save();
         });
   }
@@ -146,13 +138,9 @@ final class ReplicaReconciler {
     Placement placement = cache.metadata().placement(partitionId);
     ReplicaSlot slot = placement == null ? null : placement.slotOf(self);
     WantedReplica before = wanted.get(partitionId);
-    if (slot == null) {
-      return false;
-    }
-    long found = generationsAtStart.getOrDefault(partitionId, -1L);
-    return (slot.generation() < found && found <= cache.version())
-        || (slot.generation() <= wantedVersion
-            && (before == null || before.generation() != slot.generation()));
+    return slot != null
+        && slot.generation() <= wantedVersion
+        && (before == null || before.generation() != slot.generation());
   }
 
   private ForgottenSlot slotIn(long partitionId) {
@@ -196,12 +184,12 @@ final class ReplicaReconciler {
   }
 
   /**
-   * A node acts on a new history only once that is in its checkpoint. Otherwise a restart could
-   * pair the logs of one history with the metadata of another.
+   * A node acts on a recovery only once that is in its checkpoint. Otherwise a restart could pair a
+   * log with metadata that does not know it, and the next recovery would set the last copy aside.
    */
   private void assign(WantedReplica replica) {
     Assignment assignment = replica.assignment();
-    if (savedVersion >= historyId()
+    if (savedVersion >= Math.max(historyId(), assignment.recovery().version())
         && !forgotten.contains(assignment.partitionId(), replica.generation())) {
       replicaManager.assign(assignment);
     }
@@ -243,7 +231,7 @@ final class ReplicaReconciler {
       long before = savedVersion;
       savedVersion = version;
       savedGenerations = generations;
-      if (before < historyId()) {
+      if (before < cache.metadata().lastRecoveryVersion()) {
         wanted.values().forEach(this::assign);
       }
       deleteUnassigned();
@@ -268,7 +256,7 @@ final class ReplicaReconciler {
   }
 
   private void deleteUnassigned() {
-    if (savedVersion < historyId()) {
+    if (savedVersion < cache.metadata().lastRecoveryVersion()) {
       return; // A log that is to be kept has yet to get its new slot.
     }
     long version = savedVersion;

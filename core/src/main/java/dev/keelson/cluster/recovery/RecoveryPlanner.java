@@ -191,8 +191,10 @@ final class RecoveryPlanner {
             : survivor.membership();
     List<Integer> voters = membership.voters().stream().map(ReplicaSlot::nodeOf).toList();
     if (topic == null) {
+      // Whatever is in the log of an only voter has committed.
       certainOffset =
           holdsAllThatWasSaved(survivor, membership, logs)
+                  || membership.voters().equals(List.of(survivor.member()))
               ? survivor.endOffset()
               : survivor.savedOffset();
     }

@@ -301,10 +301,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
                 RecoveryPoint.minVotersOf(assignment.slots().size()));
   }
 
-  /**
-   * Whether the leader must take no message yet. A replica with no assignment cannot tell: a crash
-   * may have kept its recovered log, and lost the metadata that tells of the recovery.
-   */
+  /** Whether the leader must take no message yet. A replica with no assignment cannot tell. */
   public boolean awaitsRecovery() {
     return assignment == null
         || awaitsVoters()

@@ -124,7 +124,7 @@ class LastCopyTest {
     operator.recover(survivor);
     SimNode returning = others.getFirst();
     long partitionId = cluster.partitionOf("scans");
-    long oldGeneration = requireNonNull(survivor.log(partitionId)).generation() - 1;
+    long oldGeneration = survivor.metadata().lastRecoveryVersion() - 1;
 
     returning.start();
     for (long nanos = 0;

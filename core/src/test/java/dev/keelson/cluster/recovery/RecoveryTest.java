@@ -18,7 +18,6 @@ import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.cluster.RecoveryPlan.Obstacle;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Raft;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
@@ -476,9 +475,9 @@ class RecoveryTest {
     assertThat(cluster.readAll("returns")).containsExactly("kept");
   }
 
-  /** The second recovery of the controller undoes the first recovery of the stream. */
+  /** A recovery of the controller then goes on from what the survivor had on its disk. */
   @Test
-  void aLogThatALostRecoveryRenamedDoesNotReturnAsAnEmptyVoter() {
+  void aSurvivorThatCrashesAsItTakesItsNewSlotKeepsItsLog() {
     cluster = Simulation.ofNodes(5);
     operator = new Operator(cluster);
     var onTheRest = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(3, 4, 5)));
@@ -499,14 +498,30 @@ class RecoveryTest {
     List.of(cluster.node(1), cluster.node(2)).forEach(SimNode::wipe);
     renamed.start();
     cluster.runFor(seconds(3));
-    assertThat(requireNonNull(renamed.metadata().placement(partitionId())).slotOf(5))
-        .isEqualTo(new ReplicaSlot(5, generation));
 
     operator.recover(renamed, new Scope("none", null));
     cluster.runFor(seconds(3));
 
-    assertThat(requireNonNull(renamed.log(partitionId())).generation()).isGreaterThan(generation);
-    assertThat(Operator.setAsideOn(renamed)).containsExactly("parcel 1");
+    assertThat(Operator.setAsideOn(renamed)).isEmpty();
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 1");
+  }
+
+  @Test
+  void aChangeThatALoneSurvivorHasAnsweredOutlastsAPowerCut() {
+    loseTheOthersAfter(() -> {});
+    operator.recover(survivor);
+    cluster.runFor(seconds(3));
+    for (String key : List.of("keeps the next checkpoint back", "last")) {
+      cluster.runFor(millis(20));
+      cluster.submit(survivor, new Command.PutValue(key, ByteBuffer.allocate(1), false));
+    }
+    survivor.cutPower();
+    survivor.start();
+    cluster.runFor(seconds(3));
+
+    operator.recover(survivor);
+
+    assertThat(survivor.metadata().value("last")).isNotNull();
   }
 
   @Test
