@@ -165,6 +165,10 @@ public final class KafkaListener implements ApiRegistry {
     partitions.onCutOff(connections::hangUp);
   }
 
+  public MetadataWaiters metadataWaiters() {
+    return metadataWaiters;
+  }
+
   @Override
   public void register(Api<?> api) {
     dispatcher.register(AuditedApi.of(ListingApi.of(api, metadataWaiters), cluster));

@@ -99,7 +99,7 @@ final class Listeners {
                 core.replicaCount(),
                 core.replicaManager().producerWeight(),
                 groups.stateBytes() + store.heapBytes()));
-    GroupApis.register(kafka, loop, groups, core.cluster());
+    GroupApis.register(kafka, kafka.metadataWaiters(), loop, groups, core.cluster());
 
     if (accounts == null) {
       kafka.register(new DescribeNoUsersApi());

@@ -116,7 +116,8 @@ class KafkaHangUpTest {
             loop,
             loop,
             List.of());
-    GroupApis.register(listener, loop, SimGroups.on(node, heap), core.cluster());
+    GroupApis.register(
+        listener, listener.metadataWaiters(), loop, SimGroups.on(node, heap), core.cluster());
     listeners.put(node, listener);
   }
 

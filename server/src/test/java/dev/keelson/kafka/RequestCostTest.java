@@ -168,7 +168,12 @@ class RequestCostTest {
               loop,
               loop,
               List.of());
-      GroupApis.register(listener, loop, SimGroups.on(cluster.node(1), heap), core.cluster());
+      GroupApis.register(
+          listener,
+          listener.metadataWaiters(),
+          loop,
+          SimGroups.on(cluster.node(1), heap),
+          core.cluster());
       SaslAuthorizer.install(
           listener, core.cluster(), new Accounts(core.cluster(), new Administrator("", List.of())));
       listener.authorizeWith(this);

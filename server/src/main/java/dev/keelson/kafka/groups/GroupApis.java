@@ -3,13 +3,15 @@ package dev.keelson.kafka.groups;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.network.ApiRegistry;
+import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.loop.Loop;
 
 /** Registers the APIs for consumer groups. */
 public final class GroupApis {
   private GroupApis() {}
 
-  public static void register(ApiRegistry registry, Loop loop, Groups groups, Cluster cluster) {
+  public static void register(
+      ApiRegistry registry, MetadataWaiters waiters, Loop loop, Groups groups, Cluster cluster) {
     var relay = new CoordinatorRelay(groups);
     registry.register(new FindCoordinatorApi(groups));
     registry.register(new JoinGroupApi(relay));
@@ -18,8 +20,8 @@ public final class GroupApis {
     registry.register(new LeaveGroupApi(relay));
     registry.register(new ConsumerGroupHeartbeatApi(relay));
     registry.register(new ConsumerGroupDescribeApi(relay));
-    registry.register(new OffsetCommitApi(relay, cluster));
-    registry.register(new OffsetFetchApi(relay, cluster));
+    registry.register(new OffsetCommitApi(relay, cluster, waiters));
+    registry.register(new OffsetFetchApi(relay, cluster, waiters));
     registry.register(new OffsetDeleteApi(relay));
     registry.register(new ListGroupsApi(loop, groups));
     registry.register(new DescribeGroupsApi(relay));

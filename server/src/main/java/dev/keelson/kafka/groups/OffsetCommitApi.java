@@ -5,6 +5,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.routing.MetadataWaiters;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** Saves how far a group has read. It is answered once the offsets are on a majority of disks. */
-record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster)
+record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters waiters)
     implements Api<OffsetCommitRequestData> {
   /** Later versions give topics' IDs, which are turned into names for the coordinator. */
   private static final short LAST_VERSION_WITH_NAMES = 9;
@@ -33,17 +34,32 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster)
 
   @Override
   public void handle(Call call, OffsetCommitRequestData request) {
+    waiters.awaitTopics(
+        call,
+        () -> request.topics().stream().allMatch(topic -> isKnown(call, topic)),
+        () -> commit(call, request));
+  }
+
+  private boolean isKnown(Call call, OffsetCommitRequestTopic asked) {
+    Topic topic =
+        call.version() > LAST_VERSION_WITH_NAMES
+            ? cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId()))
+            : cluster.metadata().topic(asked.name());
+    return topic != null
+        && asked.partitions().stream().allMatch(p -> p.partitionIndex() < topic.partitions());
+  }
+
+  private void commit(Call call, OffsetCommitRequestData request) {
     List<OffsetCommitRequestTopic> allowed = new ArrayList<>();
     List<OffsetCommitResponseTopic> denied = new ArrayList<>();
     Map<String, Uuid> idsByName = new HashMap<>();
     for (var topic : request.topics()) {
-      if (call.version() > LAST_VERSION_WITH_NAMES && !addName(topic)) {
-        denied.add(failed(topic, Errors.UNKNOWN_TOPIC_ID));
-      } else if (call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
+      Errors error = check(call, topic);
+      if (error == Errors.NONE) {
         allowed.add(topic);
         idsByName.put(topic.name(), topic.topicId());
       } else {
-        denied.add(failed(topic, Errors.TOPIC_AUTHORIZATION_FAILED));
+        denied.add(failed(topic, error));
       }
     }
     relay.send(
@@ -62,6 +78,17 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster)
           response.topics().addAll(denied);
           call.reply(response);
         });
+  }
+
+  /** The coordinator denies a partition, once its metadata is as new as this node's. */
+  private Errors check(Call call, OffsetCommitRequestTopic topic) {
+    boolean isConfirmed = call.isMetadataConfirmed();
+    if (call.version() > LAST_VERSION_WITH_NAMES && !addName(topic)) {
+      return isConfirmed ? Errors.UNKNOWN_TOPIC_ID : Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    } else if (!call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
+      return Errors.TOPIC_AUTHORIZATION_FAILED;
+    }
+    return isConfirmed || isKnown(call, topic) ? Errors.NONE : Errors.COORDINATOR_LOAD_IN_PROGRESS;
   }
 
   private boolean addName(OffsetCommitRequestTopic asked) {

@@ -6,6 +6,7 @@ import dev.keelson.group.state.PartitionKey;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
+import dev.keelson.kafka.routing.MetadataWaiters;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +35,7 @@ import org.apache.kafka.common.resource.ResourceType;
  * request can name several groups, and each group's coordinator is asked in version 7. The member
  * epoch of version 9 is not checked, since anyone who may describe a group may read its offsets.
  */
-record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
+record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters waiters)
     implements Api<OffsetFetchRequestData> {
   private static final short LAST_VERSION_FOR_ONE_GROUP = 7;
   private static final short FIRST_VERSION_WITH_IDS = 10;
@@ -48,8 +49,15 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
   public void handle(Call call, OffsetFetchRequestData request) {
     if (call.version() <= LAST_VERSION_FOR_ONE_GROUP) {
       fetch(call, request, call::reply);
-      return;
+    } else {
+      waiters.awaitTopics(
+          call,
+          () -> request.groups().stream().allMatch(group -> knowsTopicsOf(call, group)),
+          () -> fetchAll(call, request));
     }
+  }
+
+  private void fetchAll(Call call, OffsetFetchRequestData request) {
     var response = new OffsetFetchResponseData();
     Set<String> seen = new HashSet<>();
     Countdown.forEach(
@@ -58,9 +66,27 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
         (group, done) -> {
           var result = new OffsetFetchResponseGroup().setGroupId(group.groupId());
           response.groups().add(result);
-          fetchInto(result, call, group, done);
+          if (call.isMetadataConfirmed() || knowsTopicsOf(call, group)) {
+            fetchInto(result, call, group, done);
+          } else {
+            result.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+            done.run();
+          }
         },
         () -> call.reply(response));
+  }
+
+  private boolean knowsTopicsOf(Call call, OffsetFetchRequestGroup group) {
+    return call.version() < FIRST_VERSION_WITH_IDS
+        || group.topics() == null
+        || group.topics().stream()
+            .allMatch(t -> cluster.metadata().topic(PartitionKey.inMetadata(t.topicId())) != null);
+  }
+
+  /** A topic whose ID this node lacks would be left out, as if the group had no offsets there. */
+  private boolean knowsTopicsOf(Call call, OffsetFetchResponseData fetched) {
+    return call.version() < FIRST_VERSION_WITH_IDS
+        || fetched.topics().stream().allMatch(t -> cluster.metadata().topic(t.name()) != null);
   }
 
   private void fetchInto(
@@ -86,19 +112,32 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
     fetch(
         call,
         request,
-        one -> {
-          Errors error = Errors.forCode(one.errorCode());
-          if (error == Errors.NONE
-              && !CoordinatorRelay.mayKeep(call, one, LAST_VERSION_FOR_ONE_GROUP)) {
-            error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
-          }
-          if (error == Errors.NONE) {
-            one.topics().forEach(topic -> add(result, topic, idsAsked, call.version()));
-          } else {
-            result.setErrorCode(error.code()).topics().clear();
-          }
-          done.run();
-        });
+        one ->
+            waiters.awaitTopics(
+                call,
+                () -> knowsTopicsOf(call, one),
+                () -> {
+                  fill(result, call, one, idsAsked);
+                  done.run();
+                }));
+  }
+
+  private void fill(
+      OffsetFetchResponseGroup result,
+      Call call,
+      OffsetFetchResponseData one,
+      Map<String, Uuid> idsAsked) {
+    Errors error = Errors.forCode(one.errorCode());
+    boolean isWhole = call.isMetadataConfirmed() || knowsTopicsOf(call, one);
+    if (error == Errors.NONE
+        && !(isWhole && CoordinatorRelay.mayKeep(call, one, LAST_VERSION_FOR_ONE_GROUP))) {
+      error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    }
+    if (error == Errors.NONE) {
+      one.topics().forEach(topic -> add(result, topic, idsAsked, call.version()));
+    } else {
+      result.setErrorCode(error.code()).topics().clear();
+    }
   }
 
   private void add(
