@@ -4,8 +4,8 @@
 
 **Cause.** The detector remembers 5 s, so it never saw two stalls. A hand-back needed only a link that was 5 s old.
 
-**Fix.** `LinkHistory` doubles that time whenever a link is lost within five minutes of a hand-back to its peer.
+**Fix.** `LinkHistory` doubles that time whenever a link is lost within five minutes of a hand-back to its peer. The status names a node that waits longer.
 
-**Test.** `UnfitLeaderTest.nodeThatKeepsDroppingOutIsSoonLeftWithoutPartitions`.
+**Test.** `UnfitLeaderTest.nodeThatKeepsDroppingOutIsSoonLeftWithoutPartitions`, `StaleAnswersTest.statusNamesANodeThatKeepsDroppingOut`.
 
-**Cost.** A node that is restarted again within five minutes of leading takes its partitions back later: after 10 s, then 20 s, and so on. The status does not name such a node.
+**Cost.** A node that is restarted again within five minutes of leading takes its partitions back later: after 10 s, then 20 s, and so on.

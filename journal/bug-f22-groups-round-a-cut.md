@@ -4,7 +4,7 @@
 
 **Cause.** `Relays` does not carry the groups' service.
 
-**Fix.** It does now. A request that is late on one path could be carried out after a later one that took another, so each names the node that sent it off, and `LateRequests` takes each pair of sender and last hop for a node of its own.
+**Fix.** It does now. A request that is late on one path could be carried out after a later one that took another, so each names the node that sent it off, and `LateRequests` takes each pair of sender and last hop for a node of its own. When the path changes under requests that are not yet answered, they are all sent again in order: otherwise a connection's older commit, refused as late, was repeated over its newer one.
 
 **Test.** `CutLinkTest`.
 

@@ -6,8 +6,9 @@ A description could be stale with no fault too, since it came from a cached repo
 **Cause.** Only a read beyond the end was confirmed by ReadIndex.
 
 **Fix.** `FetchRouter` confirms the leadership before every read and search. `ConfirmedEnds` does so for each partition in a description, and takes the offsets afterwards.
-Both give up after 2 s, on the asking loop. [Confirmed answers](confirmed-answers.md) lists the other routes.
+A Kafka fetch's high watermark was stale in the same way, and `kcat -e` takes it for the end. `FetchCursor` now confirms the leader before it first gives one, and after each standstill of the node.
+The first two give up after 2 s, on the asking loop. [Confirmed answers](confirmed-answers.md) lists the other routes.
 
-**Test.** `StaleAnswersTest`. The simulator now checks the end offset of every such read in its random runs.
+**Test.** `StaleAnswersTest`, and `UnconfirmedAnswersTest` for fetches. The simulator now checks the end offset of every such read in its random runs.
 
-**Cost.** A round trip to one follower for each HTTP page or burst of events. Describing a stream wakes its idle partitions for a moment. Kafka's fetches pay nothing.
+**Cost.** A round trip to one follower for each HTTP page or burst of events. Describing a stream wakes its idle partitions for a moment. A Kafka fetch waits for a round trip, and 50 ms at most, when it names a partition that the connection's last fetch did not.

@@ -128,6 +128,7 @@ class StaleAnswersTest {
     cluster.runFor(seconds(5));
 
     assertThat(results).containsExactly(new ReadResult.Unavailable());
+    assertThat(leader.core().partitions().isCutOff()).as("so it turns fetches away").isTrue();
   }
 
   @Test

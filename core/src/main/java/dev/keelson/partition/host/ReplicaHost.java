@@ -35,8 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -68,7 +67,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final List<Runnable> cutOffListeners = new ArrayList<>();
   private LongConsumer onSetAside = _ -> {};
 
-  private final ConcurrentMap<Integer, Long> unsteadyUntilNanos = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Long> unsteadyUntilNanos = new ConcurrentHashMap<>();
   private volatile boolean inMinority;
 
   /** Brings back the replicas that the store has recovered. They need no controller to work. */
@@ -259,7 +258,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   @Override
   public List<Integer> unsteadyPeers() {
     unsteadyUntilNanos.values().removeIf(untilNanos -> untilNanos <= control.nanos());
-    return List.copyOf(unsteadyUntilNanos.keySet());
+    return unsteadyUntilNanos.keySet().stream().sorted().toList();
   }
 
   @Override

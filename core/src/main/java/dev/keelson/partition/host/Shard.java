@@ -41,7 +41,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -68,7 +67,7 @@ final class Shard {
       Leaderships leaderships,
       ColdReadThrottle coldReads,
       ProducerRoom producerRoom,
-      ConcurrentMap<Integer, Long> unsteadyUntilNanos,
+      Map<Integer, Long> unsteadyUntilNanos,
       BooleanSupplier isCutOff,
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,

@@ -26,7 +26,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +70,7 @@ public final class LeaderBalancer {
   private final LoopLinks links;
   private final Directory directory;
   private final Consumer<NodeEvent> events;
-  private final ConcurrentMap<Integer, Long> unsteadyUntilNanos;
+  private final Map<Integer, Long> unsteadyUntilNanos;
   private final Map<Integer, LinkHistory> linkHistories = new HashMap<>();
   private final Map<Integer, Integer> handedTo = new HashMap<>();
   private final Map<Integer, HandBackThrottle> handBacks = new HashMap<>();
@@ -95,7 +94,7 @@ public final class LeaderBalancer {
       LoopLinks links,
       Directory directory,
       Consumer<NodeEvent> events,
-      ConcurrentMap<Integer, Long> unsteadyUntilNanos) {
+      Map<Integer, Long> unsteadyUntilNanos) {
     this.unsteadyUntilNanos = unsteadyUntilNanos;
     this.loop = loop;
     this.links = links;
