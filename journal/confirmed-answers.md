@@ -11,7 +11,7 @@ A node may have been paused or cut off at any moment before it answers. This pag
 | an HTTP page, event or search by time; the offsets in a stream's description and in a group's lag | ReadIndex |
 | a fetch's high watermark | ReadIndex, when a connection begins to read the partition from this leader, and again after the node has stood still for 100 ms. Until then it is -1. See below for later fetches. |
 | a group's offsets, members or absence | ReadIndex of its coordinator, or a commit made after the request |
-| "no such topic" or "no such partition", in HTTP, Metadata, Produce, Fetch, ListOffsets, OffsetCommit, OffsetFetch and the admin calls | the controller |
+| "no such topic" or "no such partition", in HTTP, Metadata, Produce, Fetch, ListOffsets, the calls on a group's offsets and the admin calls | the controller |
 | a topic's settings in DescribeConfigs | the controller |
 | all streams, rules, users, quotas or reassignments; "no group has ever been used" | the controller |
 | ListGroups | the controller, ReadIndex of each coordinator, and a second with no change of coordinator |
@@ -26,4 +26,3 @@ A node may have been paused or cut off at any moment before it answers. This pag
 | leaders, in Metadata, hints and FindCoordinator | They are advice. A wrong one costs a redirect. |
 | in-sync replicas, DescribeCluster, DescribeLogDirs, the status and the metrics | They are reports of a moment ago, and the status says which node was asked. |
 | the number of partitions in Metadata; the feature level; the newest audit records | They can lack the last change, for as long as the node is cut off. A change is decided at the controller, and not from them. |
-| "no such topic" in OffsetDelete | It can be wrong while the coordinator lags. The offset is deleted all the same. |

@@ -165,10 +165,6 @@ public final class KafkaListener implements ApiRegistry {
     partitions.onCutOff(connections::hangUp);
   }
 
-  public MetadataWaiters metadataWaiters() {
-    return metadataWaiters;
-  }
-
   @Override
   public void register(Api<?> api) {
     dispatcher.register(AuditedApi.of(ListingApi.of(api, metadataWaiters), cluster));
@@ -210,6 +206,11 @@ public final class KafkaListener implements ApiRegistry {
   /** Answers what is pending and closes every connection, so that clients look elsewhere. */
   public void dismissClients() {
     connections.dismissAll();
+  }
+
+  /** For the APIs that are registered afterwards. */
+  public MetadataWaiters metadataWaiters() {
+    return metadataWaiters;
   }
 
   /** For the HTTP listener to charge too. */

@@ -110,7 +110,7 @@ class GroupApisTest {
             Runnable::run,
             List.of());
     GroupApis.register(
-        listener, listener.metadataWaiters(), node.loop(), rig.groupsOn(node), core.cluster());
+        listener, node.loop(), rig.groupsOn(node), core.cluster(), listener.metadataWaiters());
     listener.authorizeWith(
         new KafkaAuthorizer() {
           @Override

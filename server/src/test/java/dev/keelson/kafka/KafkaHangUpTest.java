@@ -117,7 +117,7 @@ class KafkaHangUpTest {
             loop,
             List.of());
     GroupApis.register(
-        listener, listener.metadataWaiters(), loop, SimGroups.on(node, heap), core.cluster());
+        listener, loop, SimGroups.on(node, heap), core.cluster(), listener.metadataWaiters());
     listeners.put(node, listener);
   }
 

@@ -170,10 +170,10 @@ class RequestCostTest {
               List.of());
       GroupApis.register(
           listener,
-          listener.metadataWaiters(),
           loop,
           SimGroups.on(cluster.node(1), heap),
-          core.cluster());
+          core.cluster(),
+          listener.metadataWaiters());
       SaslAuthorizer.install(
           listener, core.cluster(), new Accounts(core.cluster(), new Administrator("", List.of())));
       listener.authorizeWith(this);

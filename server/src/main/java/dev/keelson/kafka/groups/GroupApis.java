@@ -11,7 +11,7 @@ public final class GroupApis {
   private GroupApis() {}
 
   public static void register(
-      ApiRegistry registry, MetadataWaiters waiters, Loop loop, Groups groups, Cluster cluster) {
+      ApiRegistry registry, Loop loop, Groups groups, Cluster cluster, MetadataWaiters waiters) {
     var relay = new CoordinatorRelay(groups);
     registry.register(new FindCoordinatorApi(groups));
     registry.register(new JoinGroupApi(relay));
@@ -22,7 +22,7 @@ public final class GroupApis {
     registry.register(new ConsumerGroupDescribeApi(relay));
     registry.register(new OffsetCommitApi(relay, cluster, waiters));
     registry.register(new OffsetFetchApi(relay, cluster, waiters));
-    registry.register(new OffsetDeleteApi(relay));
+    registry.register(new OffsetDeleteApi(relay, cluster, waiters));
     registry.register(new ListGroupsApi(loop, groups));
     registry.register(new DescribeGroupsApi(relay));
     registry.register(new DeleteGroupsApi(relay));

@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResp
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** Saves how far a group has read. It is answered once the offsets are on a majority of disks. */
 record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters waiters)
@@ -37,16 +38,19 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters 
     waiters.awaitTopics(
         call,
         () -> request.topics().stream().allMatch(topic -> isKnown(call, topic)),
-        () -> commit(call, request));
+        () -> call.attempt(() -> commit(call, request)));
+  }
+
+  private @Nullable Topic find(Call call, OffsetCommitRequestTopic asked) {
+    return call.version() > LAST_VERSION_WITH_NAMES
+        ? cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId()))
+        : cluster.metadata().topic(asked.name());
   }
 
   private boolean isKnown(Call call, OffsetCommitRequestTopic asked) {
-    Topic topic =
-        call.version() > LAST_VERSION_WITH_NAMES
-            ? cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId()))
-            : cluster.metadata().topic(asked.name());
+    Topic topic = find(call, asked);
     return topic != null
-        && asked.partitions().stream().allMatch(p -> p.partitionIndex() < topic.partitions());
+        && asked.partitions().stream().allMatch(p -> topic.partitionId(p.partitionIndex()) >= 0);
   }
 
   private void commit(Call call, OffsetCommitRequestData request) {
@@ -54,12 +58,13 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters 
     List<OffsetCommitResponseTopic> denied = new ArrayList<>();
     Map<String, Uuid> idsByName = new HashMap<>();
     for (var topic : request.topics()) {
-      Errors error = check(call, topic);
-      if (error == Errors.NONE) {
+      if (call.version() > LAST_VERSION_WITH_NAMES && !addName(call, topic)) {
+        denied.add(failed(topic, Errors.UNKNOWN_TOPIC_ID));
+      } else if (call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
         allowed.add(topic);
         idsByName.put(topic.name(), topic.topicId());
       } else {
-        denied.add(failed(topic, error));
+        denied.add(failed(topic, Errors.TOPIC_AUTHORIZATION_FAILED));
       }
     }
     relay.send(
@@ -76,23 +81,15 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters 
         response -> {
           response.topics().forEach(topic -> topic.setTopicId(idsByName.get(topic.name())));
           response.topics().addAll(denied);
+          response.topics().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .forEach(p -> p.setErrorCode(CoordinatorRelay.ifConfirmed(call, p.errorCode())));
           call.reply(response);
         });
   }
 
-  /** The coordinator denies a partition, once its metadata is as new as this node's. */
-  private Errors check(Call call, OffsetCommitRequestTopic topic) {
-    boolean isConfirmed = call.isMetadataConfirmed();
-    if (call.version() > LAST_VERSION_WITH_NAMES && !addName(topic)) {
-      return isConfirmed ? Errors.UNKNOWN_TOPIC_ID : Errors.COORDINATOR_LOAD_IN_PROGRESS;
-    } else if (!call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
-      return Errors.TOPIC_AUTHORIZATION_FAILED;
-    }
-    return isConfirmed || isKnown(call, topic) ? Errors.NONE : Errors.COORDINATOR_LOAD_IN_PROGRESS;
-  }
-
-  private boolean addName(OffsetCommitRequestTopic asked) {
-    Topic topic = cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId()));
+  private boolean addName(Call call, OffsetCommitRequestTopic asked) {
+    Topic topic = find(call, asked);
     if (topic != null) {
       asked.setName(topic.name());
     }

@@ -52,12 +52,20 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
     } else {
       waiters.awaitTopics(
           call,
-          () -> request.groups().stream().allMatch(group -> knowsTopicsOf(call, group)),
-          () -> fetchAll(call, request));
+          () -> call.version() < FIRST_VERSION_WITH_IDS || knowsEveryId(request),
+          () -> call.attempt(() -> fetchGroups(call, request)));
     }
   }
 
-  private void fetchAll(Call call, OffsetFetchRequestData request) {
+  private boolean knowsEveryId(OffsetFetchRequestData request) {
+    return request.groups().stream()
+        .filter(group -> group.topics() != null)
+        .flatMap(group -> group.topics().stream())
+        .allMatch(
+            asked -> cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId())) != null);
+  }
+
+  private void fetchGroups(Call call, OffsetFetchRequestData request) {
     var response = new OffsetFetchResponseData();
     Set<String> seen = new HashSet<>();
     Countdown.forEach(
@@ -66,27 +74,9 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
         (group, done) -> {
           var result = new OffsetFetchResponseGroup().setGroupId(group.groupId());
           response.groups().add(result);
-          if (call.isMetadataConfirmed() || knowsTopicsOf(call, group)) {
-            fetchInto(result, call, group, done);
-          } else {
-            result.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-            done.run();
-          }
+          fetchInto(result, call, group, done);
         },
         () -> call.reply(response));
-  }
-
-  private boolean knowsTopicsOf(Call call, OffsetFetchRequestGroup group) {
-    return call.version() < FIRST_VERSION_WITH_IDS
-        || group.topics() == null
-        || group.topics().stream()
-            .allMatch(t -> cluster.metadata().topic(PartitionKey.inMetadata(t.topicId())) != null);
-  }
-
-  /** A topic whose ID this node lacks would be left out, as if the group had no offsets there. */
-  private boolean knowsTopicsOf(Call call, OffsetFetchResponseData fetched) {
-    return call.version() < FIRST_VERSION_WITH_IDS
-        || fetched.topics().stream().allMatch(t -> cluster.metadata().topic(t.name()) != null);
   }
 
   private void fetchInto(
@@ -112,35 +102,32 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
     fetch(
         call,
         request,
-        one ->
-            waiters.awaitTopics(
-                call,
-                () -> knowsTopicsOf(call, one),
-                () -> {
-                  fill(result, call, one, idsAsked);
-                  done.run();
-                }));
+        one -> {
+          Errors error = Errors.forCode(one.errorCode());
+          boolean deniesInDoubt = !result.topics().isEmpty() && !call.isMetadataConfirmed();
+          if (error == Errors.NONE
+              && (deniesInDoubt
+                  || !CoordinatorRelay.mayKeep(call, one, LAST_VERSION_FOR_ONE_GROUP)
+                  || !addAll(result, one, idsAsked, call.version()))) {
+            error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+          }
+          if (error != Errors.NONE) {
+            result.setErrorCode(error.code()).topics().clear();
+          }
+          done.run();
+        });
   }
 
-  private void fill(
+  /** False if the coordinator knows a topic whose id this node cannot give. */
+  private boolean addAll(
       OffsetFetchResponseGroup result,
-      Call call,
-      OffsetFetchResponseData one,
-      Map<String, Uuid> idsAsked) {
-    Errors error = Errors.forCode(one.errorCode());
-    boolean isWhole = call.isMetadataConfirmed() || knowsTopicsOf(call, one);
-    if (error == Errors.NONE
-        && !(isWhole && CoordinatorRelay.mayKeep(call, one, LAST_VERSION_FOR_ONE_GROUP))) {
-      error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
-    }
-    if (error == Errors.NONE) {
-      one.topics().forEach(topic -> add(result, topic, idsAsked, call.version()));
-    } else {
-      result.setErrorCode(error.code()).topics().clear();
-    }
+      OffsetFetchResponseData fetched,
+      Map<String, Uuid> idsAsked,
+      short version) {
+    return fetched.topics().stream().allMatch(topic -> add(result, topic, idsAsked, version));
   }
 
-  private void add(
+  private boolean add(
       OffsetFetchResponseGroup result,
       OffsetFetchResponseTopic fetched,
       Map<String, Uuid> idsAsked,
@@ -151,7 +138,7 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
       Uuid id =
           idsAsked.getOrDefault(fetched.name(), known == null ? null : PartitionKey.idOf(known));
       if (id == null) {
-        return;
+        return false;
       }
       topic.setTopicId(id);
     }
@@ -167,6 +154,7 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
                   .setErrorCode(partition.errorCode()));
     }
     result.topics().add(topic);
+    return true;
   }
 
   private static OffsetFetchResponseTopics unknown(OffsetFetchRequestTopics asked) {
