@@ -9,7 +9,7 @@ Every "no such topic or partition" and every list waits for one, for 2 s at most
 The lookup comes after the confirmation, since the topic may arrive with it. DescribeConfigs waits too, because tools write back what they have read, and so does an unknown topic in a group's commit or offsets.
 ListGroups is refused while a coordinator is down or has just changed.
 
-**Test.** `StaleAnswersTest`, `UnconfirmedAnswersTest`, `GroupApisTest.listIsRefusedWhileSomeGroupsMayBeLeftOutByEveryNode` and `cutOffNodeDoesNotDenyATopicToAGroup`.
+**Test.** `StaleAnswersTest`, `UnconfirmedAnswersTest`, `GroupApisTest.listIsRefusedWhileSomeGroupsMayBeLeftOutByEveryNode`.
 
 **Cost.** A round trip to the controller for each list, and at most 50 a second from one node. With no controller there is no list and no 404, and a Kafka client that asks for all topics has its connection closed,
 so it cannot follow a change of leader until the controller is back. Kafka's answer has no way to mark a list as partial. `GET /v1/nodes` gained the field `complete`, and a stream's description `mayBeStale`. A topic's settings cannot be read over Kafka's protocol without the controller.

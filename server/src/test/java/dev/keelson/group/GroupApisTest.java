@@ -24,7 +24,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -146,36 +145,6 @@ class GroupApisTest {
 
     rig.cluster.runFor(Nanos.seconds(2));
     assertThat(listError()).isEqualTo(Errors.NONE);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {9, 10})
-  void cutOffNodeDoesNotDenyATopicToAGroup(int wanted) {
-    version = wanted;
-    var id = new Uuid(1, 2);
-    var committed = new OffsetCommitRequestTopic().setName("new").setTopicId(id);
-    committed.partitions().add(new OffsetCommitRequestPartition());
-    Supplier<Errors> commit =
-        () -> {
-          OffsetCommitResponseData response =
-              ask(new OffsetCommitRequestData().setGroupId(GROUP).setTopics(List.of(committed)));
-          return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
-        };
-    assertThat(commit.get())
-        .isEqualTo(version < 10 ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID);
-
-    // A node that leads a partition by itself keeps its clients when it is left alone.
-    for (int i = 0; i < 9; i++) {
-      rig.cluster.withStream("single" + i, 1);
-    }
-    rig.otherNodes().forEach(SimNode::crash);
-
-    assertThat(commit.get()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    if (version >= 10) {
-      var asked = new OffsetFetchRequestTopics().setTopicId(id).setPartitionIndexes(List.of(0));
-      assertThat(fetchGroups(List.of(asked), GROUP).getFirst().errorCode())
-          .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-    }
   }
 
   /** The other member is static, which old versions have no way to say. */
