@@ -131,6 +131,7 @@ public final class ClusterMember implements Cluster {
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
     replicaManager.setDirectory(new PartitionDirectory(loop, this, gossip, client, barrier));
+    peers.recoveryFence().setCluster(this::nodesThatAreNotAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
@@ -342,6 +343,13 @@ public final class ClusterMember implements Cluster {
       neighbours.addAll(peers.up()); // Any of these may be the only way to the rest of the cluster.
     }
     gossip.gossipPeers().choose(neighbours);
+  }
+
+  private List<Integer> nodesThatAreNotAway() {
+    return metadata().nodes().stream()
+        .filter(node -> node.state() != Node.State.AWAY)
+        .map(Node::id)
+        .toList();
   }
 
   private boolean isCutOffFrom(Set<Integer> nodes) {

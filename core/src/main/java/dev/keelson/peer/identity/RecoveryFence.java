@@ -1,11 +1,19 @@
 package dev.keelson.peer.identity;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node from voting, committing and acknowledging while a peer may know of a recovery that
@@ -22,9 +30,10 @@ import java.util.TreeMap;
  * out, it stays shut until every peer within reach has said what it knows, in a new heartbeat.
  *
  * <p>The peers that know may all be out of reach. So a node that has started or woken is
- * <i>informed</i> only once it has heard a peer that is, or all of its peers but one: a node that
- * is alone can save nothing after a recovery. Until then the partitions that it shares with the
- * missing nodes wait, and so does the controller.
+ * <i>informed</i> only once it has heard a peer that is, or all of the cluster's nodes but one: a
+ * node that is alone can save nothing after a recovery. Until then the partitions that it shares
+ * with the missing nodes wait, and so does the controller. Nodes that an operator has given up are
+ * not missed.
  *
  * <p>It belongs to the control loop. A shard learns of an opening by message, and so only after the
  * messages that stop its replicas.
@@ -49,17 +58,29 @@ public final class RecoveryFence {
 
   private static final long NEVER = Long.MAX_VALUE;
 
+  private static final String GIVEN_UP_NOTE = "given-up-nodes";
+
+  private final int self;
+  private final Store store;
   private final long limitNanos;
   private final Map<Integer, Told> unheard = new TreeMap<>();
 
   /** The peers that have not been heard since the last pause, while they may be within reach. */
   private final Set<Integer> awaited = new HashSet<>();
 
-  /** The peers that have been heard since the start or the last pause. */
-  private final Set<Integer> heard = new HashSet<>();
+  /** The nodes that have been heard since the start or the last pause, here or by a peer. */
+  private final Set<Integer> heard = new TreeSet<>();
+
+  /** The peers that a recovery has gone on without, and that have had no link here since. */
+  private final Set<Integer> givenUp = new TreeSet<>();
+
+  /** The nodes that the metadata counts on. There are none until this node has some metadata. */
+  private Supplier<List<Integer>> cluster = List::of;
 
   private List<Integer> missing = List.of();
   private boolean informed;
+  private boolean isFounder;
+  private boolean hasGivenUpAbsentNodes;
   private boolean hasPaused;
   private long metadataVersion;
   private long lastRecoveryVersion;
@@ -69,23 +90,42 @@ public final class RecoveryFence {
   private long toldAtNanos;
   private long openUntilNanos;
 
-  RecoveryFence(long nowNanos, long limitNanos) {
+  RecoveryFence(int self, Store store, long nowNanos, long limitNanos) {
+    this.self = self;
+    this.store = store;
+    byte[] note = store.note(GIVEN_UP_NOTE);
+    if (note != null) {
+      var in = new Decoder(ByteBuffer.wrap(note));
+      givenUp.addAll(in.end(in.list(in::integer)));
+    }
     this.limitNanos = limitNanos;
     tickedAtNanos = nowNanos;
     review();
   }
 
   /** Called once links can be opened. */
-  void begin(long nowNanos) {
+  void begin(long nowNanos, boolean isFounder) {
     wokeAtNanos = nowNanos;
+    this.isFounder = isFounder;
+  }
+
+  public void setCluster(Supplier<List<Integer>> nodes) {
+    cluster = nodes;
   }
 
   boolean isOpen(long nowNanos) {
     return nowNanos <= openUntilNanos;
   }
 
-  boolean isInformed(long nowNanos) {
-    return informed && isOpen(nowNanos);
+  /**
+   * What this node tells its peers: whom it has heard, or null if it is informed. While the fence
+   * is shut it says nothing, since it may have heard of a recovery that it cannot yet pass on.
+   */
+  @Nullable List<Integer> heardSoFar(long nowNanos) {
+    if (!isOpen(nowNanos)) {
+      return List.of();
+    }
+    return informed ? null : List.copyOf(heard);
   }
 
   public State state() {
@@ -103,13 +143,16 @@ public final class RecoveryFence {
     long awakeNanos = Math.max(0, nowNanos - wokeAtNanos);
     boolean hasWaited = awakeNanos > RestartWait.REACHABLE_PEERS_NANOS;
     awaited.removeIf(node -> hasWaited || !peers.contains(node));
+    if (hasGivenUpAbsentNodes) {
+      hasGivenUpAbsentNodes = false;
+      peers.stream().filter(node -> !linked.contains(node)).forEach(givenUp::add);
+      saveGivenUp();
+    }
+    if (informed && hasWaited && givenUp.retainAll(peers)) {
+      saveGivenUp(); // This node would not notice the return of one that it no longer dials.
+    }
     if (!informed) {
-      missing = peers.stream().filter(node -> !heard.contains(node)).sorted().toList();
-      if (hasWaited
-          ? missing.size() <= 1 || awakeNanos >= limitNanos
-          : missing.isEmpty() && !peers.isEmpty()) {
-        becomeInformed();
-      }
+      countMissing(peers, hasWaited, awakeNanos >= limitNanos);
     }
     // What a lost peer has told is given up only for another recovery, which may be its rival.
     unheard
@@ -123,9 +166,31 @@ public final class RecoveryFence {
     review();
   }
 
+  private void countMissing(Set<Integer> peers, boolean hasWaited, boolean isOverLimit) {
+    List<Integer> nodes = cluster.get();
+    missing =
+        Stream.concat(peers.stream(), nodes.stream())
+            .filter(node -> node != self && !heard.contains(node) && !givenUp.contains(node))
+            .distinct()
+            .sorted()
+            .toList();
+    if (hasWaited && (missing.size() <= 1 || isOverLimit)) {
+      missing = List.of();
+    }
+    // An empty node does not know whom it misses, and must not assure others.
+    if (missing.isEmpty() && (!nodes.isEmpty() || (isFounder && (hasWaited || !peers.isEmpty())))) {
+      becomeInformed();
+    }
+  }
+
   private void becomeInformed() {
     informed = true;
     missing = List.of();
+  }
+
+  private void saveGivenUp() {
+    var out = new Encoder();
+    store.putNote(GIVEN_UP_NOTE, out.list(givenUp, out::number).end().toArray(), () -> {});
   }
 
   /** An operator has confirmed a plan, and so has given up the nodes that do not answer. */
@@ -143,6 +208,7 @@ public final class RecoveryFence {
   /** Call this only after the replicas have been sent the metadata. */
   public void onMetadata(long version, long recoveryVersion) {
     if (recoveryVersion != lastRecoveryVersion && recoveryVersion > orderedAbove) {
+      hasGivenUpAbsentNodes = true;
       becomeInformed();
     }
     metadataVersion = version;
@@ -155,20 +221,33 @@ public final class RecoveryFence {
     return lastRecoveryVersion;
   }
 
+  /** A node at a new address can only call, until the controller has registered it. */
+  void onCalled(int node, long theirRecoveryVersion) {
+    if (!informed && !hasPaused && theirRecoveryVersion <= lastRecoveryVersion) {
+      heard.add(node);
+    }
+  }
+
   /** A handshake too may have waited in a socket during a pause. */
   void onLinkUp(int node, long theirRecoveryVersion) {
     if (!hasPaused) {
       heard.add(node);
     }
+    if (givenUp.remove(node)) {
+      saveGivenUp();
+    }
     onTold(node, theirRecoveryVersion);
   }
 
   /** A heartbeat that waited in a socket during the pause says nothing of what happened since. */
-  void onHeartbeat(int node, long theirRecoveryVersion, boolean isInformed, long sentAfterNanos) {
+  void onHeartbeat(
+      int node, long theirRecoveryVersion, @Nullable List<Integer> theyHeard, long sentAfterNanos) {
     if (sentAfterNanos >= wokeAtNanos && (awaited.remove(node) || !informed)) {
       heard.add(node);
-      if (isInformed) {
+      if (theyHeard == null) {
         becomeInformed();
+      } else {
+        heard.addAll(theyHeard);
       }
       onTold(node, theirRecoveryVersion);
     }
