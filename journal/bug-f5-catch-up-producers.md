@@ -8,11 +8,16 @@ far apart in time add up.
 
 **Fix.** Producers now [come and go a day apart](bug-w1-forgotten-producers.md) at the fastest, but a log holds many days, and older logs hold the
 old churn. So behind each probe a leader sends the offset below which its committed entries have forgotten producers (`ForgottenProducers`).
-A follower that is short of room forgets those five times a second, ahead of the entries. It ends in the same state, and cannot lead before it has them.
+A follower that is short of room then remembers no producer until it gets to that offset. It ends with the same producers, and cannot lead before it has the entries.
+A recovery calls that off.
 
 While a node is away it cannot say that it is full, so its peers share out the room that it last had.
 
-**Test.** `ProducerRoomTest.nodeThatCatchesUpDoesNotHoldAtOnceWhatCameAndWent` and `nodeThatIsAwayIsNotGivenMoreThanItCanRemember`.
+**Test.** `ProducerRoomTest.nodeThatCatchesUpDoesNotHoldAtOnceWhatCameAndWent` and `nodeThatIsAwayIsNotGivenMoreThanItCanRemember`,
+and `PartitionStateTest.followerThatForgetsAhead…`.
 
-**Cost.** One small message with wire version 3. A node can still be over its bound by what it replays in a fraction of a second, and replicas that
-are moved to it bring their producers along whatever its room. It then refuses new producers.
+**Cost.** One small message with wire version 3. A node can still be over its bound by what it replays in a fraction of a second.
+
+**What remains.** Replicas that are moved to a node bring their producers along, whatever its room. It then refuses new producers, but one with several
+times too many can run out of heap (`ProducerRoomTest.replicasThatMoveToANodeBringNoMoreProducersThanItHasRoomFor`, expected to fail). The controller would have to
+place replicas by their producers.

@@ -10,7 +10,10 @@ next number never falls.
 **Fix.** Only an append is decided without asking. Any other batch waits for a ReadIndex that began after it arrived, at a leader that has
 committed in its term, and is then checked again. Batches that arrive during a round share the next. If the leadership ends, they go to the successor.
 
-**Test.** `ConfirmedAnswerTest`, and `ForgottenProducerTest` for the power cut. `bin/simulate --crowds` holds each "duplicate" against what
+An append can be wrong too. A new leader that had yet to apply the forgetting took a device's second new message for the next of its old ones,
+and the first then passed for a duplicate. So a leader with such an entry in its log takes nothing until it has committed in its term.
+
+**Test.** `ConfirmedAnswerTest`, and `ForgottenProducerTest` for both ways after a power cut. `bin/simulate --crowds` holds each "duplicate" against what
 had been forgotten when the request was sent.
 
 **Cost.** A duplicate takes one or two round trips to a follower, and no disk. A leader with no majority no longer answers it. New messages are as before.

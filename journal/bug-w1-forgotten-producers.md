@@ -15,13 +15,19 @@ Any user could bring that about in another user's stream, in seconds.
 - The key hides the user, so the log says whose the new producers are (`ProducersOf`), and shares outlive restarts. The first such entry also ends the
   old limit of 50,000, at the same index on every replica.
 - Ages are each replica's own, by its store's clock. Only the leader acts on them, with the `ForgetProducers` entry.
+- That entry says how many to keep, so all replicas must agree on the order of the last writes. One that a recovery cut back may not, and forgot a recent
+  producer in place of an idle one. So the producers that last wrote before a recovery are forgotten together, once all are idle.
+- What is given away for a node that is absent has shares too, or one user would take it all.
 
 Keeping idle producers on disk would lift the limit, but the first publish of each would then wait for a disk. It was not built.
 
-**Test.** `ProducerRoomTest`, `PartitionStateTest`, and `bin/simulate --crowds` with the invariant `RECENT_PRODUCER_IS_KEPT`.
+**Test.** `ProducerRoomTest`, `ForgottenProducerTest`, `PartitionStateTest`, and `bin/simulate --crowds` with the invariant `RECENT_PRODUCER_IS_KEPT`.
 
 **Cost.** Clients that keep taking new producer IDs are refused after 447,000 a day for each user or stream of a default node, or 200,000 for
 a partition (133,000 for one user). A node that was full when it went away stays so for its partitions until it returns, is replaced, or a day has passed.
+After a recovery, a partition may give no room back for a day. An idle producer's retry gets no offset, other than for its last batch, when memory is short.
 Level 3 has a new entry and a new layout of producers in snapshots, and wire version 3 a new message and a new refusal.
 
-**What remains.** Once a producer is forgotten, a retry of its sequence number 0 looks like a new producer's first message.
+**What remains.** Once a producer is forgotten, a retry of its sequence number 0 looks like a new producer's first message, and is stored again
+(`ForgottenProducerTest.itsFirstMessageIsNotStoredAgain`, expected to fail). To tell them apart, something must be kept of every producer for ever.
+Timestamps do not help, since clients choose them, and a filter that takes a few bits for each would in time refuse every new producer.
