@@ -26,7 +26,7 @@ Keeping idle producers on disk would lift the limit, but the first publish of ea
 **Cost.** Clients that keep taking new producer IDs are refused after 447,000 a day for each user or stream of a default node, or 200,000 for
 a partition (133,000 for one user). A node that was full when it went away stays so for its partitions until it returns, is replaced, or a day has passed.
 After a recovery, a partition may give no room back for a day. An idle producer's retry gets no offset, other than for its last batch, when memory is short.
-Level 3 has a new entry and a new layout of producers in snapshots, and wire version 3 a new message and a new refusal.
+Level 3 has a new entry and a new layout of producers in snapshots, and wire version 3 two new messages and two new refusals.
 
 **What remains.** Once a producer is forgotten, a retry of its sequence number 0 looks like a new producer's first message, and is stored again
 (`ForgottenProducerTest.itsFirstMessageIsNotStoredAgain`, expected to fail). To tell them apart, something must be kept of every producer for ever.

@@ -10,12 +10,18 @@ import java.util.zip.CRC32C;
  * @param user against whose share the producer counts: see {@link #userOf}
  * @param startsAnywhere whether the batch may be taken as the producer's first, whatever its
  *     sequence number. No lower number is ever called a duplicate then.
+ * @param isOld whether the batch is old enough to be the retry of one whose producer has been
+ *     forgotten since. It then starts anywhere only in a partition that has forgotten nobody.
  */
-public record BatchSender(int user, boolean startsAnywhere) {
+public record BatchSender(int user, boolean startsAnywhere, boolean isOld) {
   public static final int MAX_USER = 0xffff;
 
   /** A client of a cluster where nobody signs in. */
   public static final BatchSender NOBODY = new BatchSender(0, false);
+
+  public BatchSender(int user, boolean startsAnywhere) {
+    this(user, startsAnywhere, false);
+  }
 
   /** A number from 1 to {@link #MAX_USER}. The few users who have the same one have one share. */
   public static int userOf(String name) {

@@ -56,9 +56,6 @@ public interface LeaderHandle {
    */
   void lastOffsetsOfProducers(int most, Consumer<List<Long>> done);
 
-  /** False if the partition still knows every producer that has ever written to it. */
-  boolean mayHaveForgottenProducers();
-
   /** The last epoch that is not after {@code epoch}, and the offset at which the next one began. */
   EpochEnd endOfEpoch(int epoch);
 

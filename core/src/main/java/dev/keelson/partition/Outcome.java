@@ -49,6 +49,8 @@ public sealed interface Outcome {
     /** The producer has since used a higher epoch. */
     FENCED,
     /** The producer is new to the partition, and there is no room to remember it. */
-    TOO_MANY_PRODUCERS
+    TOO_MANY_PRODUCERS,
+    /** The batch {@link BatchSender#isOld}, and the partition may have forgotten its producer. */
+    PERHAPS_FORGOTTEN
   }
 }

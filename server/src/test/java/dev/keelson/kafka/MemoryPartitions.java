@@ -137,7 +137,6 @@ final class MemoryPartitions implements Partitions {
     /** If not null, ReadIndex rounds wait here for the test to end them. */
     @Nullable List<Consumer<Boolean>> rounds;
 
-    boolean hasForgottenProducers;
     int looks;
 
     private final long partitionId;
@@ -255,11 +254,6 @@ final class MemoryPartitions implements Partitions {
               .limit(1)
               .toList();
       done.accept(new ReadResult.Batches(found, startOffset, endOffset));
-    }
-
-    @Override
-    public boolean mayHaveForgottenProducers() {
-      return hasForgottenProducers;
     }
 
     @Override

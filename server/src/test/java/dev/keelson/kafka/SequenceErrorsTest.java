@@ -13,6 +13,7 @@ import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.kafka.produce.RetryDetector;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ProducerLimits;
 import dev.keelson.schema.Feature;
@@ -27,6 +28,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client that is told of a gap raises its epoch, so it is told only of one that will stay. */
 class SequenceErrorsTest {
@@ -102,27 +105,45 @@ class SequenceErrorsTest {
         .containsExactly(false, false, true, false, false, false);
   }
 
-  @Test
-  void oldBatchMayStartItsProducerInAPartitionThatHasForgottenNobody() {
+  /** Only the leader knows whether the partition has forgotten anybody. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldBatchMayStartItsProducerInAPartitionThatHasForgottenNobody(boolean isForwarded) {
     ageMillis = ProducerLimits.KEPT_MILLIS;
+    if (isForwarded) {
+      leadership.end();
+    }
     assertThat(answer(other, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
     answer(other, 0, 4, new Outcome.Saved(0));
 
-    assertThat(node.memoryPartitions.publishes.getLast().sender().startsAnywhere()).isTrue();
+    assertThat(node.memoryPartitions.publishes)
+        .map(MemoryPartitions.Publish::sender)
+        .containsExactly(new BatchSender(0, false, true), new BatchSender(0, true, true));
   }
 
   @Test
   void batchThatIsOldEnoughToHaveBeenForgottenIsLeftToTheClientEachTime() {
     ageMillis = ProducerLimits.KEPT_MILLIS;
-    leadership.hasForgottenProducers = true;
+    var forgotten = new Outcome.Refused(Outcome.Reason.PERHAPS_FORGOTTEN);
+    for (int epoch = 0; epoch < 3; epoch++) {
+      assertThat(answer(other, epoch, 1, forgotten)).isEqualTo(UNKNOWN_PRODUCER_ID);
+      answer(other, epoch + 1, 0, new Outcome.Saved(0));
+    }
+    answer(other, 3, 1, new Outcome.Unknown());
+    answer(other, 3, 1, forgotten);
+
+    assertThat(answer(other, 3, 1, forgotten)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(node.memoryPartitions.publishes).allMatch(one -> one.sender().isOld());
+  }
+
+  @Test
+  void belowLevel3AnUnknownProducerIsToldSoEachTime() {
+    node.cluster.apply(new Change.FeatureLevel(2, 2, 0));
     for (int epoch = 0; epoch < 3; epoch++) {
       assertThat(answer(other, epoch, 1, UNKNOWN)).isEqualTo(UNKNOWN_PRODUCER_ID);
       answer(other, epoch + 1, 0, new Outcome.Saved(0));
     }
-    answer(other, 3, 1, new Outcome.Unknown());
-    answer(other, 3, 1, UNKNOWN);
 
-    assertThat(answer(other, 3, 1, UNKNOWN)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(node.memoryPartitions.publishes).noneMatch(one -> one.sender().startsAnywhere());
   }
 

@@ -58,7 +58,6 @@ public final class LocalLeader implements LeaderHandle {
   private volatile long endOffset;
   private volatile long purgeBelow;
   private volatile long leaseEndNanos;
-  private volatile boolean mayHaveForgottenProducers;
 
   public LocalLeader(
       Loop loop,
@@ -89,9 +88,6 @@ public final class LocalLeader implements LeaderHandle {
     }
     if (purgeBelow != state.cleanup().purgeBelow()) {
       purgeBelow = state.cleanup().purgeBelow();
-    }
-    if (!mayHaveForgottenProducers && state.producersForgottenBelow() > 0) {
-      mayHaveForgottenProducers = true;
     }
     commitIndex = replica.log().commitIndex(); // First, so that it covers any end that is read.
     endOffset = state.endOffset();
@@ -281,11 +277,6 @@ public final class LocalLeader implements LeaderHandle {
     }
     traffic().fetched(batches.stream().mapToLong(ByteBuffer::remaining).sum());
     return new ReadResult.Batches(batches, startOffset(), endOffset(), true);
-  }
-
-  @Override
-  public boolean mayHaveForgottenProducers() {
-    return mayHaveForgottenProducers;
   }
 
   @Override

@@ -221,6 +221,8 @@ public final class LeaderAppender {
       case SequenceCheck.Repeat repeat ->
           await(last, publish, new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
+      case SequenceCheck.Early _ when mayRepeatForgotten(publish.payload()) ->
+          publish.refuse(Reason.PERHAPS_FORGOTTEN);
       case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected) ->
@@ -230,7 +232,15 @@ public final class LeaderAppender {
   }
 
   private boolean mayBeginHere(ByteBuffer payload) {
-    return senderOf(payload).startsAnywhere() && replica.state().isOfNewProducer(payload);
+    return senderOf(payload).startsAnywhere()
+        && replica.state().isOfNewProducer(payload)
+        && !mayRepeatForgotten(payload);
+  }
+
+  private boolean mayRepeatForgotten(ByteBuffer payload) {
+    return senderOf(payload).isOld()
+        && replica.state().producersForgottenBelow() > 0
+        && replica.state().isOfNewProducer(payload);
   }
 
   private BatchSender senderOf(ByteBuffer payload) {
@@ -246,7 +256,9 @@ public final class LeaderAppender {
     boolean isDue =
         declaredInTerm == term
             ? declaredUser != sender.user()
-            : !sender.equals(BatchSender.NOBODY) || replica.state().mustDeclareProducers();
+            : sender.user() != 0
+                || sender.startsAnywhere()
+                || replica.state().mustDeclareProducers();
     if (isDue && producers.mayDeclare()) {
       declaredInTerm = term;
       declaredUser = sender.user();

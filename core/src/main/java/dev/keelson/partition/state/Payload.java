@@ -25,6 +25,7 @@ public final class Payload {
 
   private static final int APPEND_TIME_ATTRIBUTE = 0x08;
   private static final int ANYWHERE = BatchSender.MAX_USER + 1;
+  private static final int OLD = 2 * ANYWHERE;
 
   private Payload() {}
 
@@ -40,13 +41,15 @@ public final class Payload {
             .putLong(0, producerKey)
             .put(BATCH, batch, batch.position(), length);
     requireValid(payload);
-    return payload.putLong(BASE_OFFSET, sender.user() | (sender.startsAnywhere() ? ANYWHERE : 0));
+    int flags = (sender.startsAnywhere() ? ANYWHERE : 0) | (sender.isOld() ? OLD : 0);
+    return payload.putLong(BASE_OFFSET, sender.user() | flags);
   }
 
   /** Only until the batch is stamped. An earlier release leaves here what the client wrote. */
   public static BatchSender sender(ByteBuffer payload) {
     long bits = baseOffset(payload);
-    return new BatchSender((int) bits & BatchSender.MAX_USER, (bits & ANYWHERE) != 0);
+    return new BatchSender(
+        (int) bits & BatchSender.MAX_USER, (bits & ANYWHERE) != 0, (bits & OLD) != 0);
   }
 
   public static void requireValid(ByteBuffer payload) {

@@ -276,6 +276,7 @@ public final class PublishRoutes {
               Problem.Kind.DISK_FULL,
               "Not stored: the partition's disks are full. Shorten retention, or add a node.");
       case TOO_MANY_PRODUCERS -> Problem.unavailable("Not stored: " + ProducerLimits.NO_ROOM);
+      case PERHAPS_FORGOTTEN -> throw new AssertionError("no device's batch is marked as old");
       case FENCED ->
           new Problem(Problem.Kind.CONFLICT, "Not stored: another producer has this Producer-Id.");
     };

@@ -15,7 +15,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.metrics.PublishListener;
 import dev.keelson.metrics.PublishReports;
-import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerLimits;
@@ -423,25 +422,17 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             isResent = producer.arrived(partitionId, position);
             open++;
             call.publishedTo(partitionId);
-            mayStart =
-                producer.mayStartAnywhere()
-                    && routing.metadata().isOn(Feature.SAFEGUARDS)
-                    && !mayRepeatForgotten(sound);
+            mayStart = producer.mayStartAnywhere() && routing.metadata().isOn(Feature.SAFEGUARDS);
+            boolean isOld =
+                mayStart
+                    && sound.maxTimeMillis()
+                        <= wallMillis.getAsLong() - ProducerLimits.KEPT_MILLIS / 2;
             long key = producer.keyOf(batch.producerId(), sha256);
             partitions.publish(
-                partitionId, key, producer.sender(isResent && mayStart), bytes, this);
+                partitionId, key, producer.sender(isResent && mayStart, isOld), bytes, this);
             bytes = NO_BYTES;
           }
         }
-      }
-
-      /** Whether the batch could be the retry of one that was saved, and then forgotten. */
-      private boolean mayRepeatForgotten(RecordScan.Sound batch) {
-        if (batch.maxTimeMillis() > wallMillis.getAsLong() - ProducerLimits.KEPT_MILLIS / 2) {
-          return false;
-        }
-        LeaderHandle leadership = partitions.leadership(partitionId);
-        return leadership == null || leadership.mayHaveForgottenProducers();
       }
 
       /**

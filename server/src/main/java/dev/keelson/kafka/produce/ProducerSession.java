@@ -64,8 +64,8 @@ public final class ProducerSession {
   }
 
   /** The sender of the batch for which {@link #keyOf} was last called. */
-  BatchSender sender(boolean startsAnywhere) {
-    return startsAnywhere ? new BatchSender(sender.user(), true) : sender;
+  BatchSender sender(boolean startsAnywhere, boolean isOld) {
+    return startsAnywhere || isOld ? new BatchSender(sender.user(), startsAnywhere, isOld) : sender;
   }
 
   /**
@@ -121,6 +121,10 @@ public final class ProducerSession {
               switch (reason) {
                 case NO_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
                 case OVERLOADED, TOO_MANY_PRODUCERS -> TRY_AGAIN;
+                case PERHAPS_FORGOTTEN ->
+                    isFailing(partitionId)
+                        ? outOfSequence(partitionId, position, isResent, nowNanos)
+                        : Errors.UNKNOWN_PRODUCER_ID;
                 case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
                 // The Java client raises its epoch without waiting for the batches on their way.
                 // It has renumbered them, but would fail one that was told of its old epoch.
