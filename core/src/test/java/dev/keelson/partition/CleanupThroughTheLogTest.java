@@ -151,6 +151,15 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  @KnownBug(id = "L20", failsWith = "EXPIRY_PENDING")
+  void norWhileANodeRunsAnEarlierRelease() {
+    runEarlierReleaseOn(3);
+    freezeFollowersJustBeforeAnExpiry();
+
+    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+  }
+
+  @Test
   void longerRetentionIsDoneThoughTheLeaderHasJustBeenPaused() {
     create(set(RETENTION_MS, 60_000));
     cluster.node(4).pause();
@@ -255,6 +264,19 @@ class CleanupThroughTheLogTest {
 
     cluster.runFor(seconds(15));
     assertThat(cluster.readAll("parcels")).isEmpty();
+  }
+
+  @Test
+  void monotonicClockThatRunsFastExpiresNoMessage() {
+    create(set(RETENTION_MS, 30_000));
+    writeKeys();
+
+    for (int step = 0; step < 400; step++) {
+      cluster.node(5).loop().jumpMonotonicClock(millis(100));
+      cluster.runFor(millis(50));
+    }
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
   }
 
   @Test

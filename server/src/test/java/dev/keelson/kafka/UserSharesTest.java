@@ -3,18 +3,26 @@ package dev.keelson.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -98,6 +106,44 @@ class UserSharesTest {
   }
 
   @Test
+  void unreadAnswersDoNotKeepAnotherUsersLargeBatchWaitingForLong() {
+    node.lead("films").save(KafkaRequests.batch("x".repeat(2_000_000)));
+    for (int i = 0; i < 20; i++) {
+      TestKafkaListener.Wire idler = connectAs("greedy");
+      idler.stopReading();
+      idler.send(12, KafkaRequests.fetch("films", 0).setMaxWaitMs(300_000));
+    }
+    node.runMillis(10);
+
+    TestKafkaListener.Wire consumer = connectAs("dispatch");
+    consumer.send(12, KafkaRequests.fetch("films", 0).setMaxWaitMs(300_000));
+    node.runMillis(10_000);
+
+    var topic = consumer.answer(FetchResponseData.class).responses().getFirst();
+    assertThat(topic.partitions().getFirst().records().sizeInBytes()).isGreaterThan(2_000_000);
+  }
+
+  @Test
+  void shortChangesToLongSettingsAreSpacedOut() {
+    var setting = TopicSetting.LEADER_REPLICATION_THROTTLED_REPLICAS;
+    var settings = TopicSettings.DEFAULT.with(List.of(SettingEdit.set(setting, "1".repeat(4_000))));
+    var request = new IncrementalAlterConfigsRequestData().setValidateOnly(true);
+    for (int i = 0; i < 100; i++) {
+      node.cluster.addTopic("own-" + i, 1, settings);
+      var resource = new AlterConfigsResource().setResourceType(ConfigResource.Type.TOPIC.id());
+      request.resources().add(resource.setResourceName("own-" + i));
+    }
+    TestKafkaListener.Wire tenant = connectAs("greedy");
+    tenant.ask(0, request, IncrementalAlterConfigsResponseData.class);
+
+    tenant.send(0, request);
+    node.runMillis(100);
+    assertThat(tenant.hasAnswer()).isFalse();
+    node.runMillis(1_000);
+    assertThat(tenant.hasAnswer()).isTrue();
+  }
+
+  @Test
   void requestThatAsksForNothingIsNotRecordedAsDone() {
     var request = new DeleteRecordsRequestData();
     request.topics().add(new DeleteRecordsRequestData.DeleteRecordsTopic().setName("scans"));
@@ -110,20 +156,59 @@ class UserSharesTest {
   }
 
   @Test
+  void noRequestOfAUserWhoMayDoNothingIsRecordedAsDone() {
+    for (ApiKeys api : ApiKeys.brokerApis()) {
+      for (short version : api.allVersions()) {
+        for (String list : HostileRequests.listsOf(api, version)) {
+          var requests =
+              new HostileRequests(api, version, list, HostileRequests.Keys.EQUAL, Uuid.ONE_UUID);
+          connectAs("nobody").sendBytes(requests.frame(0));
+          connectAs("nobody").sendBytes(requests.frame(1));
+        }
+      }
+      node.runMillis(1_000);
+
+      assertThat(node.cluster.reported)
+          .as(api.name)
+          .noneMatch(item -> item.result() == AuditRecord.Result.DONE);
+    }
+    assertThat(node.cluster.reported).hasSizeGreaterThan(100);
+  }
+
+  @Test
   void deletionWhoseRecordHasNoRoomIsRefused() {
     node.cluster.auditHasRoom = false;
+
+    var answer = connectAs("admin").ask(2, deletionFrom("scans"), DeleteRecordsResponseData.class);
+
+    assertThat(answer.topics().find("scans").partitions().find(0).errorCode())
+        .isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED.code());
+  }
+
+  @Test
+  void deletionFromATopicThatArrivesWhileItWaitsIsNotMadeWithNoRecord() {
+    node.cluster.checked = false;
+    TestKafkaListener.Wire admin = connectAs("admin");
+    admin.send(2, deletionFrom("late"));
+    node.runMillis(1);
+
+    node.lead("late").save(KafkaRequests.batch("a"));
+    node.runMillis(1_000);
+
+    var answer = admin.answer(DeleteRecordsResponseData.class);
+    assertThat(answer.topics().find("late").partitions().find(0).errorCode())
+        .isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED.code());
+  }
+
+  private static DeleteRecordsRequestData deletionFrom(String topic) {
     var partition = new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(1);
     var request = new DeleteRecordsRequestData();
     request
         .topics()
         .add(
             new DeleteRecordsRequestData.DeleteRecordsTopic()
-                .setName("scans")
+                .setName(topic)
                 .setPartitions(List.of(partition)));
-
-    var answer = connectAs("admin").ask(2, request, DeleteRecordsResponseData.class);
-
-    assertThat(answer.topics().find("scans").partitions().find(0).errorCode())
-        .isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED.code());
+    return request;
   }
 }

@@ -66,6 +66,7 @@ final class LongPoll {
       @Nullable List<FetchCursor> listed) {}
 
   private final FetchContext context;
+  private final String user;
   private final Loop loop;
   private final Queue<FetchCursor> toVisit = new ArrayDeque<>();
   private final Alarm deadline;
@@ -100,7 +101,8 @@ final class LongPoll {
 
   private boolean awaitsMetadata;
 
-  LongPoll(FetchContext context) {
+  LongPoll(FetchContext context, String user) {
+    this.user = user;
     this.context = context;
     this.loop = context.loop();
     this.deadline = new Alarm(loop, this::checkDeadline);
@@ -306,6 +308,11 @@ final class LongPoll {
       }
     }
     toReport.subList(unsent, toReport.size()).clear();
+  }
+
+  /** Who has signed in on the connection, or empty. */
+  String user() {
+    return user;
   }
 
   private void reply(Call call, ByteBuf frame) {
