@@ -42,24 +42,15 @@ public final class ProducerRoom implements Peers.Listener {
   private static final int PARTS = 8;
 
   /** How many more producers this node may give to a peer that cannot say when it is full. */
-  private static final class Absence {
-    final long sinceNanos;
-    private final Map<Long, Long> takenByHolder = new HashMap<>();
-    private long free;
-
-    Absence(long free, long sinceNanos) {
-      this.free = free;
-      this.sinceNanos = sinceNanos;
-    }
-
+  private record Absence(AtomicLong free, Map<Long, Long> takenByHolder, long sinceNanos) {
     /** The share is the user's, or the stream's where nobody signs in. Any shard may ask. */
-    synchronized boolean take(int user, long stream) {
+    boolean take(int user, long stream) {
       long holder = user == 0 ? stream : -user;
-      if (RoomReport.hasItsShare(takenByHolder.getOrDefault(holder, 0L), free)) {
+      if (RoomReport.hasItsShare(takenByHolder.getOrDefault(holder, 0L), free.get())) {
         return false;
       }
       takenByHolder.merge(holder, 1L, Long::sum);
-      free--;
+      free.decrementAndGet();
       return true;
     }
   }
@@ -277,6 +268,7 @@ public final class ProducerRoom implements Peers.Listener {
   /** The nodes that are up share what the absent one had free, or else what this one has. */
   private Absence absenceOf(int node, LoopLinks caller, long nowNanos) {
     long room = isShort(node) ? reportOf(node).free() : free;
-    return new Absence(room / (caller.up().size() + 1), nowNanos);
+    var part = new AtomicLong(room / (caller.up().size() + 1));
+    return new Absence(part, new ConcurrentHashMap<>(), nowNanos);
   }
 }
