@@ -22,7 +22,6 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
-import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -133,8 +132,12 @@ class UserSharesTest {
       var resource = new AlterConfigsResource().setResourceType(ConfigResource.Type.TOPIC.id());
       request.resources().add(resource.setResourceName("own-" + i));
     }
+    var waitsForATopic = request.duplicate();
+    var missing = new AlterConfigsResource().setResourceType(ConfigResource.Type.TOPIC.id());
+    waitsForATopic.resources().add(missing.setResourceName("missing"));
+    node.cluster.checked = false;
+    connectAs("greedy").send(0, waitsForATopic);
     TestKafkaListener.Wire tenant = connectAs("greedy");
-    tenant.ask(0, request, IncrementalAlterConfigsResponseData.class);
 
     tenant.send(0, request);
     node.runMillis(100);

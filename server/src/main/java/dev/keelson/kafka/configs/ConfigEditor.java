@@ -1,5 +1,7 @@
 package dev.keelson.kafka.configs;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Topic;
@@ -17,6 +19,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** What AlterConfigs and IncrementalAlterConfigs have in common. */
@@ -49,6 +52,10 @@ public final class ConfigEditor {
 
   void carryOut(Call call, Order order, ApiMessage response) {
     call.holdLaterRequests();
+    // Before the wait, during which any number of other requests could start.
+    call.chargeWork(
+        WEIGHT_PER_SETTING_BYTE
+            * order.targets().stream().mapToLong(target -> settingBytes(call, target)).sum());
     metadataWaiters.awaitTopics(
         call,
         () ->
@@ -58,29 +65,38 @@ public final class ConfigEditor {
         () -> {
           var commands = new Countdown(() -> call.reply(response));
           Set<String> seen = new HashSet<>();
-          long settingBytes = 0;
           for (Target target : order.targets()) {
             if (!target.isTopic()) {
               refuseIf(checkOther(call, target), target);
             } else if (seen.add(target.name())) {
-              settingBytes += alterTopic(call, order, target, commands);
+              alterTopic(call, order, target, commands);
             } else {
               target.refuse().accept(TopicRefusals.NAMED_TWICE);
             }
           }
-          call.chargeWork(WEIGHT_PER_SETTING_BYTE * settingBytes);
           commands.seal();
         });
   }
 
-  /** Returns the size of the settings that it went through, stored and given. */
-  private long alterTopic(Call call, Order order, Target target, Countdown commands) {
+  /** The size of the settings that a change goes through, stored and given. */
+  private long settingBytes(Call call, Target target) {
+    Topic topic = target.isTopic() ? cluster.metadata().topic(target.name()) : null;
+    if (topic == null || !call.may(AclOperation.ALTER_CONFIGS, ResourceType.TOPIC, topic.name())) {
+      return 0;
+    }
+    return topic.settings().sizeBytes()
+        + target.edits().stream()
+            .mapToLong(edit -> requireNonNullElse(edit.value(), "").length())
+            .sum();
+  }
+
+  private void alterTopic(Call call, Order order, Target target, Countdown commands) {
     Topic topic = cluster.metadata().topic(target.name());
     Refusal refusal =
         TopicRefusals.onChanging(call, AclOperation.ALTER_CONFIGS, target.name(), topic);
     if (refusal != null || topic == null) {
       refuseIf(refusal, target);
-      return 0;
+      return;
     }
     var changes = new TopicConfigs();
     target.edits().forEach(edit -> changes.edit(edit.name(), edit.operation(), edit.value()));
@@ -101,8 +117,6 @@ public final class ConfigEditor {
             commands.end();
           });
     }
-    return topic.settings().sizeBytes()
-        + changes.edits().stream().mapToLong(edit -> edit.text().length()).sum();
   }
 
   /**
