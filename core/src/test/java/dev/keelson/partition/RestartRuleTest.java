@@ -211,6 +211,27 @@ class RestartRuleTest extends OnePartition {
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
+  /** The two that return may not have stored that the controller's last change was committed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void givingUpANodeAfterAPowerCutLosesNothingThatTheOthersHave(int seed) {
+    form(Simulation.setup(3).seed(seed));
+    cluster.runFor(seconds(2));
+    saveParcelVia(leader);
+    SimNode lost = cluster.node(1 + seed % 3);
+    cluster.submit(lost, new Command.CreateTopics(List.of(NewTopic.named("late"))));
+    cluster.nodes().forEach(SimNode::cutPower);
+    List<SimNode> left = cluster.nodes().stream().filter(node -> !node.equals(lost)).toList();
+    left.forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+
+    new Operator(cluster).recover(left.getFirst());
+    cluster.runFor(seconds(3));
+
+    assertThat(left).allMatch(node -> node.metadata().topic("late") != null);
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
   @Test
   void powerCutDoesNotMakeAClusterWaitForNodesThatItHadAlreadyReplaced() {
     cluster = Simulation.setup(5).rebuildAfterNanos(seconds(5)).start().withStreams("s", 10);

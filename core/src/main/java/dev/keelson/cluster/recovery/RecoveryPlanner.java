@@ -309,15 +309,17 @@ final class RecoveryPlanner {
     if (logs.stream().anyMatch(log -> log.savedOffset() > survivor.endOffset())) {
       return Loss.CERTAIN;
     }
-    return holdsAllThatWasSaved(survivor, membership, logs) ? Loss.NONE_KNOWN : Loss.UNKNOWN;
+    // A replica that waits may have gone back. Its log is kept whole, but proves nothing.
+    boolean anyWaits = logs.stream().anyMatch(log -> !log.awaited().isEmpty());
+    return !anyWaits && holdsAllThatWasSaved(survivor, membership, logs)
+        ? Loss.NONE_KNOWN
+        : Loss.UNKNOWN;
   }
 
   /** Half of the voters are not enough: the other half may be a majority of the next membership. */
   private boolean holdsAllThatWasSaved(
       LogSummary survivor, Membership membership, List<LogSummary> logs) {
-    return survivor.lastIndex() > 0
-        && logs.stream().allMatch(log -> log.awaited().isEmpty())
-        && membership.isMajority(voter -> hasItsLog(voter, logs));
+    return survivor.lastIndex() > 0 && membership.isMajority(voter -> hasItsLog(voter, logs));
   }
 
   /**
