@@ -146,9 +146,7 @@ final class CoordinatorForwarder {
       finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
       return;
     }
-    boolean mayUseSeen =
-        seenAtNanos <= requester.arrivedNanos() || requester.isRecent(loop.nanos());
-    request.encoded.setSeen(mayUseSeen ? seen : 0);
+    request.encoded.setSeen(requester.isRecent(seenAtNanos) ? seen : LateRequests.BEFORE_ALL);
     long sentIn = search;
     peers
         .rpc()
@@ -165,7 +163,9 @@ final class CoordinatorForwarder {
               if (answer != null && answer.overtakenAt() > 0) {
                 overtaken(request, to, answer);
               } else if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
-                finish(request, answer);
+                // The answer may come minutes later. The refusal leaves open what has been done.
+                boolean isAllowed = requester.isAllowed().getAsBoolean();
+                finish(request, isAllowed ? answer : Answer.refusal(Errors.NOT_COORDINATOR));
               } else if (loop.nanos() >= request.deadlineNanos) {
                 finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
               } else {
@@ -245,6 +245,7 @@ final class CoordinatorForwarder {
     path = pathTo(coordinator);
     searching = false;
     seen = 0;
+    seenAtNanos = loop.nanos();
     for (PendingRequest request : List.copyOf(pending)) {
       // A request counts as held only if it waited beyond the cycle in which it arrived. A
       // coordinator that is already on this node is found within that cycle.

@@ -191,8 +191,10 @@ final class RecoveryPlanner {
             : survivor.membership();
     List<Integer> voters = membership.voters().stream().map(ReplicaSlot::nodeOf).toList();
     if (topic == null) {
+      // Whatever is in the log of an only voter has committed.
       certainOffset =
           holdsAllThatWasSaved(survivor, membership, logs)
+                  || membership.voters().equals(List.of(survivor.member()))
               ? survivor.endOffset()
               : survivor.savedOffset();
     }
@@ -309,15 +311,17 @@ final class RecoveryPlanner {
     if (logs.stream().anyMatch(log -> log.savedOffset() > survivor.endOffset())) {
       return Loss.CERTAIN;
     }
-    return holdsAllThatWasSaved(survivor, membership, logs) ? Loss.NONE_KNOWN : Loss.UNKNOWN;
+    // A replica that waits may have gone back. Its log is kept whole, but proves nothing.
+    boolean anyWaits = logs.stream().anyMatch(log -> !log.awaited().isEmpty());
+    return !anyWaits && holdsAllThatWasSaved(survivor, membership, logs)
+        ? Loss.NONE_KNOWN
+        : Loss.UNKNOWN;
   }
 
   /** Half of the voters are not enough: the other half may be a majority of the next membership. */
   private boolean holdsAllThatWasSaved(
       LogSummary survivor, Membership membership, List<LogSummary> logs) {
-    return survivor.lastIndex() > 0
-        && logs.stream().allMatch(log -> log.awaited().isEmpty())
-        && membership.isMajority(voter -> hasItsLog(voter, logs));
+    return survivor.lastIndex() > 0 && membership.isMajority(voter -> hasItsLog(voter, logs));
   }
 
   /**

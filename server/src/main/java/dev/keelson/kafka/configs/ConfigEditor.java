@@ -1,5 +1,7 @@
 package dev.keelson.kafka.configs;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Topic;
@@ -17,10 +19,14 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** What AlterConfigs and IncrementalAlterConfigs have in common. */
 public final class ConfigEditor {
+  /** Three bytes of a setting can be an item of a list, which is nearly a field's work. */
+  private static final int WEIGHT_PER_SETTING_BYTE = 20;
+
   /** {@code operation} is its code in IncrementalAlterConfigs. */
   record Edit(String name, byte operation, @Nullable String value) {}
 
@@ -46,6 +52,10 @@ public final class ConfigEditor {
 
   void carryOut(Call call, Order order, ApiMessage response) {
     call.holdLaterRequests();
+    // Before the wait, during which any number of other requests could start.
+    call.chargeWork(
+        WEIGHT_PER_SETTING_BYTE
+            * order.targets().stream().mapToLong(target -> settingBytes(call, target)).sum());
     metadataWaiters.awaitTopics(
         call,
         () ->
@@ -66,6 +76,18 @@ public final class ConfigEditor {
           }
           commands.seal();
         });
+  }
+
+  /** The size of the settings that a change goes through, stored and given. */
+  private long settingBytes(Call call, Target target) {
+    Topic topic = target.isTopic() ? cluster.metadata().topic(target.name()) : null;
+    if (topic == null || !call.may(AclOperation.ALTER_CONFIGS, ResourceType.TOPIC, topic.name())) {
+      return 0;
+    }
+    return topic.settings().sizeBytes()
+        + target.edits().stream()
+            .mapToLong(edit -> requireNonNullElse(edit.value(), "").length())
+            .sum();
   }
 
   private void alterTopic(Call call, Order order, Target target, Countdown commands) {
