@@ -10,7 +10,7 @@ load still makes no node sick. The rule for sick nodes is unchanged.
 
 The first try counted only a backlog of over half a second. It passed in the simulator and failed on real processes, where twenty clients that each wait for their answer keep the backlog at 0.3 s.
 
-**Test.** `UnfitLeaderTest.leaderWhoseConnectionsAreTooNarrowIsReplaced`. On real processes the median wait after 45 s fell from 15 s to 5 ms.
+**Test.** `UnfitLeaderTest.leaderWhoseConnectionsAreTooNarrowIsReplaced`. On real processes the node was found sick and closed its links, which also ended the limit on those connections. The median wait after 45 s was 5 ms.
 
 **Cost.** A node whose links are full at more than 10 MB/s each is still taken for busy. Where all links are narrower than that, and only one node has too much for them,
 its partitions move, as they do for any fault that follows the leader.
