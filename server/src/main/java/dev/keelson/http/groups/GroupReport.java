@@ -46,13 +46,17 @@ final class GroupReport {
   private final Answers answers;
   private final SortedMap<String, SortedMap<Integer, Position>> positions = new TreeMap<>();
 
+  /** Whether the group has committed in a partition that this node has not heard of. */
+  private boolean lacksPartition;
+
   /** A client can assign whatever it likes, so only partitions of {@code topics} are kept. */
   GroupReport(Answers answers, Map<String, Topic> topics) {
     this.answers = answers;
     for (var topic : answers.offsets().topics()) {
       for (var committed : topic.partitions()) {
-        positionIn(topics.get(topic.name()), committed.partitionIndex()).committedOffset =
-            committed.committedOffset();
+        Topic known = topics.get(topic.name());
+        lacksPartition |= known == null || known.partitionId(committed.partitionIndex()) < 0;
+        positionIn(known, committed.partitionIndex()).committedOffset = committed.committedOffset();
       }
     }
     if (answers.group().protocolType().equals(ConsumerBytes.PROTOCOL_TYPE)) {
@@ -98,7 +102,7 @@ final class GroupReport {
         GroupView.State.of(group.groupState()),
         group.protocolType(),
         group.protocolData(),
-        totalLag(partitions),
+        lacksPartition ? null : totalLag(partitions),
         members(partitions),
         partitions);
   }
