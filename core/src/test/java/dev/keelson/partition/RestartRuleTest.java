@@ -249,6 +249,25 @@ class RestartRuleTest extends OnePartition {
     assertThat(left).allMatch(node -> node.core().cluster().isSyncedWithController());
   }
 
+  /** The frozen node cannot raise its term ceiling, so nobody could elect its log. */
+  @Test
+  void entriesThatOnlyAFrozenNodeHasInMemoryDoNotHoldUpTheOtherTwo() {
+    cluster.runFor(seconds(2));
+    leader.disk().freeze();
+    leader.host().isolate();
+    cluster.publish(leader, "scans", "never saved");
+    suspect.cutPower();
+    for (int restarts = 0; restarts < 2; restarts++) {
+      stale.restart();
+      cluster.runFor(seconds(2));
+    }
+
+    leader.host().rejoin();
+    suspect.start();
+
+    assertThat(cluster.runUntil(() -> leaderNow() != null, seconds(3))).isTrue();
+  }
+
   @Test
   void noNumberOfRestartsEndsTheDoubt() {
     stale.host().isolate();
