@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * whatever was committed or elected with its help is known to another voter too. So:
  *
  * <ol>
- *   <li>It takes no part until every other voter has reported its term and the end of its log, or a
- *       majority has that is not in doubt itself. It ignores leaders as well as candidates, since
- *       it may have forgotten that it helped to depose one.
+ *   <li>It takes no part until every other voter has reported its term and the durable end of its
+ *       log, or a majority has that is not in doubt itself. It ignores leaders as well as
+ *       candidates, since it may have forgotten that it helped to depose one.
  *   <li>It then goes on in the highest of those terms, and votes only for a log that reaches the
  *       best of those ends: the <i>floor</i>.
  *   <li>The doubt ends when its own log is durable up to the floor.
@@ -120,7 +120,13 @@ public final class LogComparison {
     return links.isUp(node) && links.wireVersionWith(node) < LogReport.WIRE_VERSION;
   }
 
+  /**
+   * Entries that are only in memory have been counted by nobody, and must not set a floor: their
+   * disk may be frozen, and so unable to raise the ceiling that their node needs to be elected.
+   */
   private LogReport ownReport(boolean asks) {
+    StoredLog log = replica.log();
+    long safeIndex = Math.max(log.durableIndex(), log.commitIndex());
     return new LogReport(
         replica.partitionId(),
         asks,
@@ -129,7 +135,7 @@ public final class LogComparison {
         assignment().recovery().version(),
         assignment().version(),
         replica.raft().term(),
-        endAt(replica.log().lastIndex()),
+        endAt(Math.clamp(safeIndex, log.baseIndex(), log.lastIndex())),
         replica.raft().membership());
   }
 

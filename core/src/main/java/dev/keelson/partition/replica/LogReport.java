@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
  * @param asks whether the sender wants the receiver's report in return
  * @param inDoubt whether the sender's own log may have gone back
  * @param recoveryVersion logs are comparable only if they follow the same recovery
+ * @param end the sender's last entry that is durable there, or is known to be committed
  */
 public record LogReport(
     long partitionId,

@@ -26,6 +26,11 @@ public record ReplicaPeek(Loop control, Core core, Store store) {
     return replicas().stream().anyMatch(replica -> replica.comparison().isInDoubt());
   }
 
+  public boolean isInDoubt(long partitionId) {
+    Replica replica = ((ReplicaHost) core.replicaManager()).replica(partitionId);
+    return replica != null && replica.comparison().isInDoubt();
+  }
+
   /** See {@link Replica#awaitedNodes}. */
   public List<Integer> awaitedBy(long partitionId) {
     Replica replica = ((ReplicaHost) core.replicaManager()).replica(partitionId);

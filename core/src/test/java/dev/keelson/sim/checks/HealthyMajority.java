@@ -1,5 +1,6 @@
 package dev.keelson.sim.checks;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Raft;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Healthy voters of one partition that are all connected to each other, and are enough to elect a
@@ -82,19 +84,48 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
         .anyMatch(
             node -> {
               List<Integer> awaited = node.replicas().awaitedBy(placement.partitionId());
-              return awaitsController(node)
+              return awaitsController(node, faults)
+                  || awaitsBestLog(node, faults)
                   || replicasKnownTo(node)
                       .anyMatch(peer -> awaited.contains(peer.id()) && !faults.canHear(node, peer));
             });
   }
 
   /** An only voter must hear from the controller that it still is one. */
-  private boolean awaitsController(SimNode node) {
+  private boolean awaitsController(SimNode node, FaultsInForce faults) {
+    SimNode controller = simulation.currentLeaderOf(Cluster.CONTROLLER_PARTITION);
     Raft raft = node.core().raftOf(placement.partitionId());
     return raft != null
         && raft.membership().voters().size() == 1
         && node.core().isWaitingAfterRestart(placement.partitionId())
-        && !node.core().cluster().isSyncedWithController();
+        && (!node.core().cluster().isSyncedWithController()
+            || controller == null
+            || !faults.canHear(node, controller));
+  }
+
+  /**
+   * A replica in doubt votes for no log below the best that is on a voter's disk. If none of these
+   * nodes has that, they need the node that has.
+   */
+  private boolean awaitsBestLog(SimNode node, FaultsInForce faults) {
+    long id = placement.partitionId();
+    return node.replicas().isInDoubt(id)
+        && replicasKnownTo(node)
+            .filter(peer -> peer.isRunning() && !faults.canHear(node, peer))
+            .map(peer -> peer.log(id))
+            .filter(Objects::nonNull)
+            .anyMatch(best -> nodes.stream().allMatch(any -> isBehind(any.log(id), best)));
+  }
+
+  private static boolean isBehind(@Nullable WatchedLog log, WatchedLog best) {
+    long index =
+        Math.clamp(
+            Math.max(best.durableIndex(), best.commitIndex()), best.baseIndex(), best.lastIndex());
+    if (log == null) {
+      return true;
+    }
+    long term = log.termAt(log.lastIndex());
+    return term == best.termAt(index) ? log.lastIndex() < index : term < best.termAt(index);
   }
 
   /**
