@@ -12,6 +12,11 @@ import java.util.List;
 public final class LeaderEpochs {
   private static final int REMEMBERED = 1_000;
 
+  /** About 10 MB of heap, with their copies in the replicas' snapshots. */
+  private static final int REMEMBERED_BY_A_NODE = 200_000;
+
+  private static final int ALWAYS_REMEMBERED = 8;
+
   /** A leader epoch, the node that led in it, and the offset at which it began. */
   public record Epoch(int number, int node, long startOffset) {
     private static final int BYTES = 16;
@@ -53,6 +58,17 @@ public final class LeaderEpochs {
       epochs.removeFirst();
     }
     epochs.add(epoch);
+  }
+
+  /**
+   * Keeps to an equal share of what a node remembers for all its {@code replicas}. An epoch that
+   * has been forgotten seems to end where the oldest that is remembered begins.
+   */
+  public void keepShareAmong(int replicas) {
+    int excess = epochs.size() - Math.max(ALWAYS_REMEMBERED, REMEMBERED_BY_A_NODE / replicas);
+    if (excess > 0) {
+      epochs.subList(0, excess).clear();
+    }
   }
 
   /** Forgets the epochs that have no message below {@code offset}. */

@@ -77,8 +77,9 @@ public final class CheckpointCodec {
       out.writeInt(HAS_RETAINED_DATA);
       write(out, log.retained());
     }
-    out.writeInt(log.terms().size());
-    for (Terms.Run run : log.terms()) {
+    List<Terms.Run> runs = log.terms().runs();
+    out.writeInt(runs.size());
+    for (Terms.Run run : runs) {
       write(out, run.firstIndex(), run.term());
     }
     write(out, log.segments());

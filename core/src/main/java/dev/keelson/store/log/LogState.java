@@ -31,20 +31,17 @@ public final class LogState {
       Base base,
       long commitIndex,
       Snapshot snapshot,
-      List<Terms.Run> terms,
+      Terms terms,
       Retained retained,
       List<Segment> segments,
       Bodies tail) {
     /** With its places in its log's list and the scrubber's. */
     private static final int SEGMENT_HEAP_BYTES = 170;
 
-    /** With the leader epoch that the log's owner may keep for it. */
-    private static final int TERM_HEAP_BYTES = 70;
-
     /** The heap that the log's history takes. */
     public long historyHeapBytes() {
       return (long) SEGMENT_HEAP_BYTES * (segments.size() + retained.segments().size())
-          + (long) TERM_HEAP_BYTES * (terms.size() - 1);
+          + terms.packedBytes();
     }
   }
 
@@ -529,7 +526,7 @@ public final class LogState {
         base,
         commitIndex,
         snapshot,
-        terms.runs(),
+        terms.copy(),
         retained,
         List.copyOf(segments),
         tail.bodies(flushedIndex() + 1, lastIndex(), view));
