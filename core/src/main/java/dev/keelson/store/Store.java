@@ -105,6 +105,12 @@ public interface Store {
    */
   long bytesForMessages();
 
+  /**
+   * The same for the last messages that a partition took before it began to refuse them. No
+   * deletion can commit until they have, so they need leave only the room to start.
+   */
+  long bytesForLastMessages();
+
   /** True while space is so short that no new messages should be stored. */
   boolean isFull();
 }

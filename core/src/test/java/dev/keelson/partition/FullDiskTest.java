@@ -121,6 +121,47 @@ class FullDiskTest {
   }
 
   @Test
+  void newLeaderTakesNoneOfThePublishesThatWaitedForIt() {
+    fillUp();
+    SimNode leader = cluster.leaderOf("bulk");
+    long endOffset = requireNonNull(leader.leadership(cluster.partitionOf("bulk"))).endOffset();
+    var producer = cluster.producer("bulk").sendSteadily(200, 2_000);
+
+    for (int restarts = 0; restarts < 5; restarts++) {
+      cluster.leaderOf("bulk").restart();
+      cluster.nodes().forEach(node -> node.disk().setCapacityBytes(CAPACITY_BYTES - (500 << 10)));
+      cluster.runFor(seconds(2));
+    }
+    producer.stop();
+
+    assertThat(cluster.readAll("bulk")).hasSize((int) endOffset);
+  }
+
+  /**
+   * Each time that the other goes, the partition's last messages can commit only on the full one.
+   */
+  @Test
+  void fullFollowerKeepsItsRoomToStartWhileTheOtherFollowerComesAndGoes() {
+    SimNode leader = cluster.leaderOf("bulk");
+    SimNode full = cluster.followersOf("bulk").getFirst();
+    SimNode other = cluster.followersOf("bulk").getLast();
+    other.disk().freeze();
+    full.disk().setCapacityBytes(CAPACITY_BYTES);
+    cluster.producer("bulk").via(() -> leader).sendSteadily(50, 20_000);
+
+    for (int times = 0; times < 60; times++) {
+      cluster.runFor(millis(700));
+      cluster.cutOff(List.of(other));
+      cluster.runFor(millis(700));
+      cluster.network().heal();
+    }
+
+    assertThat(full.exitReason()).isNull();
+    full.restart();
+    assertThat(full.exitReason()).isNull();
+  }
+
+  @Test
   void fullFollowerFreesWhatWasTrimmedWithoutIt() {
     SimNode full = fillOneFollower();
 

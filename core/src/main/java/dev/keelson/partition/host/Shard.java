@@ -312,6 +312,7 @@ final class Shard {
    */
   private void onLinkChanged(int peer) {
     linkChangeByNode.put(peer, ++latestLinkChange);
+    anyFull = quorum.isAnyDiskFull();
     int told = 0;
     for (Hosted hosted : all) {
       Replica replica = hosted.replica;
@@ -355,6 +356,7 @@ final class Shard {
     cleanupTurn = (cleanupTurn + 1) % turns;
     for (int i = cleanupTurn; i < all.size(); i += turns) {
       all.get(i).cleanup.review();
+      all.get(i).replica.state().epochs().keepShareAmong(all.size() * loop.loops().shards().size());
       repairs.lookForHole(all.get(i).replica);
     }
   }
@@ -442,7 +444,6 @@ final class Shard {
       appender.tick();
       if (replica.raft().isLeader()) {
         reportBehind();
-        appender.setOutOfSpace(anyFull && quorum.isOutOfSpace(replica));
         if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
           boolean reportDue = active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT);
           if (reportDue || !Reconfiguration.isSettled(replica, links)) {
@@ -679,6 +680,11 @@ final class Shard {
     @Override
     public boolean admitElection() {
       return elections.admit(this, loop.nanos());
+    }
+
+    @Override
+    public boolean isOutOfSpace() {
+      return anyFull && quorum.isOutOfSpace(replica);
     }
 
     @Override

@@ -40,6 +40,9 @@ public final class LeaderAppender {
      */
     void notifySoon();
 
+    /** Whether publishes must be refused, for lack of a majority whose disks have room. */
+    boolean isOutOfSpace();
+
     void onAppending(int payloadBytes);
 
     /** Publishes that wait in the {@link ProduceRouter} may be able to move. */
@@ -75,7 +78,6 @@ public final class LeaderAppender {
   private long ledAtNanos;
   private long leaderKnownAtNanos;
   private boolean awaitingReadIndex;
-  private boolean outOfSpace;
 
   /** The last {@link PartitionCommand.ProducersOf} that this replica appended, and its term. */
   private int declaredUser;
@@ -257,7 +259,7 @@ public final class LeaderAppender {
   }
 
   private void append(PendingProduce publish) {
-    if (outOfSpace) {
+    if (listener.isOutOfSpace()) {
       publish.refuse(Reason.DISK_FULL);
       return;
     }
@@ -401,12 +403,8 @@ public final class LeaderAppender {
         .forEach(publish -> publish.refuse(Reason.NO_LEADER));
   }
 
-  public void setOutOfSpace(boolean value) {
-    outOfSpace = value;
-  }
-
   public boolean isQuiet() {
-    return waiting.isEmpty() && holdsNoBatch() && !outOfSpace;
+    return waiting.isEmpty() && holdsNoBatch();
   }
 
   private boolean holdsNoBatch() {
@@ -430,7 +428,6 @@ public final class LeaderAppender {
     if (hasAnswerReady()) {
       listener.notifySoon();
     }
-    outOfSpace &= replica.raft().isLeader();
     if (replica.leaderNode() >= 0) {
       leaderKnownAtNanos = nowNanos;
     } else if (nowNanos - leaderKnownAtNanos > ProduceRouter.PATIENCE_FOR_LEADER_NANOS) {

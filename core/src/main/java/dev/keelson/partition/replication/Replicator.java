@@ -137,7 +137,9 @@ final class Replicator {
   private long bytesSinceAckAsked;
   private int reads;
   private @Nullable Fitness peerFitness;
-  private long peerBytesForMessages = DiskReport.NO_LIMIT;
+
+  /** The peer's last report, if that says that its disk is full. */
+  private @Nullable DiskReport fullDisk;
 
   /** The credit that this drain leaves to the other shards. */
   private long othersCreditBytes;
@@ -204,7 +206,7 @@ final class Replicator {
   private void drain() {
     DiskReport disk = links.diskOf(peer);
     peerFitness = disk == null ? null : disk.fitness();
-    peerBytesForMessages = disk == null ? DiskReport.NO_LIMIT : disk.bytesForMessages();
+    fullDisk = disk != null && disk.isFull() ? disk : null;
     long creditBytes = Math.max(0, links.rpc().creditBytes(peer));
     othersCreditBytes = creditBytes - Math.ceilDiv(creditBytes, shards);
     // Live entries could take all the credit for ever, so a waiting commit gets one turn first.
@@ -302,21 +304,24 @@ final class Replicator {
 
   /**
    * A full disk takes what may free space: entries with no messages, and a snapshot. It takes
-   * messages only if a commit waits for them, and only if all that it lacks will fit. The last
-   * messages that a partition took before it began to refuse them always do, or nothing could be
-   * committed after them, not even a deletion.
+   * messages only if a commit waits for them, and only if all that it lacks will fit. There is more
+   * room for the last messages that a partition took before it began to refuse them, since not even
+   * a deletion can be committed before they are.
    */
   private boolean peerHasRoomFor(FollowerCursor cursor) {
     Replica replica = cursor.replica;
-    if (peerFitness != Fitness.FULL && peerBytesForMessages == DiskReport.NO_LIMIT) {
+    if (fullDisk == null) {
       return true;
     } else if (QuorumHealth.usesReserve(replica)) {
       return cursor.isUrgent();
     }
     long next = cursor.follower.nextIndex();
-    return next <= replica.log().baseIndex()
-        || replica.log().messagesFit(next, cursor.isUrgent() ? peerBytesForMessages : 0)
-        || (cursor.isUrgent() && !cursor.isBehind() && quorum.isOutOfSpace(replica));
+    long roomBytes = 0;
+    if (cursor.isUrgent()) {
+      boolean areLast = !cursor.isBehind() && quorum.isOutOfSpace(replica);
+      roomBytes = areLast ? fullDisk.bytesForLastMessages() : fullDisk.bytesForMessages();
+    }
+    return next <= replica.log().baseIndex() || replica.log().messagesFit(next, roomBytes);
   }
 
   /** Returns whether anything was done. */

@@ -57,9 +57,13 @@ public final class DiskHealth {
   }
 
   public DiskReport report() {
-    long bytesForMessages = store.isFull() ? store.bytesForMessages() : DiskReport.NO_LIMIT;
+    boolean isFull = store.isFull();
     return new DiskReport(
-        typicalNanos, store.oldestPendingWriteNanos(), fitness(), bytesForMessages);
+        typicalNanos,
+        store.oldestPendingWriteNanos(),
+        fitness(),
+        isFull ? store.bytesForMessages() : DiskReport.NO_LIMIT,
+        isFull ? store.bytesForLastMessages() : DiskReport.NO_LIMIT);
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */

@@ -11,9 +11,14 @@ import dev.keelson.schema.Encoder;
  * @param fitness whether the node should be given partitions to lead
  * @param bytesForMessages how much more a full disk can take; {@link #NO_LIMIT} if it is not full,
  *     or its release does not say
+ * @param bytesForLastMessages the same, for the last messages of a partition that refuses more
  */
 public record DiskReport(
-    long typicalSyncNanos, long pendingNanos, Fitness fitness, long bytesForMessages) {
+    long typicalSyncNanos,
+    long pendingNanos,
+    Fitness fitness,
+    long bytesForMessages,
+    long bytesForLastMessages) {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** The ordinal is sent. */
@@ -40,13 +45,23 @@ public record DiskReport(
 
   public void write(Encoder out) {
     out.bits(typicalSyncNanos).bits(pendingNanos).constant(fitness);
-    out.ignorable(1, bytesForMessages, NO_LIMIT, out::number).end();
+    out.ignorable(1, bytesForMessages, NO_LIMIT, out::number);
+    out.ignorable(2, bytesForLastMessages, NO_LIMIT, out::number).end();
   }
 
   public static DiskReport read(Decoder in) {
     return in.end(
         new DiskReport(
-            in.bits(), in.bits(), in.constant(FITNESSES), in.tagged(1, in::number, NO_LIMIT)));
+            in.bits(),
+            in.bits(),
+            in.constant(FITNESSES),
+            in.tagged(1, in::number, NO_LIMIT),
+            in.tagged(2, in::number, NO_LIMIT)));
+  }
+
+  /** A node that is leaving says so in its fitness, full or not. */
+  public boolean isFull() {
+    return fitness == Fitness.FULL || bytesForMessages != NO_LIMIT;
   }
 
   /** The best present guess at how long a write would wait. */

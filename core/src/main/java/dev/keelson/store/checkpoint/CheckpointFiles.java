@@ -36,6 +36,9 @@ public final class CheckpointFiles {
   private static final List<String> COPIES = List.of("a.checkpoint", "b.checkpoint");
   private static final List<String> DRAFTS = List.of("a.draft", "b.draft");
 
+  /** The drafts and their fingerprint. */
+  static final int NEW_FILES = DRAFTS.size() + 1;
+
   /** The header is the same in all versions: this, the version, the node's id, and a checksum. */
   private static final long MAGIC = 0x4b45454c534f4e00L;
 

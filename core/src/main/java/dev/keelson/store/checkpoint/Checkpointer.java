@@ -88,6 +88,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private volatile long earlierCutNanos;
 
   private volatile long committedPosition;
+  private volatile long lastDraftBytes;
   private long dueNanos;
   private volatile long distanceBytes;
 
@@ -148,6 +149,11 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   /** How much of the log a start would replay now. Any loop may ask. */
   public long bytesToReplay() {
     return wal.end() - committedPosition;
+  }
+
+  /** About how much free space a start would need now. Any loop may ask. */
+  public long bytesToStart() {
+    return bytesToReplay() + settings.walFileBytes() + lastDraftBytes;
   }
 
   /** True if a checkpoint should begin without waiting for the next timed flush. */
@@ -249,7 +255,8 @@ public final class Checkpointer implements SegmentSyncer.Pace {
             sizes -> {
               long logBytes = sizes.stream().mapToLong(Long::longValue).sum();
               long draftBytes = CheckpointFiles.estimateBytes(node.notes(), logBytes);
-              running = space.claim(draftBytes);
+              lastDraftBytes = draftBytes;
+              running = space.claimForCheckpoint(draftBytes, CheckpointFiles.NEW_FILES);
               if (running) {
                 cut(draftBytes, resume, whenOver);
               } else {

@@ -57,6 +57,12 @@ public final class FreeSpace {
             >= KEPT_FILES;
   }
 
+  /** Claims room for a checkpoint, which may take the inodes that segments leave. */
+  public boolean claimForCheckpoint(long bytes, int files) {
+    wasShort |= freeFiles.get() < files;
+    return freeFiles.get() >= files && claim(bytes);
+  }
+
   public long freeBytes() {
     return freeBytes.get();
   }

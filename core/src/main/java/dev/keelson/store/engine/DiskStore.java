@@ -344,6 +344,11 @@ public final class DiskStore implements Store {
   }
 
   @Override
+  public long bytesForLastMessages() {
+    return flusher.bytesForLastMessages();
+  }
+
+  @Override
   public boolean isFull() {
     return space.isFull();
   }

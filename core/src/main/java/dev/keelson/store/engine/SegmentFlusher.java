@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * behind the write-ahead log, the more threads join in.
  */
 final class SegmentFlusher implements ShardFlusher.Pace {
+  /** An entry can be in the write-ahead log, in both checkpoints and in both their drafts. */
+  private static final int COPIES_UNTIL_COMMITTED = 5;
+
   private final Loop loop;
   private final StoreSettings settings;
   private final Disk disk;
@@ -114,6 +117,11 @@ final class SegmentFlusher implements ShardFlusher.Pace {
 
   long bytesForMessages() {
     return Math.max(0, space.bytesForMessages() - checkpointer.bytesToReplay());
+  }
+
+  long bytesForLastMessages() {
+    long spareBytes = space.freeBytes() - checkpointer.bytesToStart();
+    return Math.max(bytesForMessages(), spareBytes / COPIES_UNTIL_COMMITTED);
   }
 
   long heapBytes() {

@@ -118,6 +118,13 @@ final class ShardFlusher {
      */
     private long bytesWithoutFiles;
 
+    /**
+     * An append says only that earlier entries have committed, and a start holds the others on the
+     * heap and in checkpoints. So a write of more than this is followed by a record of its commit.
+     */
+    private final long unrecordedBytes =
+        Math.min(settings.chunkBytes(), heapShareBytes() / Math.max(1, left.size()));
+
     Flush(long targetPosition, long limitPosition, Consumer<Result> done) {
       this.targetPosition = targetPosition;
       this.limitPosition = limitPosition;
@@ -130,8 +137,7 @@ final class ShardFlusher {
         loop.schedule(0, this::step);
       } else if (writes.isEmpty()
           || !space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
-        long heapShareBytes = settings.memoryBytes() / 4 / loop.loops().shards().size();
-        done.accept(new Result(written, writes.isEmpty() && bytesWithoutFiles <= heapShareBytes));
+        done.accept(new Result(written, writes.isEmpty() && bytesWithoutFiles <= heapShareBytes()));
       } else {
         writes.forEach(write -> write.state().beginFlush());
         long nowMillis = contents.serviceMillis();
@@ -189,6 +195,9 @@ final class ShardFlusher {
         if (write.log().state() == write.state()) {
           write.state().flushed(segment);
           written.add(new Segment.Growth(segment, write.segment().bytes()));
+          if (write.bytes() > unrecordedBytes) {
+            write.log().recordCommit();
+          }
         } else {
           contents.discard(List.of(segment));
         }
@@ -204,6 +213,11 @@ final class ShardFlusher {
         loop.schedule(shards * settings.flushIntervalNanos() / PAUSES_PER_INTERVAL, this::step);
       }
     }
+  }
+
+  /** How much of the shard's committed entries may have to be held on the heap. */
+  private long heapShareBytes() {
+    return settings.memoryBytes() / 4 / loop.loops().shards().size();
   }
 
   /** Runs on a flush thread. */

@@ -190,7 +190,9 @@ final class StoreRecovery {
 
   private void makeRoom(WalReader trial, List<Integer> walFiles) throws IOException {
     Set<Long> hadMovedOn = discardStraySegments();
-    boolean isShort = disk.freeBytes() < settings.reserveBytes() + (trial.end() - position);
+    boolean isShort =
+        disk.freeBytes() < settings.reserveBytes() + (trial.end() - position)
+            || disk.freeFiles() < FreeSpace.KEPT_FILES;
     if (isShort && !quarantine.isDamaged()) {
       for (int number : walFiles) {
         if (!trial.filesRead().contains(number)) {
@@ -322,6 +324,14 @@ final class StoreRecovery {
           yield false;
         }
         log.truncateAfter(afterIndex);
+        yield true;
+      }
+      case WalRecord.Commit(long id, long index) -> {
+        LogState log = logs.get(id);
+        if (log == null || index > log.lastIndex()) {
+          yield false;
+        }
+        log.commit(index);
         yield true;
       }
       case WalRecord.Create(long id, long generation) ->

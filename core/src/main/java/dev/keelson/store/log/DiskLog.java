@@ -93,6 +93,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     return owner == null || settingAside ? 0 : Math.min(state.commitIndex(), durableIndex);
   }
 
+  /** Has the write-ahead log say that the entries in segments have committed. */
+  public void recordCommit() {
+    wal.write(new WalRecord.Commit(state.id(), state.flushedIndex()));
+  }
+
   /** Takes a new snapshot if entries were committed since the last, and returns its size. */
   public int refreshSnapshot() {
     if (owner == null || state.commitIndex() <= state.snapshot().index()) {

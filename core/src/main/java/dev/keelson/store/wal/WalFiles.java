@@ -3,6 +3,7 @@ package dev.keelson.store.wal;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.disk.FreeSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -23,6 +24,9 @@ public final class WalFiles {
   private static final int WANTED_SPARES = 2;
   private static final int MAX_SPARSE_AT_ONCE = 8;
   private static final int NO_ROOM = -1;
+
+  /** A spare file leaves the last inodes to checkpoints and to the next start. */
+  private static final int MIN_FREE_FILES = FreeSpace.KEPT_FILES / 4;
 
   /** A new file is synced in pieces, so that the log's own syncs never queue behind all of it. */
   private static final int CHUNKS_PER_SYNC = 4;
@@ -116,7 +120,10 @@ public final class WalFiles {
     if (!preparing && spares.size() < WANTED_SPARES) {
       preparing = true;
       maintenance.call(
-          () -> disk.freeBytes() < 2 * settings.walFileBytes() ? NO_ROOM : newNumber(),
+          () ->
+              disk.freeBytes() < 2 * settings.walFileBytes() || disk.freeFiles() < MIN_FREE_FILES
+                  ? NO_ROOM
+                  : newNumber(),
           number -> {
             preparing = number != NO_ROOM;
             if (preparing) {

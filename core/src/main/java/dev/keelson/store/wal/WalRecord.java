@@ -16,6 +16,9 @@ public sealed interface WalRecord {
   /** What precedes the {@link EntryBody} in an {@link Append}. */
   int APPEND_PREFIX_BYTES = 21;
 
+  /** The key of the note that a {@link Commit} is written as. */
+  String COMMIT_KEY = "commit";
+
   /** The ordinal is stored, so new types go at the end. */
   enum Type {
     APPEND,
@@ -48,6 +51,12 @@ public sealed interface WalRecord {
 
   record Truncate(long log, long afterIndex) implements Control {}
 
+  /**
+   * A commit index that no {@link Append} may follow to tell of. A start is right without it, so it
+   * is laid out as a note, which earlier releases pass over.
+   */
+  record Commit(long log, long index) implements Control {}
+
   record Create(long log, long generation) implements Control {}
 
   /** Retained data lies from {@code startOffset} to the base, and has yet to be copied. */
@@ -74,13 +83,10 @@ public sealed interface WalRecord {
           case Generation(long log, long generation) ->
               allocate(Type.GENERATION, 16).putLong(log).putLong(generation);
           case Delete(long log) -> allocate(Type.DELETE, 8).putLong(log);
-          case Note(String key, ByteBuffer value) -> {
-            byte[] name = key.getBytes(StandardCharsets.UTF_8);
-            yield allocate(Type.NOTE, 4 + name.length + value.remaining())
-                .putInt(name.length)
-                .put(name)
-                .put(value.duplicate());
-          }
+          case Note(String key, ByteBuffer value) ->
+              beginNote(key, value.remaining()).put(value.duplicate());
+          case Commit(long log, long index) ->
+              beginNote(COMMIT_KEY, 16).putLong(log).putLong(index);
           case Incarnation(int number) -> allocate(Type.INCARNATION, 4).putInt(number);
           case Probe _ -> allocate(Type.PROBE, 0);
         };
@@ -117,8 +123,12 @@ public sealed interface WalRecord {
         case RESET_WITH_RETAINED_DATA -> decodeReset(in, true);
         case GENERATION -> new Generation(in.getLong(), in.getLong());
         case DELETE -> new Delete(in.getLong());
-        case NOTE ->
-            new Note(new String(copy(take(in, in.getInt())), StandardCharsets.UTF_8), in.slice());
+        case NOTE -> {
+          String key = new String(copy(take(in, in.getInt())), StandardCharsets.UTF_8);
+          yield key.equals(COMMIT_KEY)
+              ? new Commit(in.getLong(), in.getLong())
+              : new Note(key, in.slice());
+        }
         case INCARNATION -> new Incarnation(in.getInt());
         case PROBE -> new Probe();
       };
@@ -132,6 +142,11 @@ public sealed interface WalRecord {
     byte[] copy = new byte[bytes.remaining()];
     bytes.get(bytes.position(), copy);
     return copy;
+  }
+
+  private static ByteBuffer beginNote(String key, int valueBytes) {
+    byte[] name = key.getBytes(StandardCharsets.UTF_8);
+    return allocate(Type.NOTE, 4 + name.length + valueBytes).putInt(name.length).put(name);
   }
 
   private static ByteBuffer encodeReset(Reset reset) {

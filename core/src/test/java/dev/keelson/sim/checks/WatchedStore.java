@@ -223,6 +223,11 @@ public final class WatchedStore implements Store {
   }
 
   @Override
+  public long bytesForLastMessages() {
+    return store.bytesForLastMessages();
+  }
+
+  @Override
   public boolean isFull() {
     return store.isFull();
   }

@@ -81,6 +81,32 @@ class DiskSpaceTest {
   }
 
   @Test
+  void diskWhoseLastInodesSomethingElseHasTakenIsWaitedOut() {
+    StoredLog log = rig.logInSegments();
+    rig.disk.setCapacityFiles(rig.disk.list().size());
+    rig.save(log, 100);
+    rig.runMillis(60_000);
+    assertThat(rig.failures).isEmpty();
+    assertThat(rig.store.isFull()).isTrue();
+
+    rig.disk.setCapacityFiles(1 << 20);
+    rig.save(log, 500);
+    assertThat(rig.store.isFull()).isFalse();
+    assertThat(rig.readAll(log)).isEqualTo(entries(1, 900));
+  }
+
+  @Test
+  void startThatFindsNoInodeTakesThoseOfTheSpareLogFiles() {
+    rig.logInSegments();
+    rig.close();
+    rig.disk.setCapacityFiles(rig.disk.list().size());
+
+    rig.start();
+
+    assertThat(rig.readAll(rig.log(1))).isEqualTo(entries(1, 300));
+  }
+
+  @Test
   void deletedLogLeavesNoFiles() {
     rig.logInSegments().delete();
     rig.runMillis(1_000);

@@ -47,7 +47,7 @@ class ReadErrorTest {
     rig.disk.crash();
     var before = rig.disk.contents();
 
-    rig.disk.failReadAfter(0);
+    rig.disk.failReadAfter(1); // The first is of the high-water mark.
 
     assertThatThrownBy(rig::start)
         .hasCauseInstanceOf(UnusableFolderException.class)

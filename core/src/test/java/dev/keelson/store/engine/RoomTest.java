@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** What starts and segments may take of the disk. */
 class RoomTest {
+  private static final long TERMS_PER_RESTART = 1 << 20;
+
   private final StoreRig rig = new StoreRig(1);
 
   /** Segments are large here, and checkpoints are far apart. */
@@ -49,18 +51,53 @@ class RoomTest {
 
   /** Each restart brings an election, and the term of every entry stays on the heap. */
   @Test
-  @KnownBug(id = "F19", failsWith = "the heap after 500 elections")
-  void electionsDoNotAddUpOnTheHeap() {
-    useLargeFiles();
-    StoredLog log = rig.newLog(1);
-    for (int term = 1; term <= 500; term++) {
-      log.append(entry(term, term));
-      rig.sync();
-      log.commit(term);
-    }
-    rig.close();
+  void electionsTakeOnlyAFewBytesOfHeapEach() {
+    elect(500);
 
     assertThat(rig.store.heapBytes()).as("the heap after 500 elections").isLessThan(3_000);
+    rig.start();
+    for (int index = 1; index <= 500; index++) {
+      assertThat(rig.log(1).termAt(index)).isEqualTo(index * TERMS_PER_RESTART);
+    }
+  }
+
+  /** Those few bytes go only when retention removes the entries, and it may never do so. */
+  @Test
+  @KnownBug(id = "F19", failsWith = "the heap after 5,000 elections")
+  void electionsDoNotAddUpOnTheHeap() {
+    elect(5_000);
+
+    assertThat(rig.store.heapBytes()).as("the heap after 5,000 elections").isLessThan(3_000);
+  }
+
+  private void elect(int times) {
+    useLargeFiles();
+    StoredLog log = rig.newLog(1);
+    for (int index = 1; index <= times; index++) {
+      log.append(entry(index, index * TERMS_PER_RESTART));
+      rig.sync();
+      log.commit(index);
+    }
+    rig.close();
+  }
+
+  /** No later append to any of these logs says that its entry has committed. */
+  @Test
+  void startDoesNotHoldTheLastEntryOfEveryLogOnTheHeap() {
+    useLargeFiles();
+    for (int id = 1; id <= 100; id++) {
+      StoredLog log = rig.newLog(id);
+      log.append(new Entry(1, 1, Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(8_000)));
+      rig.sync();
+      log.commit(1);
+    }
+
+    rig.disk.crash();
+    rig.start();
+
+    assertThat(rig.store.logs()).hasSize(100).allMatch(log -> log.lastIndex() == 1);
+    long onHeap = rig.store.logs().stream().filter(log -> log.cached(1) != null).count();
+    assertThat(onHeap * 8_000).isLessThan(rig.settings.memoryBytes());
   }
 
   @Test
