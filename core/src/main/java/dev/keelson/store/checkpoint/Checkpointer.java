@@ -140,9 +140,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
             + distanceBytes
             + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
     long replayableBytes =
-        Math.max(
-            settings.memoryBytes() + settings.checkpointBytes(),
-            space.freeBytes() - settings.reserveBytes() / 2);
+        Math.max(settings.memoryBytes() / 2, space.freeBytes() - settings.reserveBytes() / 2);
     return Math.min(maxBytes, replayableBytes) - bytesToReplay();
   }
 
