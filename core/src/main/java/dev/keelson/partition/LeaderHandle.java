@@ -56,9 +56,6 @@ public interface LeaderHandle {
    */
   void lastOffsetsOfProducers(int most, Consumer<List<Long>> done);
 
-  /** False if the partition still knows every producer that has ever written to it. */
-  boolean mayHaveForgottenProducers();
-
   /** The last epoch that is not after {@code epoch}, and the offset at which the next one began. */
   EpochEnd endOfEpoch(int epoch);
 
@@ -75,10 +72,10 @@ public interface LeaderHandle {
   void append(ByteBuffer batch, Consumer<Outcome> done);
 
   /**
-   * Whether this node still leads, and every deletion that was proposed by settings which its
-   * metadata has replaced has taken effect.
+   * Answers true only if every deletion that takes effect from now on goes by settings that the
+   * controller confirms after this call.
    */
-  void confirmCleanupIsSettled(Consumer<Boolean> done);
+  void settleCleanup(Consumer<Boolean> done);
 
   /** Moves the start offset forward, on every replica. */
   void trimBefore(long offset, Consumer<Outcome> done);

@@ -137,7 +137,6 @@ final class MemoryPartitions implements Partitions {
     /** If not null, ReadIndex rounds wait here for the test to end them. */
     @Nullable List<Consumer<Boolean>> rounds;
 
-    boolean hasForgottenProducers;
     int looks;
 
     private final long partitionId;
@@ -258,11 +257,6 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public boolean mayHaveForgottenProducers() {
-      return hasForgottenProducers;
-    }
-
-    @Override
     public void lastOffsetsOfProducers(int most, Consumer<List<Long>> done) {
       var seen = new HashSet<Long>();
       done.accept(
@@ -300,7 +294,7 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public void confirmCleanupIsSettled(Consumer<Boolean> done) {
+    public void settleCleanup(Consumer<Boolean> done) {
       done.accept(true);
     }
 

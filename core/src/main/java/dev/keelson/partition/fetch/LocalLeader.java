@@ -58,7 +58,6 @@ public final class LocalLeader implements LeaderHandle {
   private volatile long endOffset;
   private volatile long purgeBelow;
   private volatile long leaseEndNanos;
-  private volatile boolean mayHaveForgottenProducers;
 
   public LocalLeader(
       Loop loop,
@@ -89,9 +88,6 @@ public final class LocalLeader implements LeaderHandle {
     }
     if (purgeBelow != state.cleanup().purgeBelow()) {
       purgeBelow = state.cleanup().purgeBelow();
-    }
-    if (!mayHaveForgottenProducers && state.producersForgottenBelow() > 0) {
-      mayHaveForgottenProducers = true;
     }
     commitIndex = replica.log().commitIndex(); // First, so that it covers any end that is read.
     endOffset = state.endOffset();
@@ -284,11 +280,6 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
-  public boolean mayHaveForgottenProducers() {
-    return mayHaveForgottenProducers;
-  }
-
-  @Override
   public void lastOffsetsOfProducers(int most, Consumer<List<Long>> done) {
     onShard(reply -> reply.accept(replica.state().lastOffsetsOfProducers(most)), done);
   }
@@ -332,8 +323,16 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
-  public void confirmCleanupIsSettled(Consumer<Boolean> done) {
-    onShard(reply -> reply.accept(!over && cleanup.isSettled()), done);
+  public void settleCleanup(Consumer<Boolean> done) {
+    onShard(
+        reply -> {
+          if (!over && cleanup.settle()) {
+            readIndex(reply); // A successor would have a log of its own.
+          } else {
+            reply.accept(false);
+          }
+        },
+        done);
   }
 
   @Override

@@ -41,7 +41,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -68,7 +67,7 @@ final class Shard {
       Leaderships leaderships,
       ColdReadThrottle coldReads,
       ProducerRoom producerRoom,
-      ConcurrentMap<Integer, Long> unsteadyUntilNanos,
+      Map<Integer, Long> unsteadyUntilNanos,
       BooleanSupplier isCutOff,
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
@@ -138,7 +137,7 @@ final class Shard {
     balancer =
         new LeaderBalancer(loop, links, node.directory, node.events, node.unsteadyUntilNanos);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
-    repairs = new DamageRepair(loop, node.store, links, node.directory, this::replica, node.events);
+    repairs = new DamageRepair(loop, node.store, links, this::replica, node.events);
     conflicts = new CommitConflicts(loop, node.events);
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);

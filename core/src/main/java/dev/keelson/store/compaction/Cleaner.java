@@ -2,10 +2,12 @@ package dev.keelson.store.compaction;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Slices;
+import dev.keelson.store.Backfill;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.CompactionTiming;
 import dev.keelson.store.log.DiskLog;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Cleaner {
   /** In flush intervals, of which one is 2 s on a real disk. */
   private static final int INTERVALS_AFTER_FAILURE = 15;
+
+  /** Each pass writes such a batch's segment again, and will most likely fare no better. */
+  private static final int INTERVALS_AFTER_UNFILTERABLE_BATCH = 150;
 
   /** The oldest segments of a log, and the offset up to which they are to be compacted. */
   private record Plan(List<Segment> inputs, long toOffset) {}
@@ -98,15 +103,17 @@ public final class Cleaner {
     }
     Consumer<Boolean> done =
         finished -> {
+          boolean isStuck = Objects.requireNonNull(pass).metUnfilterableBatch();
           if (finished) {
             stuck.remove(log.id());
-          } else if (Objects.requireNonNull(pass).metUnfilterableBatch()) {
+          } else if (isStuck) {
             stuck.add(log.id());
           }
           stuckLogs = stuck.size();
           pass = null;
           if (!finished && resting.add(log.id())) {
-            long restNanos = INTERVALS_AFTER_FAILURE * settings.flushIntervalNanos();
+            int intervals = isStuck ? INTERVALS_AFTER_UNFILTERABLE_BATCH : INTERVALS_AFTER_FAILURE;
+            long restNanos = intervals * settings.flushIntervalNanos();
             loop.schedule(restNanos, () -> resting.remove(log.id()));
           }
           cleanNext(whenOver);
@@ -166,6 +173,19 @@ public final class Cleaner {
     }
     state.setRebuilding(true);
     return new RetainedCopy(context, checkpoint, log, format, replaced, -1);
+  }
+
+  /** See {@link dev.keelson.store.Store#backfill}. */
+  public @Nullable Backfill backfill(DiskLog log, Base from) {
+    LogState state = log.state();
+    if (state.isRebuilding()
+        || state.retained().exists()
+        || from.index() >= log.baseIndex()
+        || log.durableIndex() < log.baseIndex()) {
+      return null;
+    }
+    state.setRebuilding(true);
+    return new EntryCopy(context, checkpoint, log, from);
   }
 
   /** See {@link dev.keelson.store.Store#refill}. */

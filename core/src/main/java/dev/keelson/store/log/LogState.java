@@ -76,6 +76,7 @@ public final class LogState {
 
   private @Nullable Segment damagedRetained;
   private long cleaningToOffset;
+  private long cleaningEndOffset;
 
   /** Counts each beginning and each end of a rebuild, so it is odd while one is under way. */
   private int rebuilds;
@@ -224,10 +225,19 @@ public final class LogState {
    * cleaner which must wait for the newest segment is not kept waiting by ever newer ones.
    */
   public long aimCleaningAt(long allowedOffset) {
-    if (cleaningToOffset <= marks().cleanedOffset() || cleaningToOffset > allowedOffset) {
+    if (cleaningToOffset <= cleaningEndOffset() || cleaningToOffset > allowedOffset) {
       cleaningToOffset = allowedOffset;
     }
     return Math.max(cleaningToOffset, marks().cleanedOffset());
+  }
+
+  /** Where compaction got to. That is beyond the cleaned offset if it had to keep a batch whole. */
+  long cleaningEndOffset() {
+    return Math.max(cleaningEndOffset, marks().cleanedOffset());
+  }
+
+  public void noteCleaningEndedAt(long offset) {
+    cleaningEndOffset = offset;
   }
 
   /** Whether the segment is the newest of the Raft log, which alone may still grow. */
@@ -280,6 +290,17 @@ public final class LogState {
     kept.addAll(at, replacement.segments());
     dropFromRaftLog(old.size() - retainedCount);
     setRetained(replacement.with(kept));
+  }
+
+  void prepend(Base start, List<Terms.Run> runs, List<Segment> earlier) {
+    if (segments.isEmpty()) {
+      seal(); // New entries must not get the age of these.
+    }
+    terms.prepend(runs, base.index());
+    segments.addAll(0, earlier);
+    segmentBytes += earlier.stream().mapToLong(Segment::bytes).sum();
+    base = start;
+    baseSearch = null;
   }
 
   public long commitIndex() {

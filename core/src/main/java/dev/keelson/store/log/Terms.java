@@ -25,9 +25,13 @@ public final class Terms {
    * How far the index and the term rise from each run to the next, seven bits to a byte. It is read
    * from its end, and replaced rather than changed, so that copies can share it.
    */
-  private byte[] steps;
+  private byte[] steps = NO_STEPS;
 
   public Terms(List<Run> runs) {
+    become(runs);
+  }
+
+  private void become(List<Run> runs) {
     var packed = ByteBuffer.allocate(MAX_STEP_BYTES * runs.size());
     lastFirstIndex = runs.getFirst().firstIndex();
     lastTerm = runs.getFirst().term();
@@ -82,6 +86,13 @@ public final class Terms {
 
   void dropBefore(long index) {
     steps = Arrays.copyOfRange(steps, runOf(index).end, steps.length);
+  }
+
+  /** Takes the terms up to {@code lastIndex} from {@code earlier}. */
+  void prepend(List<Run> earlier, long lastIndex) {
+    var all = new ArrayList<>(earlier);
+    runs().stream().filter(run -> run.firstIndex() > lastIndex).forEach(all::add);
+    become(all);
   }
 
   private void stepTo(long index, long term, ByteBuffer packed) {

@@ -15,7 +15,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.metrics.PublishListener;
 import dev.keelson.metrics.PublishReports;
-import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerLimits;
@@ -223,7 +222,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     private void scanned(RecordScan.Result result) {
       if (nextPart < parts.size()) {
         Part part = parts.get(nextPart++);
-        part.publish(RecordBatches.view(part.bytes), result);
+        if (part.isAllowed()) {
+          part.publish(RecordBatches.view(part.bytes), result);
+        } else {
+          part.refuse(Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED));
+        }
       }
       publishRest();
     }
@@ -372,6 +375,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         return requireNonNull(topic).settings();
       }
 
+      boolean isAllowed() {
+        String name = topic == null ? topicName : topic.name();
+        return name.isEmpty() || call.may(AclOperation.WRITE, ResourceType.TOPIC, name);
+      }
+
       private @Nullable Refusal checkRequest() {
         if (acks < -1 || acks > 1) {
           return Refusal.of(Errors.INVALID_REQUIRED_ACKS);
@@ -379,8 +387,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         if (transactional) {
           return RecordBatches.NO_TRANSACTIONS;
         }
-        String name = topic == null ? topicName : topic.name();
-        if (!name.isEmpty() && !call.may(AclOperation.WRITE, ResourceType.TOPIC, name)) {
+        if (!isAllowed()) {
           return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
         }
         if (topic == null) {
@@ -415,25 +422,17 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             isResent = producer.arrived(partitionId, position);
             open++;
             call.publishedTo(partitionId);
-            mayStart =
-                producer.mayStartAnywhere()
-                    && routing.metadata().isOn(Feature.SAFEGUARDS)
-                    && !mayRepeatForgotten(sound);
+            mayStart = producer.mayStartAnywhere() && routing.metadata().isOn(Feature.SAFEGUARDS);
+            boolean isOld =
+                mayStart
+                    && sound.maxTimeMillis()
+                        <= wallMillis.getAsLong() - ProducerLimits.KEPT_MILLIS / 2;
             long key = producer.keyOf(batch.producerId(), sha256);
             partitions.publish(
-                partitionId, key, producer.sender(isResent && mayStart), bytes, this);
+                partitionId, key, producer.sender(isResent && mayStart, isOld), bytes, this);
             bytes = NO_BYTES;
           }
         }
-      }
-
-      /** Whether the batch could be the retry of one that was saved, and then forgotten. */
-      private boolean mayRepeatForgotten(RecordScan.Sound batch) {
-        if (batch.maxTimeMillis() > wallMillis.getAsLong() - ProducerLimits.KEPT_MILLIS / 2) {
-          return false;
-        }
-        LeaderHandle leadership = partitions.leadership(partitionId);
-        return leadership == null || leadership.mayHaveForgottenProducers();
       }
 
       /**
