@@ -23,8 +23,8 @@ public final class LinkWatch {
   /**
    * Takes a heartbeat that has just come.
    *
-   * @param delayNanos the heartbeat's round trip or, if longer, the time for which data that was
-   *     sent before it has not moved
+   * @param delayNanos the heartbeat's round trip or, if longer, how late the data is that was sent
+   *     before it
    * @param report null if the peer's release is too early to send one
    */
   public void onHeartbeat(long delayNanos, @Nullable Lateness report) {
