@@ -88,6 +88,7 @@ public final class Checkpointer implements SegmentSyncer.Pace {
   private volatile long earlierCutNanos;
 
   private volatile long committedPosition;
+  private volatile long lastDraftBytes;
   private long dueNanos;
   private volatile long distanceBytes;
 
@@ -139,15 +140,18 @@ public final class Checkpointer implements SegmentSyncer.Pace {
             + distanceBytes
             + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
     long replayableBytes =
-        Math.max(
-            settings.memoryBytes() + settings.checkpointBytes(),
-            space.freeBytes() - settings.reserveBytes() / 2);
+        Math.max(settings.memoryBytes() / 2, space.freeBytes() - settings.reserveBytes() / 2);
     return Math.min(maxBytes, replayableBytes) - bytesToReplay();
   }
 
   /** How much of the log a start would replay now. Any loop may ask. */
   public long bytesToReplay() {
     return wal.end() - committedPosition;
+  }
+
+  /** About how much free space a start would need now. Any loop may ask. */
+  public long bytesToStart() {
+    return bytesToReplay() + settings.walFileBytes() + lastDraftBytes;
   }
 
   /** True if a checkpoint should begin without waiting for the next timed flush. */
@@ -249,7 +253,8 @@ public final class Checkpointer implements SegmentSyncer.Pace {
             sizes -> {
               long logBytes = sizes.stream().mapToLong(Long::longValue).sum();
               long draftBytes = CheckpointFiles.estimateBytes(node.notes(), logBytes);
-              running = space.claim(draftBytes);
+              lastDraftBytes = draftBytes;
+              running = space.claimForCheckpoint(draftBytes, CheckpointFiles.NEW_FILES);
               if (running) {
                 cut(draftBytes, resume, whenOver);
               } else {
