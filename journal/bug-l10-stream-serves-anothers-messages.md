@@ -6,7 +6,7 @@ and when the rest returned, the stream that had never been created served the ot
 **Cause.** The recovery applied the whole of the survivor's log, committed or not. The entry that never committed had the same version and partition id as the one that took its place.
 
 **Fix.** Entries beyond the survivor's commit index are applied only if a majority of the voters have answered with their own logs, or copies of them. Then Raft's election rule holds, and no other entry can have
-been committed in their place. Otherwise they stay in the old log, which is [set aside](bug-l11-recovery-undoes-changes.md).
+been committed in their place. So it is if the survivor was the only voter. Otherwise they stay in the old log, which is [set aside](bug-l11-recovery-undoes-changes.md).
 
 **Test.** `HistoryTest.aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs`. `RecoveryTest.aChangeThatIsOnlyInTheControllersLogIsKept` holds the other side.
 

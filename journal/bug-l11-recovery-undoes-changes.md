@@ -10,9 +10,11 @@ deleted all of a stream's messages, a new stream was gone, and an undone deletio
 - A recovery of the controller needs each node's answer, or the operator's word that it is lost (`--lost`).
 - If such a node returns after all, with a version beyond the point at which the histories forked, it holds back and offers its metadata to the new controller. `HistoryMerge` takes over each stream, setting, placement
   and value that only the old history has changed. For that the recovery stores a hash of each as of the fork, and each merge moves the fork forward, so nodes can return in any order.
+- A command since the recovery can leave a fact as it was at the fork: a user who is created and deleted, or a retention that is set back. The merge would undo it. So if the receipts show a command for that stream or user,
+  or no longer reach back, no change is taken that deletes more or allows more.
 - A deletion is repeated only if the stream cannot have saved anything since. If a recovered partition may have expired messages by settings that the merge replaces, the returning replicas are set aside whole.
 - A node that is handed back a slot which it had dropped asks for a new slot (`ForgottenSlots`). It used to draw a new incarnation, which cost it its vote in every partition.
-  The same holds if its log has a newer generation than the slot, from a version that was lost.
+- A survivor that has rebooted does not wait for the logs of nodes that hold back, since those wait for it.
 - The controller's old log is set aside like any other.
 
 To treat the returning nodes as rivals would have been less code. But they may be the old majority, which must stop and not go on by itself.

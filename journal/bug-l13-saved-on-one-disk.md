@@ -4,9 +4,10 @@
 
 **Cause.** The plan lowered the number of copies to the number of nodes that were there.
 
-**Fix.** It is always a majority of the partition's replicas. A leader that has no assignment takes no message either, since a crash may have kept its recovered log and lost the metadata that holds that number.
+**Fix.** The partition waits for so many voters that each of their majorities is a majority of its replicas: two of three, and four of five, since three voters would save a message on two disks.
+A leader that has no assignment cannot tell, and takes no message either.
 
-**Test.** `RecoveryTest.noMessageIsSavedOnTheSurvivorAloneWhenNoOtherNodeIsLeft`.
+**Test.** `RecoveryTest.noMessageIsSavedOnTheSurvivorAloneWhenNoOtherNodeIsLeft` and `noMessageIsSavedOnTwoDisksOfFive`.
 
-**Cost.** A lone survivor can be read, but takes no publishes and no commits of offsets until a second replica has caught up, or the operator gives the stream one replica.
+**Cost.** A lone survivor can be read, but takes no publishes and no commits of offsets until a second replica has caught up, or the operator gives the stream one replica. Three nodes of a stream's five wait for a fourth.
 The controller still works on one node, because that is how nodes are replaced and replicas moved.

@@ -17,4 +17,4 @@ That would have mended groups alone.
 To drop them would lose saved messages in the usual case, and to write them again would double them. The plan shows the range, from `SAFE BELOW` to `END OFFSET`.
 `aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad` shows it, and is expected to fail.
 
-**Cost.** It needs feature level 3. After a recovery, the distance between two offsets is no count of messages: a group's lag is over a billion until it has committed beyond the gap, and a read of the last N messages stops at the gap.
+**Cost.** It needs feature level 3. After a recovery, the distance between two offsets is no count of messages: a group's lag is over a billion until it has committed beyond the gap, and `from=-N` over HTTP stops at the gap.

@@ -183,7 +183,7 @@ final class RecoverCommand implements Callable<Integer> {
     if (partitions.stream().anyMatch(each -> each.stream() != null && lacksNodes(each, plan))) {
       paragraphs.add(
           """
-          Too few nodes are left for a majority of some partitions' replicas. Those partitions can be
+          Some partitions have fewer nodes left than they need (MIN COPIES). Those partitions can be
           read, but take no messages until nodes return or are replaced, or you give them fewer replicas.""");
     }
     if (!plan.absent().isEmpty()) {

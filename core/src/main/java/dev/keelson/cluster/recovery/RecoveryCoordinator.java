@@ -155,7 +155,11 @@ public final class RecoveryCoordinator implements Recoveries {
               !hasController
                   && answers.stream()
                       .anyMatch(answer -> answer.metadataVersion() > metadata.version());
-          if (isBehind || history.isHoldingBack() || metadata.nodes().isEmpty()) {
+          if (history.isHoldingBack()) {
+            refused.accept(
+                new NotNow(
+                    "This node missed the last recovery of the controller. Ask one that took part."));
+          } else if (isBehind || metadata.nodes().isEmpty()) {
             refused.accept(
                 new NotNow("This node has yet to catch up with the cluster's metadata."));
           } else {

@@ -242,12 +242,14 @@ public final class LogComparison {
     return report != null && !report.inDoubt();
   }
 
-  /** A node with a newer assignment may know of replicas that this one has yet to hear of. */
+  /**
+   * A node with a newer assignment may know of replicas that this one has yet to hear of. One that
+   * has not taken on the last recovery has nothing from after it, and may be waiting for this very
+   * replica to lead the controller.
+   */
   private boolean hasReportedOnThisAssignment(int node) {
     LogReport report = reports.get(node);
-    return report != null
-        && isComparable(report)
-        && report.assignmentVersion() <= assignment().version();
+    return report != null && report.assignmentVersion() <= assignment().version();
   }
 
   private @Nullable LogReport reportOf(long member) {

@@ -23,6 +23,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.checks.WatchedLog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,8 +96,12 @@ class HistoryTest {
     ofNodes(6);
     SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     List<SimNode> rest = cluster.nodes().stream().filter(node -> !node.equals(cutOff)).toList();
-    cutOff.host().isolate();
+    WatchedLog log = requireNonNull(cutOff.log(Cluster.CONTROLLER_PARTITION));
+    long before = log.endOffset();
     cutOff.core().cluster().submit(Operator.ACTOR, creation("public", List.of(4, 5, 6)), _ -> {});
+    cluster.await("the creation to be in the log", () -> log.endOffset() > before);
+    cutOff.host().isolate();
+    rest.subList(0, 2).forEach(SimNode::restart); // The entry is on its way to them.
     cluster.runFor(seconds(3));
     cluster.submit(cluster.node(4), creation("payroll", List.of(4, 5, 6)));
     save("payroll", "salary", 2);
@@ -337,6 +342,25 @@ class HistoryTest {
     recover(2);
 
     save("scans", "after", 1);
+  }
+
+  /** The survivor waits for their logs, and they wait for a controller to merge their changes. */
+  @Test
+  void aLoneSurvivorThatHasRebootedDoesNotWaitForTheNodesThatHoldBack() {
+    ofNodes(3);
+    crash(3);
+    create("scans", List.of(1, 2, 3));
+    save("scans", "parcel", 1);
+    crash(1, 2);
+    start(3);
+    recover(3);
+    cluster.runFor(seconds(2));
+    cluster.node(3).cutPower();
+
+    start(3, 1, 2);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 1));
   }
 
   private boolean isToldOfARecovery(SimNode node) {

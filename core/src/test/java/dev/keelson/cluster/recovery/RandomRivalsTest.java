@@ -4,6 +4,7 @@ import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
@@ -31,14 +32,14 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomRivalsTest {
   private final List<String> saved = new ArrayList<>();
+  private final List<String> deleted = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(0);
-  private final Simulation cluster =
-      Simulation.setup(6).trace(Boolean.getBoolean("trace") ? System.out::println : null).start();
+  private final Simulation cluster = Simulation.ofNodes(6);
   private final Operator operator = new Operator(cluster);
   private int names;
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(Long.getLong("from", 1), Long.getLong("to", 12));
+    return LongStream.rangeClosed(1, 12);
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -53,7 +54,7 @@ class RandomRivalsTest {
         node.cutPower();
         cluster.runFor(millis(random.nextInt(30)));
       }
-      List<SimNode> side = shuffled(cluster.nodes()).subList(0, 2 + random.nextInt(2));
+      List<SimNode> side = shuffled(cluster.nodes()).subList(0, 1 + random.nextInt(3));
       side.forEach(SimNode::start);
       recoverWhatIsLeft(side.getFirst());
       work(side, 4);
@@ -74,7 +75,8 @@ class RandomRivalsTest {
       assertThat(read).allMatch(text -> text.equals("the end") || text.endsWith(topic.name()));
       found.addAll(read);
     }
-    assertThat(saved.stream().filter(text -> !found.contains(text))).as("what is lost").isEmpty();
+    saved.removeIf(text -> found.contains(text) || deleted.stream().anyMatch(text::endsWith));
+    assertThat(saved).as("what is lost").isEmpty();
   }
 
   private void recoverWhatIsLeft(SimNode via) {
@@ -84,6 +86,13 @@ class RandomRivalsTest {
       if (operator.tryToPlan(via, overruling) instanceof Recoveries.Done(var plan)) {
         calm = plan.partitions().isEmpty() ? calm + 1 : 0;
         operator.confirm(via, overruling, plan);
+        if (calm == 0 && random.nextInt(3) == 0) {
+          cluster.runFor(millis(random.nextInt(random.nextBoolean() ? 20 : 500)));
+          SimNode node =
+              shuffled(cluster.nodes().stream().filter(SimNode::isRunning).toList()).getFirst();
+          node.cutPower();
+          node.start();
+        }
       }
     }
   }
@@ -93,7 +102,7 @@ class RandomRivalsTest {
       SimNode via = shuffled(side).getFirst();
       List<Topic> topics = shuffled(List.copyOf(via.metadata().topics()));
       List<Integer> nodes = shuffled(side).stream().limit(3).map(SimNode::id).toList();
-      int kind = random.nextInt(4);
+      int kind = random.nextInt(5);
       if (topics.isEmpty() || kind < 2) {
         var topic =
             new NewTopic("s" + names++, 1, nodes.size(), TopicSettings.DEFAULT, List.of(nodes));
@@ -101,6 +110,9 @@ class RandomRivalsTest {
       } else if (kind == 2) {
         var edit = set(RETENTION_MS, 9_000_000 + names++);
         cluster.submit(via, new Command.AlterSettings(topics.getFirst().id(), List.of(edit)));
+      } else if (kind == 3) {
+        deleted.add(topics.getFirst().name());
+        cluster.submit(via, new Command.DeleteTopics(List.of(topics.getFirst().id())));
       } else {
         var move = new Command.Reassignment(topics.getFirst().partitionId(0), nodes);
         cluster.submit(via, new Command.Reassign(List.of(move)));
@@ -113,7 +125,7 @@ class RandomRivalsTest {
   private void publish(SimNode via, Topic topic) {
     String text = "message " + names++ + " of " + topic.name();
     var publish = new Publish(cluster, topic.partitionId(0), null, 1);
-    publish.send(via, List.of(text.getBytes(java.nio.charset.StandardCharsets.UTF_8)));
+    publish.send(via, List.of(text.getBytes(UTF_8)));
     if (cluster.runUntil(publish::isSaved, millis(100))) {
       saved.add(text);
     }
