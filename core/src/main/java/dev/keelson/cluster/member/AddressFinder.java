@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 final class AddressFinder {
   private static final long CALL_NANOS = Nanos.seconds(1);
   private static final int WIRE_VERSION = 3;
+  private static final int MAX_SOUGHT_AT_ONCE = 32;
 
   private final Loop loop;
   private final Peers peers;
@@ -102,6 +103,7 @@ final class AddressFinder {
         .distinct()
         .filter(
             node -> replicas.contains(peers.self()) && node != peers.self() && !peers.isUp(node))
+        .limit(MAX_SOUGHT_AT_ONCE)
         .toList();
   }
 

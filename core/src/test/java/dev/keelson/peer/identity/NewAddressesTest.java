@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NewAddressesTest {
   /** Where the first seed is above 3, no seed has a replica of the controller. */
   @ParameterizedTest
-  @CsvSource({"3,1,0", "3,1,20", "6,1,0", "6,1,20", "6,4,0", "20,1,0", "20,10,1"})
+  @CsvSource({"3,1,0", "3,1,20", "6,1,0", "6,1,20", "6,4,0", "20,1,0", "20,10,1", "50,10,0"})
   void clusterFormsAgainWithAllItsMessages(int nodes, int firstSeed, int gapSeconds) {
     var cluster = Simulation.ofNodes(nodes).withStream("scans");
     cluster.await("the publish", cluster.publish("scans", "parcel")::isSaved);
