@@ -12,8 +12,15 @@
 
 Segments and terms count as state in the heap's division. A start no longer keeps the names of segments. The folders from the run above start and serve again, with about 100 of 128 MiB in use. Their small segments are not merged, and go by retention.
 
-**Still open.** What still grows is the list of terms and leader epochs, by about 60 bytes for each election of each replica, until retention passes them. It is counted, but nothing bounds it (`RoomTest.electionsDoNotAddUpOnTheHeap`).
+Going on in an old segment brought a fault of its own. A replay enters the segment at a slot of its index, which a power cut can lose, and it could then meet old damage and give up all that followed.
+So a search now uses the last sound slot wherever the bad ones lie, and a start syncs the index of a segment that it goes on in.
 
-**Test.** `RoomTest.startsAddNoSegments` and `damageThatASnapshotCovers...`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
+Elections also added up, by 30 bytes on each replica for the term, and 50 more for a leader epoch, of which retention removed none. Terms are now packed into 2 to 6 bytes each. A node remembers 200,000 leader epochs in all,
+and between 8 and 1,000 for each replica.
 
-**Cost.** A start looks at each log's last segment and index, and syncs each index that it cuts. If a node dies within a flush interval of the first message after a long pause, the start appends that to the old segment, whose earlier messages then stay for as long as it does. No format changes.
+**Still open.** Nothing bounds the packed terms, until retention passes them (`RoomTest.electionsDoNotAddUpOnTheHeap`). With 10,500 partitions that keep all their messages, each restart of the cluster takes about 40 kB of heap.
+A bound would mean reading old terms from the segments, and Raft and recoveries both need them at once. Remembering fewer would keep a replica from noticing that its log has diverged.
+
+**Test.** `RoomTest.startsAddNoSegments`, `damageThatASnapshotCovers...`, `norDoesItWhenPartsOfTheIndexAreLost` and `electionsTakeOnly...`; `LeaderEpochsTest`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
+
+**Cost.** A start looks at each log's last segment and index, and syncs each index that it cuts or goes on in. On a node with more than 200 replicas, OffsetForLeaderEpoch gives too late an end for an epoch that has been forgotten, as it always did beyond 1,000. If a node dies within a flush interval of the first message after a long pause, the start appends that to the old segment, whose earlier messages then stay for as long as it does. No format changes.

@@ -5,10 +5,13 @@
 **Cause.** A leader sent a full follower all that it lacked whenever a commit was stalled, and nothing told it how much would fit.
 
 **Fix.** A full node says in its heartbeats how many bytes of messages it can still take: the first quarter of its reserve, less the log that a start would replay. A leader sends it messages only if all that it lacks of the partition fits.
-Once a partition refuses publishes, those that it has taken go to a follower that is not behind in any case, or no deletion could commit after them.
+No deletion can commit before the last messages that a partition took, so for those the node gives a second, larger number: a fifth of what it has beyond the room to start.
+
+Two lesser ways to the same end showed when the simulator filled disks. A new leader took the publishes that had waited for it, until its first tick found the disks full; it now looks at each append.
+And those last messages had no limit at first, so a peer that came and went pushed some more onto the full disk each time.
 
 Stopping the link's credit at a floor was not chosen. The controller, consumer groups and `Trim` entries share that credit, and are the way out of a full disk.
 
-**Test.** `FullDiskTest.fullFollowerKeepsItsRoomToStartWhenACommitWaitsForIt`; `FillingDisksTest`.
+**Test.** `FullDiskTest.fullFollowerKeepsItsRoomToStart...` and `newLeaderTakesNoneOfThePublishesThatWaitedForIt`; `FillingDisksTest`.
 
-**Cost.** With one disk full and far behind, a partition waits for a slow disk, and is unavailable while another node is down. The heartbeat has a new field, which earlier releases skip: during an upgrade, their leaders can still flood a follower.
+**Cost.** With one disk full and far behind, a partition waits for a slow disk, and is unavailable while another node is down. The heartbeat has two new fields, which earlier releases skip: during an upgrade, their leaders can still flood a follower.

@@ -6,7 +6,8 @@
 
 **Fix.** A disk counts as full below 128 free inodes, and segments leave 64 for checkpoints, the log and the next start. A log that needs a file and gets none is passed over by the flush, and by a start.
 Its entries wait on the heap and in checkpoints, as uncommitted ones do, so the other logs go on and the stream can be deleted.
+If something else takes the last inodes too, checkpoints and spare log files wait for some, and a start takes those of the spare log files.
 
-**Test.** `RoomTest.diskWithNoInodesLeftIsFullAndDeletingLogsMendsIt`.
+**Test.** `RoomTest.diskWithNoInodesLeftIsFullAndDeletingLogsMendsIt`; `DiskSpaceTest.diskWhoseLastInodes...` and `startThatFindsNoInode...`.
 
 **Cost.** One `statvfs` for each flush.

@@ -394,15 +394,22 @@ final class StoreRecovery {
     }
   }
 
-  /** Old damage must not come to stand between an owner and the entries that it must replay. */
+  /**
+   * Old damage must not come to stand between an owner and the entries that it must replay. The way
+   * to them begins at a slot of the index, which must therefore outlast a power cut.
+   */
   private boolean canGoOnIn(LogState log, Segment last) throws IOException {
     if (log.isSealed() || last.bytes() >= settings.segmentBytes()) {
       return false;
     }
+    if (last.serial() >= firstNewSerial || !resumed.add(last.serial())) {
+      return true;
+    }
+    if (segmentFiles.lengthOf(last.indexName()) > 0) {
+      unsynced.add(last.indexName());
+    }
     long from = Math.min(log.snapshot().index(), last.lastIndex()) + 1;
-    return last.serial() >= firstNewSerial
-        || !resumed.add(last.serial())
-        || !segmentFiles.visit(last, from, _ -> {}).damaged();
+    return !segmentFiles.visit(last, from, _ -> {}).damaged();
   }
 
   /**

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A segment's sparse index, for one job on a disk thread. Slot k holds the point before the entry
  * that covers byte (k + 1) × stride, so whoever passes over an entry can write its slots. The file
- * is only a hint, and is never synced: a bad slot makes a search start earlier, until it is
+ * is only a hint, which no checkpoint syncs: a bad slot makes a search start earlier, until it is
  * rebuilt. The first few slots are left empty, so a small segment has no such file.
  */
 final class SegmentIndex {
@@ -39,8 +39,8 @@ final class SegmentIndex {
   }
 
   /**
-   * The latest indexed point that passes {@code early}, or an earlier one if slots are damaged. If
-   * a point passes, all points before it must pass too.
+   * The point in the last sound slot that passes {@code early}. If a point passes, all points
+   * before it must pass too.
    */
   Point seek(Predicate<Point> early) {
     Point[] best = {segment.start()};
@@ -55,7 +55,7 @@ final class SegmentIndex {
             if (slot < FIRST_SLOT || (slot + 1L) * strideBytes < segment.start().position()) {
               return true;
             }
-            Point point = read(file, slot);
+            Point point = parse(read(file, slot, 1));
             damaged |= point == null;
             if (point == null || !early.test(point)) {
               return false;
@@ -63,6 +63,16 @@ final class SegmentIndex {
             best[0] = point;
             return true;
           });
+      if (damaged) {
+        // The search turned back at a bad slot, and there may be damage between here and the goal.
+        ByteBuffer all = read(file, 0, slots);
+        for (int at = 0; at + SLOT_BYTES <= all.limit(); at += SLOT_BYTES) {
+          Point point = parse(all.slice(at, SLOT_BYTES));
+          if (point != null && point.position() > best[0].position() && early.test(point)) {
+            best[0] = point;
+          }
+        }
+      }
     } catch (IOException unreadable) {
       damaged = true;
     }
@@ -125,8 +135,7 @@ final class SegmentIndex {
     return slots.flip();
   }
 
-  private @Nullable Point read(Disk.File file, int slot) {
-    ByteBuffer bytes = read(file, slot, 1);
+  private @Nullable Point parse(ByteBuffer bytes) {
     if (bytes.limit() < SLOT_BYTES
         || bytes.getInt(POINT_BYTES) != segment.checksum(checksum, bytes, 0, POINT_BYTES)) {
       return null;

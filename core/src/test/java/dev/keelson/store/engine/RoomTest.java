@@ -13,7 +13,10 @@ import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.SimDisk.Kind;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What starts and segments may take of the disk. */
 class RoomTest {
@@ -115,6 +118,36 @@ class RoomTest {
 
     assertThat(rig.store.incarnation()).isEqualTo(incarnation);
     assertThat(rig.log(1).lastIndex()).isEqualTo(40);
+  }
+
+  /** The index is what lets a replay enter the segment beyond the damage. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItWhenPartsOfTheIndexAreLost(boolean byPowerCut) {
+    for (int slot = 7; slot < 40; slot++) {
+      rig.disk.wipe();
+      useLargeFiles();
+      rig.save(rig.newLog(1), 100);
+      rig.close();
+      rig.start();
+      rig.save(rig.log(1), 100);
+      int incarnation = rig.store.incarnation();
+      rig.disk.crash();
+      rig.disk.flipBit(rig.disk.files(Kind.SEGMENT).getFirst(), 41 * 512);
+      if (!byPowerCut) {
+        rig.disk.flipBit(rig.disk.files(Kind.INDEX).getFirst(), 36 * slot);
+      }
+
+      rig.start();
+      if (byPowerCut) {
+        rig.cutPowerAndStart();
+      }
+
+      var replayed = new ArrayList<Entry>();
+      rig.log(1).replay(replayed::add);
+      assertThat(replayed).isEqualTo(entries(101, 200));
+      assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.disk.SimDisk;
@@ -26,10 +27,20 @@ class StoreModelTest {
 
   @Test
   void everyStartFindsAPrefixOfWhatWasWritten() {
+    runSeeds(300, false);
+  }
+
+  /** Starts then go on in segments that have an index, and replay what several flushes wrote. */
+  @Test
+  void soItDoesWithLargeSegments() {
+    runSeeds(150, true);
+  }
+
+  private static void runSeeds(long count, boolean hasLargeSegments) {
     long first = Long.getLong("store.firstSeed", 0);
-    for (long seed = first; seed < first + Long.getLong("store.seeds", 300); seed++) {
+    for (long seed = first; seed < first + Long.getLong("store.seeds", count); seed++) {
       try {
-        new Run(seed).run();
+        new Run(seed, hasLargeSegments).run();
       } catch (RuntimeException | AssertionError failure) {
         throw new AssertionError("replay with -Dstore.seeds=1 -Dstore.firstSeed=" + seed, failure);
       }
@@ -46,10 +57,24 @@ class StoreModelTest {
     /** What the loop has known to be durable, by how much had been appended when it knew. */
     private final NavigableMap<Long, Long> durableByAppended = new TreeMap<>();
 
-    Run(long seed) {
+    Run(long seed, boolean hasLargeSegments) {
       rig = new StoreRig(seed);
       random = rig.scheduler.newRandom();
       damagesSegments = random.nextInt(3) == 0;
+      if (hasLargeSegments) {
+        rig.settings =
+            new StoreSettings(
+                1,
+                StoreRig.MEMORY_BYTES,
+                4 << 10,
+                16 << 10,
+                256 << 10,
+                128,
+                128 << 10,
+                384 << 10,
+                Nanos.millis(200));
+        rig.cutPowerAndStart();
+      }
     }
 
     void run() {
