@@ -10,9 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.TestKafkaListener.Wire;
+import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.KafkaAuthorizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -23,8 +26,10 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -210,5 +215,31 @@ class UnconfirmedAnswersTest {
     client.send(version, request);
     node.runMillis(3_000);
     return client.answer(type);
+  }
+
+  @Test
+  void requestThatThrowsAfterItHasWaitedForItsTopicFailsAlone() {
+    TestKafkaListener.Wire client = node.connect();
+    client.send(12, KafkaRequests.metadata("late").setAllowAutoTopicCreation(false));
+    node.runMillis(1);
+    node.listener.authorizeWith(
+        new KafkaAuthorizer() {
+          @Override
+          public boolean admits(ClientContext who, ApiKeys api, int frameBytes) {
+            return true;
+          }
+
+          @Override
+          public boolean allows(
+              ClientContext who, AclOperation what, ResourceType type, String name) {
+            throw new IllegalStateException("a bug in the listener");
+          }
+        });
+
+    node.lead("late");
+    node.runMillis(1_000);
+
+    assertThat(client.isOpen()).isFalse();
+    assertThat(node.listener.stats().failures()).isEqualTo(1);
   }
 }

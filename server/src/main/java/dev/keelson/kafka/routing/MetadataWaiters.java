@@ -82,6 +82,7 @@ public final class MetadataWaiters {
     BooleanSupplier confirmed = cluster.confirmMetadata();
     call.holdLaterRequests();
     await(
+        call,
         known,
         loop.nanos() + waitNanos,
         () -> {
@@ -119,6 +120,7 @@ public final class MetadataWaiters {
     long waitNanos = mayBeThere ? MAX_CONFIRMATION_WAIT_NANOS : 0;
     waiters.get().alarm.ringBy(loop.nanos() + FIRST_LOOK_NANOS);
     await(
+        call,
         confirmed,
         loop.nanos() + waitNanos,
         () -> {
@@ -146,6 +148,7 @@ public final class MetadataWaiters {
     var backoff = call.client().state(NO_LEADER_BACKOFF, _ -> new Backoff());
     long waitNanos = loop.nanos() < backoff.untilNanos ? 0 : MAX_ELECTION_WAIT_NANOS;
     await(
+        call,
         settled,
         loop.nanos() + waitNanos,
         () -> {
@@ -156,11 +159,12 @@ public final class MetadataWaiters {
         });
   }
 
-  private void await(BooleanSupplier condition, long deadlineNanos, Runnable then) {
+  /** A request that throws after its wait fails alone, as it would have before it. */
+  private void await(Call call, BooleanSupplier condition, long deadlineNanos, Runnable then) {
     if (loop.nanos() >= deadlineNanos || condition.getAsBoolean()) {
       then.run();
     } else {
-      next(() -> await(condition, deadlineNanos, then));
+      next(() -> call.attempt(() -> await(call, condition, deadlineNanos, then)));
     }
   }
 
