@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -33,7 +34,7 @@ final class RefusedTopics {
   private final Set<String> changed = new TreeSet<>();
 
   /** Null until they are first needed. */
-  private @Nullable TreeSet<String> keys;
+  private @Nullable NavigableSet<String> keys;
 
   private int keyChars;
 
@@ -114,7 +115,7 @@ final class RefusedTopics {
     changed.add(key);
   }
 
-  private TreeSet<String> keys() {
+  private NavigableSet<String> keys() {
     if (keys == null) {
       keys =
           new TreeSet<>(
