@@ -190,7 +190,9 @@ final class StoreRecovery {
 
   private void makeRoom(WalReader trial, List<Integer> walFiles) throws IOException {
     Set<Long> hadMovedOn = discardStraySegments();
-    boolean isShort = disk.freeBytes() < settings.reserveBytes() + (trial.end() - position);
+    boolean isShort =
+        disk.freeBytes() < settings.reserveBytes() + (trial.end() - position)
+            || disk.freeFiles() < FreeSpace.KEPT_FILES;
     if (isShort && !quarantine.isDamaged()) {
       for (int number : walFiles) {
         if (!trial.filesRead().contains(number)) {
@@ -324,6 +326,14 @@ final class StoreRecovery {
         log.truncateAfter(afterIndex);
         yield true;
       }
+      case WalRecord.Commit(long id, long index) -> {
+        LogState log = logs.get(id);
+        if (log == null || index > log.lastIndex()) {
+          yield false;
+        }
+        log.commit(index);
+        yield true;
+      }
       case WalRecord.Create(long id, long generation) ->
           logs.putIfAbsent(id, LogState.created(id, generation)) == null;
       case WalRecord.Reset(long id, Base base, long startOffset, Snapshot snapshot) ->
@@ -384,15 +394,22 @@ final class StoreRecovery {
     }
   }
 
-  /** Old damage must not come to stand between an owner and the entries that it must replay. */
+  /**
+   * Old damage must not come to stand between an owner and the entries that it must replay. The way
+   * to them begins at a slot of the index, which must therefore outlast a power cut.
+   */
   private boolean canGoOnIn(LogState log, Segment last) throws IOException {
     if (log.isSealed() || last.bytes() >= settings.segmentBytes()) {
       return false;
     }
+    if (last.serial() >= firstNewSerial || !resumed.add(last.serial())) {
+      return true;
+    }
+    if (segmentFiles.lengthOf(last.indexName()) > 0) {
+      unsynced.add(last.indexName());
+    }
     long from = Math.min(log.snapshot().index(), last.lastIndex()) + 1;
-    return last.serial() >= firstNewSerial
-        || !resumed.add(last.serial())
-        || !segmentFiles.visit(last, from, _ -> {}).damaged();
+    return !segmentFiles.visit(last, from, _ -> {}).damaged();
   }
 
   /**

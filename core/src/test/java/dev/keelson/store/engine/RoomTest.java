@@ -13,10 +13,15 @@ import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.SimDisk.Kind;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What starts and segments may take of the disk. */
 class RoomTest {
+  private static final long TERMS_PER_RESTART = 1 << 20;
+
   private final StoreRig rig = new StoreRig(1);
 
   /** Segments are large here, and checkpoints are far apart. */
@@ -49,18 +54,53 @@ class RoomTest {
 
   /** Each restart brings an election, and the term of every entry stays on the heap. */
   @Test
-  @KnownBug(id = "F19", failsWith = "the heap after 500 elections")
-  void electionsDoNotAddUpOnTheHeap() {
-    useLargeFiles();
-    StoredLog log = rig.newLog(1);
-    for (int term = 1; term <= 500; term++) {
-      log.append(entry(term, term));
-      rig.sync();
-      log.commit(term);
-    }
-    rig.close();
+  void electionsTakeOnlyAFewBytesOfHeapEach() {
+    elect(500);
 
     assertThat(rig.store.heapBytes()).as("the heap after 500 elections").isLessThan(3_000);
+    rig.start();
+    for (int index = 1; index <= 500; index++) {
+      assertThat(rig.log(1).termAt(index)).isEqualTo(index * TERMS_PER_RESTART);
+    }
+  }
+
+  /** Those few bytes go only when retention removes the entries, and it may never do so. */
+  @Test
+  @KnownBug(id = "F19", failsWith = "the heap after 5,000 elections")
+  void electionsDoNotAddUpOnTheHeap() {
+    elect(5_000);
+
+    assertThat(rig.store.heapBytes()).as("the heap after 5,000 elections").isLessThan(3_000);
+  }
+
+  private void elect(int times) {
+    useLargeFiles();
+    StoredLog log = rig.newLog(1);
+    for (int index = 1; index <= times; index++) {
+      log.append(entry(index, index * TERMS_PER_RESTART));
+      rig.sync();
+      log.commit(index);
+    }
+    rig.close();
+  }
+
+  /** No later append to any of these logs says that its entry has committed. */
+  @Test
+  void startDoesNotHoldTheLastEntryOfEveryLogOnTheHeap() {
+    useLargeFiles();
+    for (int id = 1; id <= 100; id++) {
+      StoredLog log = rig.newLog(id);
+      log.append(new Entry(1, 1, Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(8_000)));
+      rig.sync();
+      log.commit(1);
+    }
+
+    rig.disk.crash();
+    rig.start();
+
+    assertThat(rig.store.logs()).hasSize(100).allMatch(log -> log.lastIndex() == 1);
+    long onHeap = rig.store.logs().stream().filter(log -> log.cached(1) != null).count();
+    assertThat(onHeap * 8_000).isLessThan(rig.settings.memoryBytes());
   }
 
   @Test
@@ -78,6 +118,36 @@ class RoomTest {
 
     assertThat(rig.store.incarnation()).isEqualTo(incarnation);
     assertThat(rig.log(1).lastIndex()).isEqualTo(40);
+  }
+
+  /** The index is what lets a replay enter the segment beyond the damage. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItWhenPartsOfTheIndexAreLost(boolean byPowerCut) {
+    for (int slot = 7; slot < 40; slot++) {
+      rig.disk.wipe();
+      useLargeFiles();
+      rig.save(rig.newLog(1), 100);
+      rig.close();
+      rig.start();
+      rig.save(rig.log(1), 100);
+      int incarnation = rig.store.incarnation();
+      rig.disk.crash();
+      rig.disk.flipBit(rig.disk.files(Kind.SEGMENT).getFirst(), 41 * 512);
+      if (!byPowerCut) {
+        rig.disk.flipBit(rig.disk.files(Kind.INDEX).getFirst(), 36 * slot);
+      }
+
+      rig.start();
+      if (byPowerCut) {
+        rig.cutPowerAndStart();
+      }
+
+      var replayed = new ArrayList<Entry>();
+      rig.log(1).replay(replayed::add);
+      assertThat(replayed).isEqualTo(entries(101, 200));
+      assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+    }
   }
 
   @Test
