@@ -193,9 +193,11 @@ public final class NodeMonitor {
   private List<Notice> allNotices() {
     var all = new ArrayList<>(notices.get());
     for (int peer : replicaManager.unsteadyPeers()) {
-      String text =
-          "node %d dropped out soon after it got its partitions back, and now waits longer for them";
-      all.add(new Notice(false, text.formatted(peer)));
+      all.add(
+          new Notice(
+              false,
+              "node %d dropped out soon after it got its partitions back, and now waits longer for them"
+                  .formatted(peer)));
     }
     return all;
   }
