@@ -10,6 +10,8 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -39,6 +41,35 @@ class RestartRuleTest extends OnePartition {
 
     leader.start();
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @Test
+  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED")
+  void peerOfAnEarlierReleaseHasItsLogComparedToo() {
+    var earlier = new Release("earlier", new Range(1, 2), new Range(1, 2));
+    cluster =
+        Simulation.setup(3).releases(id -> id == 1 ? earlier : Release.ofThisBuild("new")).start();
+    cluster.withTopics(
+        List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)))));
+    leader = cluster.node(1);
+    stale = cluster.node(2);
+    suspect = cluster.node(3);
+    stale.crash();
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    leader.crash();
+    suspect.restartOnSnapshot(backup);
+    leader.cutFrom(stale);
+    stale.start();
+    cluster.runFor(seconds(3));
+    leader.start();
+    cluster.await("the comparison", () -> !suspect.core().isWaitingAfterRestart(partitionId()));
+    leader.crash();
+
+    cluster.runFor(seconds(60));
+
+    assertThat(leaderNow()).isNull();
   }
 
   @Test
