@@ -14,7 +14,8 @@ nothing, and left again. And the survivor of a recovery, rolled back to before i
 - A recovery excuses only a process that answered the confirmation of its plan.
 - A peer's mark is now compared with the present run too, which shows a machine that was taken back together with its memory. A peer's new run is saved at once, so that the original is told if a clone has run.
 
-Two things were wrong at first. Entries that a frozen node had only in memory set the floor, and stopped the other two. And giving up the absent node undid the controller's last changes, though a majority had them.
+Three things were wrong at first. Entries that a frozen node had only in memory set the floor, and stopped the other two. Giving up the absent node undid the controller's last changes, though a majority had them.
+And a node that had lost its slot in a power cut gave no report, so the controller, which alone could give the slot back, waited for ever.
 
 The comparison is made by the replica in doubt, and not by candidates. A candidate could count votes, but a deposed leader would also have to be kept from counting acknowledgments, and
 leaders of earlier releases know of neither. This way Raft has only one more question to ask its host.

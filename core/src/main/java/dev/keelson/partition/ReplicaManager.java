@@ -23,6 +23,9 @@ public interface ReplicaManager {
   /** The partition in which the cluster layer keeps its own decisions. */
   long CONTROLLER_PARTITION = 0;
 
+  /** The metadata versions of the last change to a partition's slots, and of its last recovery. */
+  record Versions(long assignment, long recovery) {}
+
   /** What the cluster layer knows, and wants to know. Any loop may call. */
   interface Directory {
     /** The node last known to lead the partition, or else any that has a replica; -1 if none. */
@@ -32,6 +35,9 @@ public interface ReplicaManager {
 
     /** The nodes that the metadata gives a replica of the partition. */
     List<Integer> replicasOf(long partitionId);
+
+    /** Null if the metadata has no such partition. */
+    @Nullable Versions versionsOf(long partitionId);
 
     /** The id of the first partition of this partition's stream, or its own if that is unknown. */
     long streamOf(long partitionId);

@@ -2,6 +2,8 @@ package dev.keelson.partition;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -9,13 +11,16 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.raft.Raft;
 import dev.keelson.schema.Range;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.store.disk.SimDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -261,6 +266,35 @@ class RestartRuleTest extends OnePartition {
 
     assertThat(left).allMatch(node -> node.metadata().topic("late") != null);
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  /** The controller's log names a newcomer, whose slot is in no node's stored metadata. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void powerCutAsTheControllerBeginsToMoveLeavesNobodyWaiting(boolean newcomerHasALog) {
+    cluster = Simulation.ofNodes(4);
+    cluster.runFor(seconds(5));
+    Placement now = requireNonNull(cluster.metadata().placement(CONTROLLER_PARTITION));
+    long version = cluster.metadata().version() + 1;
+    var slots = new ArrayList<>(now.slots());
+    slots.add(new Assignment.ReplicaSlot(4, version));
+    var unstored =
+        new Assignment(CONTROLLER_PARTITION, version, slots, List.of(), now.initialVoters());
+    SimNode controller = cluster.leaderOf(CONTROLLER_PARTITION);
+    Raft raft = requireNonNull(controller.core().raftOf(CONTROLLER_PARTITION));
+    Assignments.giveTo(controller, unstored);
+    if (newcomerHasALog) {
+      Assignments.giveTo(cluster.node(4), unstored);
+    }
+    cluster.await("the newcomer", () -> !raft.membership().learners().isEmpty());
+    cluster.runFor(millis(20));
+    cluster.nodes().forEach(SimNode::cutPower);
+    cluster.node(3).wipe();
+
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+
+    assertThat(cluster.currentLeaderOf(CONTROLLER_PARTITION)).isNotNull();
   }
 
   @Test

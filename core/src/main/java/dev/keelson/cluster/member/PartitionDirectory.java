@@ -10,11 +10,13 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.schema.Feature;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the partition layer's questions, and reports its finished moves to the controller. */
 final class PartitionDirectory implements ReplicaManager.Directory {
@@ -51,6 +53,14 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   public List<Integer> replicasOf(long partitionId) {
     Placement placement = cluster.metadata().placement(partitionId);
     return placement == null ? List.of() : placement.replicas();
+  }
+
+  @Override
+  public @Nullable Versions versionsOf(long partitionId) {
+    Placement placement = cluster.metadata().placement(partitionId);
+    return placement == null
+        ? null
+        : new Versions(placement.version(), placement.recovery().version());
   }
 
   @Override

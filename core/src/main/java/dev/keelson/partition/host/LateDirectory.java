@@ -1,6 +1,7 @@
 package dev.keelson.partition.host;
 
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,11 @@ final class LateDirectory implements Directory {
   @Override
   public List<Integer> replicasOf(long partitionId) {
     return real == null ? List.of() : real.replicasOf(partitionId);
+  }
+
+  @Override
+  public @Nullable Versions versionsOf(long partitionId) {
+    return real == null ? null : real.versionsOf(partitionId);
   }
 
   @Override

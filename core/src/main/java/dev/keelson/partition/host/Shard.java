@@ -22,6 +22,7 @@ import dev.keelson.partition.produce.RememberedProducers;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
+import dev.keelson.partition.replica.LogComparison;
 import dev.keelson.partition.replica.LogReport;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
@@ -293,6 +294,8 @@ final class Shard {
     Hosted hosted = byPartition.get(report.partitionId());
     if (hosted != null) {
       hosted.replica.comparison().receive(from, report);
+    } else {
+      LogComparison.receiveWithoutLog(from, report, links, node.directory);
     }
   }
 

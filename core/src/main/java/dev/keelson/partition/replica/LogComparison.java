@@ -7,6 +7,7 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.partition.replica.LogReport.End;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.LoopLinks;
@@ -85,7 +86,7 @@ public final class LogComparison {
               assignment().slotsAndLeaving().mapToInt(ReplicaSlot::node),
               nodesOf(best().membership().members()))
           .distinct()
-          .forEach(node -> report(node, true));
+          .forEach(node -> send(links, node, ownReport(true, versions())));
     }
   }
 
@@ -95,8 +96,13 @@ public final class LogComparison {
   }
 
   public void receive(int from, LogReport report) {
-    if (report.asks() && canReport()) {
-      report(from, false);
+    if (report.asks() && !replica.isFenced()) {
+      // A power cut can keep a log and lose its slot, which only the asker's vote can bring back.
+      Versions versions =
+          replica.assignment() == null ? directory.versionsOf(replica.partitionId()) : versions();
+      if (versions != null && replica.log().generation() >= versions.recovery()) {
+        send(links, from, ownReport(false, versions));
+      }
     }
     if (isInDoubt()) {
       reports.put(from, report);
@@ -104,13 +110,27 @@ public final class LogComparison {
     }
   }
 
+  /** Answers for a partition of which this node has no replica. */
+  public static void receiveWithoutLog(
+      int from, LogReport report, LoopLinks links, Directory directory) {
+    Versions versions = directory.versionsOf(report.partitionId());
+    if (report.asks() && versions != null) {
+      send(links, from, LogReport.ofNoLog(report.partitionId(), versions));
+    }
+  }
+
   private boolean canReport() {
     return replica.assignment() != null && !replica.isFenced();
   }
 
-  private void report(int node, boolean asks) {
-    if (node != links.self() && links.isUp(node) && !runsEarlierRelease(node)) {
-      LogReport report = ownReport(asks);
+  private Versions versions() {
+    return new Versions(assignment().version(), assignment().recovery().version());
+  }
+
+  private static void send(LoopLinks links, int node, LogReport report) {
+    if (node != links.self()
+        && links.isUp(node)
+        && links.wireVersionWith(node) >= LogReport.WIRE_VERSION) {
       report.encode(links.rpc().compose(node, Service.COMPARE_LOGS, report.encodedBytes()));
     }
   }
@@ -124,7 +144,7 @@ public final class LogComparison {
    * Entries that are only in memory have been counted by nobody, and must not set a floor: their
    * disk may be frozen, and so unable to raise the ceiling that their node needs to be elected.
    */
-  private LogReport ownReport(boolean asks) {
+  private LogReport ownReport(boolean asks, Versions versions) {
     StoredLog log = replica.log();
     long safeIndex = Math.max(log.durableIndex(), log.commitIndex());
     return new LogReport(
@@ -132,8 +152,8 @@ public final class LogComparison {
         asks,
         isInDoubt(),
         replica.raft().self(),
-        assignment().recovery().version(),
-        assignment().version(),
+        versions.recovery(),
+        versions.assignment(),
         replica.raft().term(),
         endAt(Math.clamp(safeIndex, log.baseIndex(), log.lastIndex())),
         replica.raft().membership());
@@ -264,7 +284,7 @@ public final class LogComparison {
    * other member would ever campaign, so its log must not set the floor.
    */
   private List<LogReport> ofVoters() {
-    var all = new ArrayList<>(List.of(ownReport(false)));
+    var all = new ArrayList<>(List.of(ownReport(false, versions())));
     reports.values().stream().filter(this::isComparable).forEach(all::add);
     return all.stream()
         .filter(

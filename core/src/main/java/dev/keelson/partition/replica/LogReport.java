@@ -2,7 +2,9 @@ package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.replica.RaftCodec.natural;
 
+import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.raft.Membership;
+import dev.keelson.raft.Raft;
 import java.nio.ByteBuffer;
 
 /**
@@ -31,6 +33,19 @@ public record LogReport(
     boolean isBefore(End other) {
       return term != other.term ? term < other.term : index < other.index;
     }
+  }
+
+  static LogReport ofNoLog(long partitionId, Versions versions) {
+    return new LogReport(
+        partitionId,
+        false,
+        true,
+        Raft.NOBODY,
+        versions.recovery(),
+        versions.assignment(),
+        0,
+        new End(0, 0),
+        Membership.NONE);
   }
 
   int encodedBytes() {
