@@ -2,6 +2,8 @@ package dev.keelson.partition;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -9,11 +11,16 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.raft.Raft;
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.store.disk.SimDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +46,35 @@ class RestartRuleTest extends OnePartition {
 
     leader.start();
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @Test
+  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED")
+  void peerOfAnEarlierReleaseHasItsLogComparedToo() {
+    var earlier = new Release("earlier", new Range(1, 2), new Range(1, 2));
+    cluster =
+        Simulation.setup(3).releases(id -> id == 1 ? earlier : Release.ofThisBuild("new")).start();
+    cluster.withTopics(
+        List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)))));
+    leader = cluster.node(1);
+    stale = cluster.node(2);
+    suspect = cluster.node(3);
+    stale.crash();
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    leader.crash();
+    suspect.restartOnSnapshot(backup);
+    leader.cutFrom(stale);
+    stale.start();
+    cluster.runFor(seconds(3));
+    leader.start();
+    cluster.await("the comparison", () -> !suspect.core().isWaitingAfterRestart(partitionId()));
+    leader.crash();
+
+    cluster.runFor(seconds(60));
+
+    assertThat(leaderNow()).isNull();
   }
 
   @Test
@@ -230,6 +266,35 @@ class RestartRuleTest extends OnePartition {
 
     assertThat(left).allMatch(node -> node.metadata().topic("late") != null);
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  /** The controller's log names a newcomer, whose slot is in no node's stored metadata. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void powerCutAsTheControllerBeginsToMoveLeavesNobodyWaiting(boolean newcomerHasALog) {
+    cluster = Simulation.ofNodes(4);
+    cluster.runFor(seconds(5));
+    Placement now = requireNonNull(cluster.metadata().placement(CONTROLLER_PARTITION));
+    long version = cluster.metadata().version() + 1;
+    var slots = new ArrayList<>(now.slots());
+    slots.add(new Assignment.ReplicaSlot(4, version));
+    var unstored =
+        new Assignment(CONTROLLER_PARTITION, version, slots, List.of(), now.initialVoters());
+    SimNode controller = cluster.leaderOf(CONTROLLER_PARTITION);
+    Raft raft = requireNonNull(controller.core().raftOf(CONTROLLER_PARTITION));
+    Assignments.giveTo(controller, unstored);
+    if (newcomerHasALog) {
+      Assignments.giveTo(cluster.node(4), unstored);
+    }
+    cluster.await("the newcomer", () -> !raft.membership().learners().isEmpty());
+    cluster.runFor(millis(20));
+    cluster.nodes().forEach(SimNode::cutPower);
+    cluster.node(3).wipe();
+
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+
+    assertThat(cluster.currentLeaderOf(CONTROLLER_PARTITION)).isNotNull();
   }
 
   @Test
