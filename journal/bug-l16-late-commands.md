@@ -21,3 +21,6 @@ A rule that is named exactly is revoked at the controller even if it is not ther
 
 **Cost.** One system call for each attempt and each new connection. A change waits a millisecond and two round trips, unless its connection has had one within 200 ms. Commands for one target take a round each, where they shared one. A command that changes nothing is now written to the controller's log, unless it is a creation.
 A client must stay connected until it is answered. A request that has waited over a second may get 503 or `NOT_CONTROLLER`. The new fields are ignorable, so no feature level is needed.
+
+**Left.** A request that a proxy delivers late, on a connection that it keeps open, looks the same as a new one (`requestThatAProxyDeliversLateOnAnOpenConnectionIsNotCarriedOut`).
+Only the client could tell them apart, and Kafka's requests carry no version or deadline for that.

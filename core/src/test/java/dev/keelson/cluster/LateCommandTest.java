@@ -6,6 +6,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
@@ -206,6 +207,19 @@ class LateCommandTest {
             node -> new Requester(99, node.metadata().version(), arrivedNanos, YES, YES));
 
     assertThat(answer(late)).isEqualTo(OVERTAKEN);
+  }
+
+  /** To the node this is the same as a new request from a client that is waiting. */
+  @Test
+  @KnownBug(id = "L16", failsWith = "the request that was given up")
+  void requestThatAProxyDeliversLateOnAnOpenConnectionIsNotCarriedOut() {
+    Command givenUp = retention(1_000);
+    answer(ask(1, retention(-1), YES, YES));
+    cluster.runFor(seconds(2));
+
+    assertThat(answer(ask(4, givenUp, YES, YES)))
+        .as("the request that was given up")
+        .isNotEqualTo(DONE);
   }
 
   @Test
