@@ -22,6 +22,7 @@ import dev.keelson.partition.produce.RememberedProducers;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
+import dev.keelson.partition.replica.LogComparison;
 import dev.keelson.partition.replica.LogReport;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
@@ -293,6 +294,8 @@ final class Shard {
     Hosted hosted = byPartition.get(report.partitionId());
     if (hosted != null) {
       hosted.replica.comparison().receive(from, report);
+    } else {
+      LogComparison.receiveWithoutLog(from, report, links, node.directory);
     }
   }
 
@@ -311,6 +314,7 @@ final class Shard {
    */
   private void onLinkChanged(int peer) {
     linkChangeByNode.put(peer, ++latestLinkChange);
+    anyFull = quorum.isAnyDiskFull();
     int told = 0;
     for (Hosted hosted : all) {
       Replica replica = hosted.replica;
@@ -354,6 +358,7 @@ final class Shard {
     cleanupTurn = (cleanupTurn + 1) % turns;
     for (int i = cleanupTurn; i < all.size(); i += turns) {
       all.get(i).cleanup.review();
+      all.get(i).replica.state().epochs().keepShareAmong(all.size() * loop.loops().shards().size());
       repairs.lookForHole(all.get(i).replica);
     }
   }
@@ -441,7 +446,6 @@ final class Shard {
       appender.tick();
       if (replica.raft().isLeader()) {
         reportBehind();
-        appender.setOutOfSpace(anyFull && quorum.isOutOfSpace(replica));
         if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
           boolean reportDue = active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT);
           if (reportDue || !Reconfiguration.isSettled(replica, links)) {
@@ -678,6 +682,11 @@ final class Shard {
     @Override
     public boolean admitElection() {
       return elections.admit(this, loop.nanos());
+    }
+
+    @Override
+    public boolean isOutOfSpace() {
+      return anyFull && quorum.isOutOfSpace(replica);
     }
 
     @Override
