@@ -23,6 +23,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Starts this build on the data folder that each release has left. */
 @Timeout(600)
 class FolderFixtureIT {
+  /** A copied folder needs a recovery, after which a partition goes on at an offset like this. */
+  private static final String JUMPED = "1\\d{3}0{6}";
+
   @TempDir Path folder;
 
   @TestFactory
@@ -59,14 +62,24 @@ class FolderFixtureIT {
     }
   }
 
+  /** A partition's checksum covers the offset of each message. */
+  private static boolean isSameButForAJump(String found, String kept) {
+    return found.equals(kept)
+        || found
+            .replaceFirst(" to " + JUMPED + ",", " to the end,")
+            .equals(kept.replaceFirst(" to \\d+,", " to the end,"));
+  }
+
   private void check(Path archive) throws Exception {
     Path work = Files.createTempDirectory(folder, "unpacked");
     Ran.program("", "tar", "-xzf", archive.toString(), "-C", work.toString()).output();
 
     try (SecureCluster cluster = FolderFixture.startOnCopy(work)) {
 
-      assertThat(FolderFixture.factsOf(cluster))
-          .containsAll(Files.readAllLines(work.resolve(FolderFixture.FACTS)));
+      var facts = FolderFixture.factsOf(cluster);
+      for (String fact : Files.readAllLines(work.resolve(FolderFixture.FACTS))) {
+        assertThat(facts).as(fact).anyMatch(found -> isSameButForAJump(found, fact));
+      }
       ClientAccess user =
           cluster.access(
               FolderFixture.USER, Files.readString(work.resolve(FolderFixture.PASSWORD_FILE)));
@@ -75,7 +88,8 @@ class FolderFixtureIT {
       for (int sequence = 0; sequence < 2; sequence++) {
         assertThat(FolderFixture.publishAsDevice(cluster, sequence)).contains("\"duplicate\":true");
       }
-      assertThat(FolderFixture.publishAsDevice(cluster, 2)).contains("\"offset\":2");
+      assertThat(FolderFixture.publishAsDevice(cluster, 2))
+          .containsPattern("\"offset\":(2|" + JUMPED + ")\\b");
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
     }
   }
