@@ -110,12 +110,16 @@ public final class History {
   /** Where an overruled rival left the histories that it shares with ours. Null if not known. */
   public static @Nullable Fork forkOfRival(Metadata rival, Metadata ours) {
     for (long id : storedIds(rival).reversed()) {
-      Fork here = forkFrom(id, ours);
-      if (here != null && !here.isOfRival()) {
+      if (hasOwnFork(id, ours)) {
         return forkFrom(id, rival);
       }
     }
     return null;
+  }
+
+  private static boolean hasOwnFork(long historyId, Metadata metadata) {
+    Fork fork = forkFrom(historyId, metadata);
+    return fork != null && !fork.isOfRival();
   }
 
   /**
@@ -142,7 +146,7 @@ public final class History {
     Fork fork = Fork.at(parent, present);
     boolean fits = parent.sizeBytes() + 16L * fork.hashes.size() <= Room.MAX_METADATA_BYTES;
     known.reversed().stream()
-        .filter(ancestor -> forkFrom(ancestor, parent) instanceof Fork kept && !kept.isOfRival())
+        .filter(ancestor -> hasOwnFork(ancestor, parent))
         .skip(MAX_FORKS - 1)
         .forEach(ancestor -> changes.add(withoutFork(ancestor)));
     changes.add(
