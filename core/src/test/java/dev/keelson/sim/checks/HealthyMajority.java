@@ -105,13 +105,15 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
 
   /**
    * A replica in doubt votes for no log below the best that is on a voter's disk. If none of these
-   * nodes has that, they need the node that has.
+   * nodes has that, they need the node that has. If that one waits itself, the majorities that
+   * include it are judged by whether it may.
    */
   private boolean awaitsBestLog(SimNode node, FaultsInForce faults) {
     long id = placement.partitionId();
     return node.replicas().isInDoubt(id)
         && replicasKnownTo(node)
-            .filter(peer -> peer.isRunning() && !faults.canHear(node, peer))
+            .filter(SimNode::isRunning)
+            .filter(peer -> !faults.canHear(node, peer) || peer.core().isWaitingAfterRestart(id))
             .map(peer -> peer.log(id))
             .filter(Objects::nonNull)
             .anyMatch(best -> nodes.stream().allMatch(any -> isBehind(any.log(id), best)));
