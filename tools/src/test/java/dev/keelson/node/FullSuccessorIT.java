@@ -85,7 +85,7 @@ class FullSuccessorIT {
   @Test
   @KnownBug(id = "F12", failsWith = "acknowledged while the disk is slow")
   void slowDiskDoesNotSendAProducerToANodeThatIsFullOfBusyClients() throws Exception {
-    var unused = asker.scheduleWithFixedDelay(this::askOnEach, 0, 1, TimeUnit.SECONDS);
+    var _ = asker.scheduleWithFixedDelay(this::askOnEach, 0, 1, TimeUnit.SECONDS);
     first.slowDisk(1, Duration.ofSeconds(2), 100);
 
     // On a busy machine the hand-off can be late, and a node that stalls sends its clients away.
