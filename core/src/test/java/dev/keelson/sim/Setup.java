@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Setup {
   final int nodes;
-  long seed = 1;
+  long seed = Long.getLong("sim.seed", 1);
   int seedNodes;
   int firstSeed = 1;
   boolean founds = true;

@@ -28,7 +28,7 @@ class NoisyNetworkTest {
     }
   }
 
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom random = new SplittableRandom(Long.getLong("sim.seed", 1));
   private final List<Node> nodes = Stream.generate(Node::new).limit(NODES).toList();
   private long nowNanos;
   private double lossShare;
