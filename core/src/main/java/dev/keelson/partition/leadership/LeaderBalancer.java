@@ -306,9 +306,11 @@ public final class LeaderBalancer {
   /**
    * Followers that are short of credit would be no quicker under another leader. This node's disk
    * matters only to a follower that must be sent committed entries, since the rest are in memory.
+   * Even then it is to blame only if it is full, or far slower than a follower's.
    */
   private boolean seemsOnlyBusy(Replica replica) {
-    boolean isDiskWell = isWell(links.health().report());
+    DiskReport own = links.health().report();
+    boolean isDiskWell = isWell(own) || (own.fitness() != Fitness.FULL && !hasSlowDisk(replica));
     return replica.raft().followers().stream()
         .allMatch(
             follower ->

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.Store;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** More is offered than can be saved. The simulator checks the bounds on memory all along. */
 class OverloadTest {
@@ -30,6 +33,16 @@ class OverloadTest {
   @Test
   void largeMessagesStarveNoPartition() {
     assertOnlyWaiting(millis(300), 100_000);
+  }
+
+  /**
+   * A write waits for between one sync and two, so each disk is now over half a second and now
+   * under. That must not make a leader that waits for credit blame its own.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void leaderWhoseDiskIsAsSlowAsItsFollowersDoesNotStepDown(long seed) {
+    assertOnlyWaiting(Simulation.setup(3).seed(seed), millis(300), 200_000);
   }
 
   @Test
@@ -52,7 +65,11 @@ class OverloadTest {
   }
 
   private static void assertOnlyWaiting(long syncNanos, int messageBytes) {
-    var cluster = Simulation.setup(3).store(OverloadTest::store).start().withStreams("s", STREAMS);
+    assertOnlyWaiting(Simulation.setup(3), syncNanos, messageBytes);
+  }
+
+  private static void assertOnlyWaiting(Setup setup, long syncNanos, int messageBytes) {
+    var cluster = setup.store(OverloadTest::store).start().withStreams("s", STREAMS);
     List<String> names = IntStream.range(0, STREAMS).mapToObj(i -> "s" + i).toList();
     cluster.runFor(seconds(1));
     cluster.nodes().forEach(node -> node.disk().setSyncNanos(syncNanos));
