@@ -218,12 +218,12 @@ public final class LeaderBalancer {
    * node.
    */
   private long ticksLeftToHandOff() {
-    long leftNanos = couldLeadAtNanos + HAND_OFF_WITHIN_NANOS - loop.nanos();
-    return Math.max(
-        FEWEST_TICKS_TO_HAND_OFF,
-        links.health().isMemoryShort() || links.sickness() != null
-            ? 0
-            : leftNanos / Links.TICK_NANOS);
+    long unfitNanos = loop.nanos() - couldLeadAtNanos;
+    if (links.sickness() != null) {
+      return Math.max(1, FEWEST_TICKS_TO_HAND_OFF - unfitNanos / Links.TICK_NANOS);
+    }
+    long leftNanos = links.health().isMemoryShort() ? 0 : HAND_OFF_WITHIN_NANOS - unfitNanos;
+    return Math.max(FEWEST_TICKS_TO_HAND_OFF, leftNanos / Links.TICK_NANOS);
   }
 
   /**

@@ -37,14 +37,18 @@ final class LateTime {
     return totalNanos;
   }
 
-  /** The total of them all, without the half second in which they were worst together. */
-  static long withoutWorstStall(List<LateTime> times) {
+  /**
+   * The total of them all, without the half second in which they were worst together. One whose own
+   * total exceeds {@code mostNanos} is scaled down to that.
+   */
+  static long withoutWorstStall(List<LateTime> times, long mostNanos) {
     long[] upTo = new long[PERIODS + 1];
     long worstNanos = 0;
     for (int i = 1; i <= PERIODS; i++) {
       upTo[i] = upTo[i - 1];
       for (LateTime time : times) {
-        upTo[i] += time.nanos[slotOf(time.latest + i)];
+        double share = time.totalNanos > mostNanos ? (double) mostNanos / time.totalNanos : 1;
+        upTo[i] += (long) (share * (double) time.nanos[slotOf(time.latest + i)]);
       }
       worstNanos = Math.max(worstNanos, upTo[i] - upTo[Math.max(0, i - PERIODS_OF_ONE_STALL)]);
     }

@@ -12,7 +12,11 @@ public final class LinkWatch {
   /** A lost link counts as the shortest silence that would have ended it. */
   private static final long LOSS_NANOS = Nanos.millis(125);
 
+  /** The worse of the two directions, in each period. */
   final LateTime late = new LateTime();
+
+  final LateTime inbound = new LateTime();
+  final LateTime outbound = new LateTime();
   private Lateness theirs = Lateness.NONE;
   private int periodsUnheard = LateTime.PERIODS;
   private boolean isDown;
@@ -44,7 +48,11 @@ public final class LinkWatch {
 
   void endPeriod(long period, long ownWaitNanos) {
     lastLateNanos = Math.max(0, worstDelayNanos - ownWaitNanos - LateTime.ALLOWED_NANOS);
-    late.put(period, Math.max(lastLateNanos, theirWorstNanos));
+    long worseNanos = Math.max(lastLateNanos, theirWorstNanos);
+    late.put(period, worseNanos);
+    inbound.put(period, lastLateNanos);
+    // The peer cannot report on a link that is down.
+    outbound.put(period, isDown ? worseNanos : theirWorstNanos);
     worstDelayNanos = 0;
     theirWorstNanos = 0;
     periodsUnheard++;

@@ -93,9 +93,13 @@ public final class LoopWatch {
     return Math.max(waitNanos, earlierWaitNanos);
   }
 
-  void endPeriod(long period) {
+  void recordStalls(long period) {
     stalled.put(period, stalledNanos);
     stalledNanos = 0;
+  }
+
+  void endPeriod(long period) {
+    recordStalls(period);
     earlierWaitNanos = waitNanos;
     waitNanos = 0;
   }

@@ -4,22 +4,23 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds that this node is late for a reason other than its disk or its load. It adds up the time
- * lost in the last five seconds, once to its own stalls and once on its links. It is sick if either
- * sum is far above the noise that its peers report in their heartbeats.
+ * lost in the last five seconds to its own stalls, and in each direction of its links. It is sick
+ * if any of the three sums is far above the noise that its peers report in their heartbeats.
  *
  * <p>Three things are left out, so that they make no node sick: the time for which a thread is
- * busy, the worst half second, and links far worse than the median.
+ * busy, the worst half second, and what a link loses beyond three times the median.
  */
 public final class SickNodeDetector {
   // The lost time that is too much among peers that lose none: five stalled ticks, or four lost
-  // packets.
+  // heartbeats in one direction.
   private static final long STALL_LIMIT_NANOS = Nanos.millis(100);
-  private static final long LINK_LIMIT_NANOS = Nanos.millis(250);
+  private static final long LINK_LIMIT_NANOS = Nanos.millis(200);
 
   /** How many times as late as others is far worse, for a node and for a link. */
   private static final int FAR_WORSE = 3;
@@ -34,9 +35,6 @@ public final class SickNodeDetector {
   private static final long LONGEST_EXCUSE_NANOS = Nanos.seconds(20);
 
   private static final long WELL_AFTER_NANOS = Nanos.seconds(3);
-
-  private static final Comparator<LinkWatch> BEST_FIRST =
-      Comparator.comparing(LinkWatch::isDown).thenComparingLong(link -> link.late.totalNanos());
 
   private final LoopWatch loops;
   private final long periodNanos;
@@ -67,17 +65,12 @@ public final class SickNodeDetector {
     long period = nowNanos / periodNanos;
     wanted.forEach(link -> link.endPeriod(period, loops.waitNanos()));
     loops.endPeriod(period);
-    List<LinkWatch> links = wanted.stream().filter(LinkWatch::isKnown).sorted(BEST_FIRST).toList();
+    List<LinkWatch> links = known(wanted);
     sinceNewPeerNanos = links.size() > mostPeers ? 0 : sinceNewPeerNanos + periodNanos;
     mostPeers = Math.max(mostPeers, links.size());
 
-    Sickness found = links.size() < 2 ? null : diagnose(links);
     sinceNewReplicaNanos += periodNanos;
-    if (found != null && sickness == null && !isExcused(found, nowNanos)) {
-      sickness = found;
-      relapsed = holdDown.holds();
-      holdDown.onUnwell();
-    }
+    Sickness found = judge(nowNanos, links);
     // Links that are down lose no time, which is no sign of recovery.
     boolean mostAreDown = 2 * wanted.stream().filter(LinkWatch::isDown).count() > wanted.size();
     wellForNanos = found != null || mostAreDown ? 0 : wellForNanos + periodNanos;
@@ -86,6 +79,30 @@ public final class SickNodeDetector {
       wellAtNanos = nowNanos;
       holdDown.onWell(periodNanos);
     }
+  }
+
+  /**
+   * The node has stood still for longer than a period. A starved node's ticks are seconds apart, so
+   * this cannot wait for the tick that ends the period.
+   */
+  public void onStandstill(long nowNanos, List<LinkWatch> wanted) {
+    loops.recordStalls(nowNanos / periodNanos);
+    judge(nowNanos, known(wanted));
+  }
+
+  private static List<LinkWatch> known(List<LinkWatch> wanted) {
+    return wanted.stream().filter(LinkWatch::isKnown).toList();
+  }
+
+  /** Returns what it finds, even if that is excused. */
+  private @Nullable Sickness judge(long nowNanos, List<LinkWatch> links) {
+    Sickness found = links.size() < 2 ? null : diagnose(links);
+    if (found != null && sickness == null && !isExcused(found, nowNanos)) {
+      sickness = found;
+      relapsed = holdDown.holds();
+      holdDown.onUnwell();
+    }
+    return found;
   }
 
   /** A node that joins through this one is a new peer too, though it opens no link. */
@@ -107,13 +124,12 @@ public final class SickNodeDetector {
 
   private @Nullable Sickness diagnose(List<LinkWatch> links) {
     List<LateTime> stalls = List.of(loops.stalled);
-    List<LateTime> all = links.stream().map(link -> link.late).toList();
-    long medianNanos = all.get((all.size() - 1) / 2).totalNanos();
+    List<LateTime> all = bestFirst(links, link -> link.late);
+    long medianNanos = medianNanos(all);
 
     // The noise leaves out less than a verdict does, or rare events would leave it at nothing until
     // the unluckiest node had been found sick. An outlier counts as one period lost.
-    long stallsNanos =
-        Math.min(loops.stalled.totalNanos(), LateTime.withoutWorstStall(stalls) + periodNanos);
+    long stallsNanos = Math.min(loops.stalled.totalNanos(), lostNanos(stalls) + periodNanos);
     long linksNanos =
         all.subList(0, all.size() - 1).stream()
             .mapToLong(link -> Math.min(link.totalNanos(), medianNanos + periodNanos))
@@ -121,15 +137,39 @@ public final class SickNodeDetector {
     stallNoiseNanos = remember(stallNoiseNanos, stallsNanos);
     linkNoiseNanos = remember(linkNoiseNanos, linksNanos / (all.size() - 1));
 
-    List<LateTime> typical =
-        all.stream().filter(link -> link.totalNanos() <= FAR_WORSE * medianNanos).toList();
     if (isTooLate(stalls, STALL_LIMIT_NANOS, peersNoise(links, Lateness::stallNoiseNanos))) {
       return Sickness.STALLING;
-    } else if (isTooLate(typical, LINK_LIMIT_NANOS, peersNoise(links, Lateness::linkNoiseNanos))) {
+    }
+    // Noise that all nodes share is spread over both directions, and a fault shows in full in one.
+    long noiseNanos = peersNoise(links, Lateness::linkNoiseNanos);
+    if (isTooLate(bestFirst(links, link -> link.inbound), LINK_LIMIT_NANOS, noiseNanos)
+        || isTooLate(bestFirst(links, link -> link.outbound), LINK_LIMIT_NANOS, noiseNanos)) {
       boolean isAlwaysLate = links.stream().allMatch(link -> link.lastLateNanos() > 0);
       return isAlwaysLate ? Sickness.FAR_AWAY : Sickness.LOSING_PACKETS;
     }
     return null;
+  }
+
+  private static List<LateTime> bestFirst(
+      List<LinkWatch> links, Function<LinkWatch, LateTime> kind) {
+    return links.stream()
+        .sorted(
+            Comparator.comparing(LinkWatch::isDown)
+                .thenComparingLong(link -> kind.apply(link).totalNanos()))
+        .map(kind)
+        .toList();
+  }
+
+  private static long medianNanos(List<LateTime> bestFirst) {
+    return bestFirst.get((bestFirst.size() - 1) / 2).totalNanos();
+  }
+
+  /**
+   * An outlier is scaled down rather than left out, or a further loss on a link could make the node
+   * look better.
+   */
+  private static long lostNanos(List<LateTime> bestFirst) {
+    return LateTime.withoutWorstStall(bestFirst, FAR_WORSE * medianNanos(bestFirst));
   }
 
   private static long remember(long noiseNanos, long latestNanos) {
@@ -148,8 +188,8 @@ public final class SickNodeDetector {
     return all.length == 0 ? 0 : all[(all.length - 1) / 2];
   }
 
-  private boolean isTooLate(List<LateTime> times, long limitNanos, long noiseNanos) {
-    return LateTime.withoutWorstStall(times) > limitNanos + FAR_WORSE * noiseNanos * times.size();
+  private static boolean isTooLate(List<LateTime> bestFirst, long limitNanos, long noiseNanos) {
+    return lostNanos(bestFirst) > limitNanos + FAR_WORSE * noiseNanos * bestFirst.size();
   }
 
   /** Null unless the node is sick. */

@@ -125,6 +125,8 @@ public final class Links implements Peers {
     boolean endsPeriod = ++ticks % TICKS_PER_HEARTBEAT == 0;
     if (endsPeriod) {
       sickNode.endPeriod(nowNanos, table.linkWatches());
+    } else if (lateNanos > STANDSTILL_NANOS) {
+      sickNode.onStandstill(nowNanos, table.linkWatches());
     }
     boolean fitnessChanged = health.assess(table.up().stream().map(this::diskOf).toList());
     long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);

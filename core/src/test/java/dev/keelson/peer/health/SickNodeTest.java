@@ -180,6 +180,23 @@ class SickNodeTest {
     assertThat(load.partitionsLedBy(sick)).isEmpty();
   }
 
+  /** As on a starved node, whose cycles are that long. Three ticks make a period. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void twoLongStallsWithOneTickBetweenThemAreFoundAsTheSecondEnds(int ticksBefore) {
+    Simulation cluster = Simulation.ofNodes(3);
+    cluster.runFor(seconds(16) + ticksBefore * millis(25));
+    SimNode starved = cluster.node(2);
+
+    for (int stall = 0; stall < 2; stall++) {
+      assertThat(starved.core().partitions().isSick()).isFalse();
+      starved.loop().standStill(millis(700));
+      cluster.runFor(millis(705));
+    }
+
+    assertThat(starved.core().partitions().isSick()).isTrue();
+  }
+
   @Test
   void newReplicaDoesNotExcuseHeavyLoss() {
     OpenLoad load = warmLoad(6, 1_500);
@@ -220,6 +237,21 @@ class SickNodeTest {
     cluster.runFor(millis(300));
 
     assertThat(cluster.leaderOf("scans")).isNotSameAs(sick);
+  }
+
+  @Test
+  void sickNodeHandsOffManyPartitionsAsSoonAsFew() {
+    Simulation cluster = Simulation.setup(3).shards(1).start().withStreams("s", 150);
+    cluster.runFor(seconds(16));
+    SimNode sick = cluster.node(2);
+
+    Fault.DISTANCE.begin(sick);
+    cluster.await("the verdict", sick.core().partitions()::isSick);
+    cluster.runFor(millis(300));
+
+    for (int i = 0; i < 150; i++) {
+      assertThat(cluster.leaderOf("s" + i)).isNotSameAs(sick);
+    }
   }
 
   @Test
