@@ -8,9 +8,13 @@
 10 MB/s would need for what has come meanwhile (`Link.backlogNanos`). So a link that is backed up because it carries a great deal is not late, and
 load still makes no node sick. The rule for sick nodes is unchanged.
 
+The links of one node share its network card, so in a large cluster each may get less than 10 MB/s of a fast card, and that made a busy or returning node sick.
+So a node whose links together carry over 20 MB/s says in its heartbeats that it is busy, and neither end then counts a backlog
+(`SickNodeTest.nodeThatFillsManyLinksIsSickOnlyIfTheyCarryLittleTogether`).
+
 The first try counted only a backlog of over half a second. It passed in the simulator and failed on real processes, where twenty clients that each wait for their answer keep the backlog at 0.3 s.
 
 **Test.** `UnfitLeaderTest.leaderWhoseConnectionsAreTooNarrowIsReplaced`. On real processes the median wait after 45 s fell from 15 s to 5 ms.
 
-**Cost.** A node whose links are full at more than 10 MB/s each is still taken for busy. Where all links are narrower than that, and only one node has too much for them,
-its partitions move, as they do for any fault that follows the leader.
+**Cost.** A node whose links are full at more than 10 MB/s each, or 20 MB/s together, is still taken for busy. Where all links are narrower than that, and only one node has too much for them,
+its partitions move, as they do for any fault that follows the leader. So they may while it catches up over such links. Heartbeats have one more ignorable field.

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param lateness null from a release that does not report it
  * @param heard the nodes that the sender has heard of since it was away, for as long as it may have
  *     missed a recovery. Null afterwards.
+ * @param busy whether the sender's links together carry so much that their backlogs are no fault
  */
 record Heartbeat(
     long durablePosition,
@@ -38,7 +39,8 @@ record Heartbeat(
     long echoNanos,
     long lastRecoveryVersion,
     @Nullable Lateness lateness,
-    @Nullable List<Integer> heard) {
+    @Nullable List<Integer> heard,
+    boolean busy) {
 
   /**
    * In the field where earlier releases expect a verdict on their lateness, this says "unknown".
@@ -51,7 +53,8 @@ record Heartbeat(
     out.flag(wanted).bits(NO_VERDICT).bits(sentAtNanos).bits(echoNanos);
     out.ignorable(1, lastRecoveryVersion, 0L, out::number);
     out.ignorable(2, lateness, null, report -> report.write(out));
-    return out.ignorable(9, heard, null, nodes -> out.list(nodes, out::number)).end();
+    out.ignorable(9, heard, null, nodes -> out.list(nodes, out::number));
+    return out.ignorable(10, busy, false, out::flag).end();
   }
 
   static Heartbeat read(Decoder in) {
@@ -68,7 +71,8 @@ record Heartbeat(
             in.bits(),
             in.tagged(1, in::number, 0L),
             in.tagged(2, () -> Lateness.read(in)),
-            in.tagged(9, () -> in.list(in::integer))));
+            in.tagged(9, () -> in.list(in::integer)),
+            in.tagged(10, in::flag, false)));
   }
 
   private static Decoder skipVerdict(Decoder in) {

@@ -44,6 +44,8 @@ final class Link {
   private volatile long promisedGapNanos = HEARTBEAT_NANOS;
   private volatile long usedAtNanos;
   private boolean saidWanted = true;
+  private boolean saidBusy;
+  private long takenCarriedBytes;
   private long echoOffsetNanos;
   private long arrivedBytesAtTick;
   private long dataMovedAtNanos;
@@ -118,6 +120,7 @@ final class Link {
 
   void send(Heartbeat heartbeat) {
     saidWanted = heartbeat.wanted();
+    saidBusy = heartbeat.busy();
     control.send(heartbeat.encode());
   }
 
@@ -197,6 +200,13 @@ final class Link {
     return data.sentBytes() + data.receivedBytes();
   }
 
+  /** What has been carried since the last call. */
+  long takeCarriedBytes() {
+    long before = takenCarriedBytes;
+    takenCarriedBytes = carriedBytes();
+    return takenCarriedBytes - before;
+  }
+
   long queuedBytes() {
     return data.channel().queuedBytes();
   }
@@ -243,10 +253,10 @@ final class Link {
   /**
    * How long data that an earlier heartbeat announced has been awaited, beyond the time that any
    * sound network needs for what has come meanwhile. So a narrow link is late, and a busy one is
-   * not.
+   * not. Nor is one that must share a busy node's network with its other links.
    */
   private long backlogNanos(Heartbeat heartbeat) {
-    if (data.receivedBytes() >= announcedBytes) {
+    if (data.receivedBytes() >= announcedBytes || saidBusy || heartbeat.busy()) {
       announcedBytes = heartbeat.sentBytes();
       announcedAtNanos = loop.nanos();
       arrivedBytesWhenAnnounced = data.channel().arrivedBytes();

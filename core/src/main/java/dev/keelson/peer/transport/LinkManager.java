@@ -59,6 +59,11 @@ public final class LinkManager implements Relays.Dialer {
   private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
   private static final long MAX_CREDIT_BYTES = 32 << 20;
 
+  /** A node is busy while its links together carry more than 20 MB/s. */
+  private static final long BUSY_NANOS_PER_BYTE = 50;
+
+  private static final long LONGEST_BUSY_NANOS = Nanos.seconds(1);
+
   private final Loop loop;
   private final Store store;
   private final PeerTable table;
@@ -74,6 +79,7 @@ public final class LinkManager implements Relays.Dialer {
   private final Runnable onLinksChanged;
   private int linksPlaced;
   private boolean probeDue;
+  private long busyUntilNanos;
 
   /** {@code onLinksChanged} must pass the table's new {@link Paths} on to every loop. */
   public LinkManager(
@@ -179,12 +185,25 @@ public final class LinkManager implements Relays.Dialer {
   }
 
   public void sendHeartbeats() {
+    noteTraffic();
     for (Peer peer : table.all()) {
       Link link = peer.link();
       if (link != null) {
         link.send(heartbeat(peer, link));
       }
     }
+  }
+
+  private void noteTraffic() {
+    long bytes = 0;
+    for (Peer peer : table.all()) {
+      Link link = peer.link();
+      bytes += link == null ? 0 : link.takeCarriedBytes();
+    }
+    long nowNanos = loop.nanos();
+    long fromNanos = Math.max(busyUntilNanos, nowNanos - HEARTBEAT_NANOS);
+    busyUntilNanos =
+        Math.min(fromNanos + bytes * BUSY_NANOS_PER_BYTE, nowNanos + LONGEST_BUSY_NANOS);
   }
 
   /**
@@ -308,7 +327,8 @@ public final class LinkManager implements Relays.Dialer {
         -1,
         identity.lastRecoveryVersion(),
         Lateness.NONE,
-        identity.heardSoFar());
+        identity.heardSoFar(),
+        false);
   }
 
   private Heartbeat heartbeat(Peer peer, Link link) {
@@ -324,7 +344,8 @@ public final class LinkManager implements Relays.Dialer {
         link.echoNanos(),
         identity.lastRecoveryVersion(),
         sickNode.report(peer.watch()),
-        identity.heardSoFar());
+        identity.heardSoFar(),
+        loop.nanos() < busyUntilNanos);
   }
 
   /**

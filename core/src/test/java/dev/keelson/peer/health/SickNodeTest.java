@@ -10,10 +10,12 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.core.Core;
 import dev.keelson.loop.Loops;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -387,6 +389,44 @@ class SickNodeTest {
     assertThat(overload.acks(load.partitions).p99Nanos()).isGreaterThan(millis(200));
     assertThat(found).isEmpty();
     assertThat(overload.mostLeaderChanges()).isZero();
+  }
+
+  /** Its links share one network card, so that each gets little though the card is a fast one. */
+  @ParameterizedTest
+  @CsvSource({"true, 5, false", "false, 5, false", "true, 1, true", "false, 1, true"})
+  void nodeThatFillsManyLinksIsSickOnlyIfTheyCarryLittleTogether(
+      boolean sends, int megabytesPerSecondEach, boolean isSick) {
+    Simulation cluster = Simulation.ofNodes(7).withStream("scans", 7);
+    cluster.runFor(seconds(16));
+    SimNode busy = cluster.node(2);
+    Set<Integer> found = watchForSickNodes(cluster);
+
+    busy.host().setBytesPerSecond(megabytesPerSecondEach * 1_000_000L);
+    for (SimNode peer : cluster.nodes()) {
+      for (int calls = 0; calls < 8 && peer != busy; calls++) {
+        keepCalling(sends ? busy : peer, sends ? peer : busy);
+      }
+    }
+    cluster.runFor(seconds(4));
+
+    assertThat(found).isEqualTo(isSick ? Set.of(busy.id()) : Set.of());
+  }
+
+  private static void keepCalling(SimNode from, SimNode to) {
+    from.core()
+        .peers()
+        .rpc()
+        .call(
+            to.id(),
+            Service.PROBE,
+            ByteBuffer.allocate(200_000),
+            seconds(10),
+            ByteBuffer::remaining,
+            answer -> {
+              if (answer != null) {
+                keepCalling(from, to);
+              }
+            });
   }
 
   /** {@code -Dnoise.seconds} and {@code -Dnoise.rate} make each run longer and busier. */
