@@ -21,3 +21,7 @@ and `PartitionStateTest.followerThatForgetsAhead…`.
 **What remains.** Replicas that are moved to a node bring their producers along, whatever its room. It then refuses new producers, but one with several
 times too many can run out of heap (`ProducerRoomTest.replicasThatMoveToANodeBringNoMoreProducersThanItHasRoomFor`, expected to fail). The controller would have to
 place replicas by their producers.
+
+A follower that has forgotten ahead can also come to differ from the other replicas: if it restarts midway through a log from before level 3, or if a recovery gives up the entries
+that it was told of (`PartitionStateTest.soItDoesIfItRestartsOnTheWay` and `followerThatForgotAheadOfARecoveryAgreesWithOneThatDidNot`, expected to fail). If one leader then tells a producer
+to begin again and the next still remembers it, a new message can be called a duplicate.

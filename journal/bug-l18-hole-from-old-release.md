@@ -15,6 +15,6 @@ If every replica says that it lacks the messages, the leader commits the new sta
 **Still open.** If the only replica that kept the messages has fallen behind the start of every other log, the leader's snapshot replaces them. What lies between is gone everywhere,
 and no format that 0.2.0 reads can hold a log with a gap. Under a retention, a leader does not wait for a peer that is down, since every such stream has holes in an upgrade.
 
-**Test.** `CleanupThroughTheLogTest`: the tests of holes, of which `lastCopyOutlivesASnapshotFromALeaderWithAHole` is expected to fail.
+**Test.** `CleanupThroughTheLogTest`: the tests of holes, of which `lastCopyOutlivesASnapshotFromALeaderWithAHole` and `norDoesItUnderARetention` are expected to fail.
 
 **Cost.** A new call, `LOG_RANGE`, at wire version 3. In an upgrade, replicas copy the few segments by which their starts differ. A reader of the missing offsets waits for the copy.

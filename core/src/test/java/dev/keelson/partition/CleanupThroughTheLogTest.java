@@ -472,6 +472,24 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  @KnownBug(id = "L18", failsWith = "the answer for messages that an absent follower has")
+  void norDoesItUnderARetention() {
+    leaveHolesUnderAnEarlierRelease(new Range(1, 1));
+    cluster.node(4).crash();
+    alter(set(RETENTION_MS, 3_600_000));
+    cluster.runFor(seconds(5));
+
+    var answers = new ArrayList<ReadResult>();
+    cluster.read(
+        cluster.leaderOf("parcels"), cluster.partitionOf("parcels"), 0, 1, 0, answers::add);
+    cluster.await("the answer", () -> !answers.isEmpty());
+
+    assertThat(answers)
+        .as("the answer for messages that an absent follower has")
+        .containsExactly(new ReadResult.Unavailable());
+  }
+
+  @Test
   void holeThatEveryReplicaHasBecomesThePartitionsStart() {
     leaveHolesUnderAnEarlierRelease(new Range(1, 1));
     wireOfFour.set(Release.WIRE_VERSIONS);

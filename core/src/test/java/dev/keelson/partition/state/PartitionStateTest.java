@@ -2,6 +2,7 @@ package dev.keelson.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.partition.Headers;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
@@ -192,6 +193,41 @@ class PartitionStateTest {
     }
 
     assertThat(follower.producerCount()).isEqualTo(state.producerCount());
+  }
+
+  @Test
+  @KnownBug(id = "F5", failsWith = "the producers of the follower that restarted")
+  void soItDoesIfItRestartsOnTheWay() {
+    int producers = ProducerStates.MAX_UNDECLARED + 100;
+    IntStream.rangeClosed(1, producers).forEach(producer -> save(batch(producer, 0, 0, 1)));
+    var follower = new PartitionState();
+    for (int index = 1; index <= producers; index++) {
+      follower.appended(new Entry(index, 1, Entry.Kind.DATA, 1, 0, batch(index, 0, 0, 1)));
+      follower.commit(index);
+      if (index == 1_000) {
+        follower.forgetBelow(state.producersForgottenBelow());
+        follower = copyOf(follower);
+      }
+    }
+
+    assertThat(follower.producerCount())
+        .as("the producers of the follower that restarted")
+        .isEqualTo(state.producerCount());
+  }
+
+  /** The entry that was to forget the producer on the other replicas is given up. */
+  @Test
+  @KnownBug(id = "F5", failsWith = "the producers of the follower that forgot ahead")
+  void followerThatForgotAheadOfARecoveryAgreesWithOneThatDidNot() {
+    save(batch(1, 0, 0, 3));
+    PartitionState other = copyOf(state);
+
+    state.forgetBelow(1_000);
+    state.forgetBelow(0);
+
+    assertThat(state.producerCount())
+        .as("the producers of the follower that forgot ahead")
+        .isEqualTo(other.producerCount());
   }
 
   /** A recovery may make it the leader, and it would tell its followers to forget new producers. */
