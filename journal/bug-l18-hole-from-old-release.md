@@ -9,6 +9,8 @@ had. When their disks were replaced in turn, they were rebuilt from it, and the 
 repairs damage, and put before the log as ordinary segments (`EntryCopy`), while the replica goes on serving. So 0.2.0 can give them, and can still read the folder. Only a log that has been compacted
 since is filled with retained data. A first fix always used retained data, and so had to wait for feature level 2: a disk that was replaced before then took the last copy with it.
 
+A copy outlasts a short absence of its source, and the status counts the replica as awaiting repair between attempts too.
+
 A leader answers "try again" for what only a follower has, where it said "out of range". If the stream has no retention, it does so too until every follower has answered.
 If every replica says that it lacks the messages, the leader commits the new start.
 

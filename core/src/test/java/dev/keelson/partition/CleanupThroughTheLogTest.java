@@ -50,6 +50,7 @@ class CleanupThroughTheLogTest {
   private static final CommandResult PENDING =
       new CommandResult.Decided(List.of(Verdict.EXPIRY_PENDING));
 
+  private String padding = PADDING;
   private final AtomicReference<Range> wireOfFour = new AtomicReference<>(new Range(1, 1));
 
   /** Nodes 1 to 3 hold the controller, and nodes 4 to 6 the partition, with node 4 as leader. */
@@ -412,6 +413,45 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  void longCopyOfAHoleGoesOnAfterItsSourceHasBeenAway() {
+    beginLongCopies();
+
+    cluster.node(4).crash();
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(millis(1)));
+    cluster.runFor(seconds(8));
+    cluster.node(4).start();
+    cluster.runFor(seconds(5));
+
+    assertThat(List.of(5, 6)).allMatch(id -> logOn(id).startOffset() == 0);
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  /** An operator who saw nothing amiss might replace the disk that has the only copy. */
+  @Test
+  void holeAwaitsRepairBetweenOneAttemptToCopyItAndTheNext() {
+    beginLongCopies();
+
+    SimDisk disk = cluster.node(5).disk();
+    disk.setCapacityBytes(disk.usedBytes());
+    cluster.runFor(seconds(10));
+    disk.setCapacityBytes(1 << 30);
+
+    assertThat(logOn(5).startOffset()).isEqualTo(KEYS);
+    var described = new ArrayList<ReplicaManager.Description>();
+    cluster.node(5).core().replicaManager().describeReplicas(described::add);
+    cluster.await("the description", () -> !described.isEmpty());
+    assertThat(described.getFirst().damaged()).isEqualTo(1);
+  }
+
+  private void beginLongCopies() {
+    padding = "x".repeat(3_000);
+    leaveHolesUnderAnEarlierRelease(new Range(1, 1));
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(seconds(1)));
+    cluster.runFor(seconds(4));
+    assertThat(List.of(5, 6)).allMatch(id -> logOn(id).startOffset() == KEYS);
+  }
+
+  @Test
   void holeIsCopiedFromALogThatHasBeenCompactedSince() {
     leaveHolesUnderAnEarlierRelease(Feature.LEVELS);
     Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(seconds(600)));
@@ -711,7 +751,7 @@ class CleanupThroughTheLogTest {
 
   private void writeKeys() {
     for (int key = 0; key < KEYS; key++) {
-      save(keyed(key) + PADDING);
+      save(keyed(key) + padding);
     }
   }
 

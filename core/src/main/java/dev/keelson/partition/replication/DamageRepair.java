@@ -87,7 +87,7 @@ public final class DamageRepair {
   }
 
   public int count() {
-    return underWay.size() + holes.copies();
+    return underWay.size() + holes.count();
   }
 
   /** Also copies the retained data, if the replica lacks it. */

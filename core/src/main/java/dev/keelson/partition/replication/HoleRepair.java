@@ -46,6 +46,9 @@ final class HoleRepair {
   /** A copy that fails, as for want of room, is followed by a pause so many times as long. */
   private static final int PAUSE_AFTER_FAILURE = 10;
 
+  /** A copy may have taken hours, so it outlasts a slow read or a restart of its source. */
+  private static final int MAX_RETRIES = 20;
+
   /** No log has this entry, so a peer that is asked for it gives only its base. */
   private static final long BEYOND_ANY_LOG = Long.MAX_VALUE / 2;
 
@@ -57,6 +60,10 @@ final class HoleRepair {
   private final Store store;
   private final RetainedDataCopier copier;
   private final Set<Long> underWay = new HashSet<>();
+
+  /** Those whose holes a peer was last found able to close. */
+  private final Set<Replica> closable = new HashSet<>();
+
   private int copies;
 
   HoleRepair(
@@ -77,8 +84,9 @@ final class HoleRepair {
             (_, partitionId, reply) -> reply.accept(encode(replicas.apply(partitionId))));
   }
 
-  int copies() {
-    return copies;
+  /** How many replicas are copying a hole, or wait to. */
+  int count() {
+    return (int) closable.stream().filter(HoleRepair::hasHole).count();
   }
 
   void review(Replica replica) {
@@ -215,6 +223,11 @@ final class HoleRepair {
           replica.raft().propose(Entry.Kind.COMMAND, 0, 0, trim.encode());
         }
       }
+      if (source >= 0) {
+        closable.add(replica);
+      } else {
+        closable.remove(replica);
+      }
       if (source >= 0 && copies < MAX_COPIES) {
         LOG.info(
             "partition {} is copying older messages from node {}", replica.partitionId(), source);
@@ -256,10 +269,28 @@ final class HoleRepair {
           isWanted() && reply instanceof PeerCopy copy ? copy.entries() : List.of(),
           step -> {
             if (step == Backfill.Step.WANTS_MORE) {
-              DamageRepair.call(
-                  links, source, replica, backfill.nextIndex(), next -> add(backfill, next));
+              fetch(backfill, MAX_RETRIES);
             } else {
+              if (!(reply instanceof PeerCopy)) {
+                copyBeganNanos = loop.nanos(); // Another source need not wait for this one's fault.
+              }
               endCopy(step == Backfill.Step.DONE);
+            }
+          });
+    }
+
+    private void fetch(Backfill backfill, int retries) {
+      DamageRepair.call(
+          links,
+          source,
+          replica,
+          backfill.nextIndex(),
+          reply -> {
+            boolean isFinal = reply instanceof PeerCopy || reply instanceof Compacted;
+            if (isFinal || retries == 0 || !isWanted()) {
+              add(backfill, reply);
+            } else {
+              loop.schedule(PAUSE_NANOS, () -> fetch(backfill, retries - 1));
             }
           });
     }
@@ -273,7 +304,15 @@ final class HoleRepair {
     }
 
     private void end(long pauseNanos) {
-      loop.schedule(pauseNanos, () -> underWay.remove(replica.partitionId()));
+      loop.schedule(
+          pauseNanos,
+          () -> {
+            underWay.remove(replica.partitionId());
+            review(replica);
+            if (!underWay.contains(replica.partitionId())) {
+              closable.remove(replica);
+            }
+          });
     }
   }
 
