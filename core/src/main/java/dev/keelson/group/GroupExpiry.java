@@ -67,7 +67,7 @@ record GroupExpiry(
       case Offset offset ->
           cluster.metadata().isDeleted(offset.partitionId())
               || Math.min(emptyMillis(key.group()), state.nowMillis() - offset.commitMillis())
-                  > GroupLimits.OFFSET_RETENTION_MILLIS;
+                  > offset.retentionMillis();
     };
   }
 

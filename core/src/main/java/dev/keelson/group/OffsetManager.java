@@ -72,7 +72,7 @@ final class OffsetManager {
         Errors error =
             isDeleted(topic.topicId())
                 ? Errors.UNKNOWN_TOPIC_ID
-                : commit(request.groupId(), topic.name(), partition, via);
+                : commit(request, topic.name(), partition, via);
         results
             .partitions()
             .add(
@@ -92,7 +92,11 @@ final class OffsetManager {
   }
 
   private Errors commit(
-      String group, String topic, OffsetCommitRequestPartition partition, int via) {
+      OffsetCommitRequestData request,
+      String topic,
+      OffsetCommitRequestPartition partition,
+      int via) {
+    String group = request.groupId();
     long partitionId = partitionOf(topic, partition.partitionIndex());
     if (partitionId < 0) {
       return unknownPartition();
@@ -109,7 +113,8 @@ final class OffsetManager {
             partition.committedLeaderEpoch(),
             metadata,
             state.nowMillis(),
-            via);
+            via,
+            Math.max(request.retentionTimeMs(), GroupLimits.OFFSET_RETENTION_MILLIS));
     if (!table.hasRoom(group, table.growthBytes(key, offset))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }

@@ -79,6 +79,21 @@ class CommittedOffsetsTest {
   }
 
   @Test
+  void offsetIsKeptForAsLongAsItsCommitAskedAlsoAtTheNextCoordinator() {
+    consumer.commitVersion = 4;
+    consumer.retentionMillis = Duration.ofDays(30).toMillis();
+    assertThat(rig.await(consumer.commit(7))).isEqualTo(Errors.NONE);
+    rig.coordinator().crash();
+    rig.cluster.runFor(seconds(5));
+
+    passTime(Duration.ofDays(29));
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(7);
+
+    passTime(Duration.ofDays(2));
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
+  }
+
+  @Test
   void clocksThatJumpExpireNothingEvenAtTheNextCoordinator() {
     rig.await(consumer.commit(7));
 

@@ -43,6 +43,7 @@ final class ScriptedConsumer {
   String protocol = "range";
   int joinVersion = 5;
   int commitVersion = 7;
+  long retentionMillis = -1;
   String memberId = "";
   int generation = -1;
   String assignment = "";
@@ -135,7 +136,7 @@ final class ScriptedConsumer {
     position.setCommittedOffset(offset).setCommittedMetadata(metadata);
     var request = new OffsetCommitRequestData().setGroupId(GROUP);
     request.setMemberId(memberId).setGroupInstanceId(instance);
-    request.setGenerationIdOrMemberEpoch(generation);
+    request.setGenerationIdOrMemberEpoch(generation).setRetentionTimeMs(retentionMillis);
     request
         .topics()
         .add(new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(position)));

@@ -176,9 +176,16 @@ public sealed interface GroupRecord {
    *
    * @param partitionId tells the partition from that of a later topic with the same name
    * @param via the node that took the commit from its client
+   * @param retentionMillis for how long it is kept, which an old client's commit can raise
    */
   record Offset(
-      long partitionId, long offset, int leaderEpoch, String metadata, long commitMillis, int via)
+      long partitionId,
+      long offset,
+      int leaderEpoch,
+      String metadata,
+      long commitMillis,
+      int via,
+      long retentionMillis)
       implements GroupRecord {
     @Override
     public int weightBytes() {

@@ -1,5 +1,6 @@
 package dev.keelson.group.state;
 
+import static dev.keelson.group.state.GroupLimits.OFFSET_RETENTION_MILLIS;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.group.state.GroupRecord.GroupType;
@@ -29,16 +30,20 @@ final class GroupRecordFormat {
 
   private GroupRecordFormat() {}
 
-  /** {@code owner} is stored with a summary, unless it is empty. */
-  static byte[] encode(GroupRecordKey key, @Nullable GroupRecord record, String owner) {
+  /**
+   * A summary's {@code owner} and an offset's retention are left out unless {@code hasSafeguards}.
+   */
+  static byte[] encode(
+      GroupRecordKey key, @Nullable GroupRecord record, String owner, boolean hasSafeguards) {
     var out = new Encoder().number(FORMAT);
     out.text(key.group()).constant(key.kind()).text(key.name()).number(key.partition());
     out.flag(record != null);
     switch (record) {
       case null -> {}
-      case Summary summary -> write(out, summary, owner);
+      case Summary summary -> write(out, summary, hasSafeguards ? owner : "");
       case Membership membership -> write(out, membership);
-      case Offset offset -> write(out, offset);
+      case Offset offset ->
+          write(out, offset, hasSafeguards ? offset.retentionMillis() : OFFSET_RETENTION_MILLIS);
     }
     return out.end().toArray();
   }
@@ -145,12 +150,20 @@ final class GroupRecordFormat {
     return held;
   }
 
-  private static void write(Encoder out, Offset offset) {
+  private static void write(Encoder out, Offset offset, long retentionMillis) {
     out.number(offset.partitionId()).number(offset.offset()).number(offset.leaderEpoch());
     out.text(offset.metadata()).number(offset.commitMillis()).number(offset.via());
+    out.tagged(1, retentionMillis, OFFSET_RETENTION_MILLIS, out::number);
   }
 
   private static Offset readOffset(Decoder in) {
-    return new Offset(in.number(), in.number(), in.integer(), in.text(), in.number(), in.integer());
+    return new Offset(
+        in.number(),
+        in.number(),
+        in.integer(),
+        in.text(),
+        in.number(),
+        in.integer(),
+        in.tagged(1, in::number, OFFSET_RETENTION_MILLIS));
   }
 }

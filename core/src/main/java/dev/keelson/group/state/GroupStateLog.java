@@ -36,7 +36,7 @@ public final class GroupStateLog {
   private final LeaderHandle leadership;
   private final GroupRecordTable table;
   private final long maxBacklogBytes;
-  private final BooleanSupplier storesOwners;
+  private final BooleanSupplier hasSafeguards;
   private final Deque<byte[]> unsent = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final ServiceClock clock;
@@ -53,8 +53,8 @@ public final class GroupStateLog {
       ServiceClock clock,
       LeaderHandle leadership,
       long limitBytes,
-      BooleanSupplier storesOwners) {
-    this.storesOwners = storesOwners;
+      BooleanSupplier hasSafeguards) {
+    this.hasSafeguards = hasSafeguards;
     this.table = new GroupRecordTable(limitBytes);
     this.maxBacklogBytes = limitBytes / 8;
     this.loop = loop;
@@ -83,8 +83,9 @@ public final class GroupStateLog {
   /** Sets a record, or with null removes it. */
   public void put(GroupRecordKey key, @Nullable GroupRecord record) {
     table.apply(key, record);
-    String owner = storesOwners.getAsBoolean() ? table.ownerOf(key.group()) : "";
-    byte[] change = GroupRecordFormat.encode(key, record, owner);
+    byte[] change =
+        GroupRecordFormat.encode(
+            key, record, table.ownerOf(key.group()), hasSafeguards.getAsBoolean());
     unsent.add(change);
     unsentBytes += change.length;
     changedBytes += change.length;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class GroupRecordTableTest {
   private static final long PARTITION_BYTES = GroupLimits.MAX_PARTITION_BYTES;
   private static final long GROUP_BYTES = GroupLimits.groupBytes(PARTITION_BYTES);
-  private static final Offset OFFSET = new Offset(1, 7, 1, "x".repeat(1000), 0, 1);
+  private static final Offset OFFSET = new Offset(1, 7, 1, "x".repeat(1000), 0, 1, 0);
 
   private final GroupRecordTable table = new GroupRecordTable(PARTITION_BYTES);
 

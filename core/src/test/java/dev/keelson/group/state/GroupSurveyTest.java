@@ -29,7 +29,8 @@ class GroupSurveyTest {
     var table = new GroupRecordTable(1 << 20);
     table.apply(GroupRecordKey.summary(group), Summary.ofNewGroup(0));
     for (int partition = 0; partition < offsets; partition++) {
-      table.apply(GroupRecordKey.offset(group, "scans", partition), new Offset(1, 7, 0, "", 0, 1));
+      table.apply(
+          GroupRecordKey.offset(group, "scans", partition), new Offset(1, 7, 0, "", 0, 1, 0));
     }
     return table;
   }
