@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.Segment.Point;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 
@@ -36,6 +38,7 @@ public final class Scrubber {
   private final DiskWorkers.Worker worker;
   private final SegmentFiles files;
   private final StoreContents contents;
+  private final FreeSpace space;
   private final long stepBytes;
   private final long flushIntervalNanos;
   private final Set<Long> awaitingReminder = new HashSet<>();
@@ -52,12 +55,14 @@ public final class Scrubber {
       StoreSettings settings,
       DiskWorkers.Worker worker,
       SegmentFiles files,
-      StoreContents contents) {
+      StoreContents contents,
+      FreeSpace space) {
     this.loop = loop;
     this.worker = worker;
     this.rotation = loop.random().nextDouble();
     this.files = files;
     this.contents = contents;
+    this.space = space;
     this.stepBytes = (long) CHUNKS_PER_STEP * settings.chunkBytes();
     this.flushIntervalNanos = settings.flushIntervalNanos();
   }
@@ -142,12 +147,41 @@ public final class Scrubber {
         bySegment.computeIfAbsent(segment, _ -> new ArrayList<>()).add(copy);
       }
     }
-    bySegment.forEach(
-        (segment, copies) ->
-            worker.call(
-                () -> files.repair(segment, copies),
-                from -> checkUrgently(log, segment, from, () -> {})));
-    worker.run(() -> {}, whenWritten);
+    writeInTurn(log, new ArrayDeque<>(bySegment.entrySet()), whenWritten);
+  }
+
+  /** A write that fails ends the node, so one that makes a file longer waits for room. */
+  private void writeInTurn(
+      DiskLog log, Queue<Map.Entry<Segment, List<Entry>>> left, Runnable whenWritten) {
+    left.removeIf(each -> log.state().latest(each.getKey()) == null);
+    if (left.isEmpty()) {
+      loop.schedule(0, whenWritten);
+      return;
+    }
+    Segment segment = left.element().getKey();
+    List<Entry> copies = left.element().getValue();
+    worker.call(
+        () ->
+            files.isAllThere(segment) || claimRoomFor(copies)
+                ? Optional.of(files.repair(segment, copies))
+                : Optional.<Point>empty(),
+        written -> {
+          if (written.isPresent()) {
+            left.remove();
+            checkUrgently(log, segment, written.get(), () -> {});
+            writeInTurn(log, left, whenWritten);
+          } else {
+            loop.schedule(flushIntervalNanos, () -> writeInTurn(log, left, whenWritten));
+          }
+        });
+  }
+
+  private boolean claimRoomFor(List<Entry> entries) {
+    long bytes = 2 * FreeSpace.BLOCK_BYTES;
+    for (Entry entry : entries) {
+      bytes += Segment.RECORD_HEADER_BYTES + EntryBody.HEADER_BYTES + entry.payload().remaining();
+    }
+    return bytes <= space.bytesForMessages() && space.claimFiles(2) && space.claim(bytes);
   }
 
   private void checkUrgently(DiskLog log, Segment segment, Point from, Runnable then) {
@@ -161,7 +195,7 @@ public final class Scrubber {
       return;
     }
     worker.call(
-        () -> files.check(segment, from, stepBytes),
+        () -> files.check(segment, from, stepBytes, space.bytesForMessages() > 0),
         checked -> {
           Segment now = log.state().latest(segment);
           if (checked.damaged() && now != null) {

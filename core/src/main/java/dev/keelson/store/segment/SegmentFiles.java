@@ -195,17 +195,29 @@ public final class SegmentFiles {
   }
 
   public boolean isShort(Segment segment) {
-    try (Disk.File file = disk.open(segment.fileName())) {
-      return file.size() < segment.bytes();
+    return isShort(segment.fileName(), segment.bytes());
+  }
+
+  private boolean isShort(String name, long bytes) {
+    try (Disk.File file = disk.open(name)) {
+      return file.size() < bytes;
     } catch (IOException missing) {
       return true;
     }
   }
 
+  /** Whether the segment and its index have their full lengths, so that a repair takes no room. */
+  public boolean isAllThere(Segment segment) {
+    long indexBytes = SegmentIndex.fileBytes(segment.bytes(), strideBytes);
+    return !isShort(segment) && (indexBytes == 0 || !isShort(segment.indexName(), indexBytes));
+  }
+
   /**
-   * Verifies about {@code bytes} of entries, and rewrites their part of the index if it is wrong.
+   * Verifies about {@code bytes} of entries, and rewrites their part of the index if it is wrong
+   * and the disk {@code hasRoom}.
    */
-  public Checked check(Segment segment, Point from, long bytes) throws IOException {
+  public Checked check(Segment segment, Point from, long bytes, boolean hasRoom)
+      throws IOException {
     SegmentIndex index = index(segment);
     try (var scanner = new SegmentScanner(disk, segment, from, chunkBytes / 2)) {
       Point before = from;
@@ -213,7 +225,9 @@ public final class SegmentFiles {
         index.pass(before, scanner.at());
         before = scanner.at();
       }
-      index.writeIfDifferent();
+      if (hasRoom) {
+        index.writeIfDifferent();
+      }
       return new Checked(before, scanner.isDamaged());
     }
   }

@@ -13,7 +13,10 @@ import dev.keelson.store.disk.SimFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stories of files that have been damaged, or are gone. */
 class DamageTest {
@@ -66,6 +69,73 @@ class DamageTest {
     log.repair(entries(1, 100), () -> {});
     rig.runMillis(100);
     assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repairOfAMissingSegmentWaitsForRoom(boolean lacksInodes) {
+    StoredLog log = rig.logInSegments();
+    rig.disk.remove("stream1-0.segment");
+    if (lacksInodes) {
+      rig.disk.setCapacityFiles(rig.disk.list().size());
+    } else {
+      rig.disk.setCapacityBytes(rig.disk.usedBytes() + 1_000);
+    }
+    rig.runMillis(1_000);
+    var isWritten = new AtomicBoolean();
+
+    log.repair(entries(1, 100), () -> isWritten.set(true));
+    rig.runMillis(5_000);
+    assertThat(rig.failures).isEmpty();
+    assertThat(isWritten).isFalse();
+
+    rig.disk.setCapacityFiles(Integer.MAX_VALUE);
+    rig.disk.setCapacityBytes(1L << 40);
+    rig.runUntil(isWritten::get);
+    assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
+  }
+
+  @Test
+  void repairThatWaitsForRoomEndsWithItsLog() {
+    StoredLog log = rig.logInSegments();
+    rig.disk.remove("stream1-0.segment");
+    rig.disk.setCapacityBytes(rig.disk.usedBytes() + 1_000);
+    rig.runMillis(1_000);
+    log.repair(entries(1, 100), () -> {});
+    rig.runMillis(1_000);
+
+    log.delete();
+    rig.disk.setCapacityBytes(1L << 40);
+    rig.runMillis(10_000);
+
+    assertThat(rig.disk.files(Kind.SEGMENT)).isEmpty();
+  }
+
+  @Test
+  void repairInPlaceNeedsNoRoom() {
+    StoredLog log = rig.logInSegments();
+    rig.disk.flipBit("stream1-0.segment", 1_000);
+    rig.disk.setCapacityBytes(rig.disk.usedBytes());
+    rig.runMillis(1_000);
+
+    log.repair(entries(5, 5), () -> {});
+    rig.runMillis(10);
+
+    assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
+  }
+
+  @Test
+  void rebuildOfALostIndexWaitsForRoom() {
+    StoredLog log = rig.logInSegments();
+    rig.disk.remove("stream1-0.index");
+    rig.disk.setCapacityBytes(rig.disk.usedBytes());
+
+    rig.runMillis(10_000);
+    assertThat(rig.failures).isEmpty();
+    assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
+
+    rig.disk.setCapacityBytes(1L << 40);
+    rig.runUntil(() -> rig.disk.list().contains("stream1-0.index"));
   }
 
   @Test
