@@ -13,6 +13,7 @@ import dev.keelson.sim.clients.SimProducer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -95,6 +96,23 @@ class StalledShardTest {
     assertThat(ledBy(cluster.node(2)).size() + ledBy(cluster.node(3)).size()).isEqualTo(STREAMS);
     cluster.runFor(seconds(5));
     assertThat(node.core().peers().up()).containsExactly(2, 3);
+  }
+
+  @Test
+  void workDoesNotPileUpForAShardThatIsStuckForGood() {
+    assertThat(backlogAfter(seconds(240))).isLessThan(backlogAfter(seconds(60)) + 200);
+    assertThat(node.core().peers().up()).containsExactly(2, 3);
+  }
+
+  /** The tasks that a shard runs as soon as it wakes. */
+  private long backlogAfter(long stallNanos) {
+    ShardLoop shard = loops.shards().getFirst();
+    node.loop().stall(shard, stallNanos);
+    long before = shard.tasksRun();
+    cluster.runFor(stallNanos + millis(1));
+    long backlog = shard.tasksRun() - before;
+    cluster.runFor(seconds(10));
+    return backlog;
   }
 
   /** The audit recovers a copy of what is synced, and compares it with all that was promised. */

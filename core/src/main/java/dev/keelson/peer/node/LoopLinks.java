@@ -37,6 +37,9 @@ public final class LoopLinks {
       boolean hasRelapsed,
       RestartWait.Progress restartWait) {}
 
+  /** Ten seconds' worth. By then the node has long since withdrawn, and closed its links. */
+  private static final int MAX_TICKS_ON_THEIR_WAY = 400;
+
   private final Loop loop;
   private final int self;
   private final Range wireVersions;
@@ -49,6 +52,7 @@ public final class LoopLinks {
   private final AtomicInteger ticksOnTheirWay = new AtomicInteger();
   private Runnable onNewIncarnation = () -> {};
   private View view;
+  private View lastSent;
   private long highestTerm;
 
   LoopLinks(
@@ -68,10 +72,21 @@ public final class LoopLinks {
     this.rpc = rpc;
     this.withdraw = withdraw;
     view = first;
+    lastSent = first;
   }
 
-  /** Called on the control loop. A loop that has fallen behind runs only the last of its ticks. */
+  /**
+   * Called on the control loop. A loop that has fallen behind runs only the last of its ticks, and
+   * one that is stuck is sent only what must stay in order with its messages.
+   */
   void send(View next, boolean isTick) {
+    if (isTick
+        && ticksOnTheirWay.get() >= MAX_TICKS_ON_THEIR_WAY
+        && next.paths == lastSent.paths
+        && next.incarnation == lastSent.incarnation) {
+      return;
+    }
+    lastSent = next;
     if (isTick) {
       ticksOnTheirWay.incrementAndGet();
     }
