@@ -25,6 +25,8 @@ public final class ConnectionLimit {
 
   private static final int MAX_TRIED_FOR_NEWCOMER = 256;
 
+  private static final int MAX_CLOSING = 256;
+
   /** The connections from one address. */
   private record Source(long arrival, SequencedSet<Channel> channels) {
     int size() {
@@ -46,6 +48,11 @@ public final class ConnectionLimit {
       new TreeSet<>(Comparator.comparingInt(Source::size).thenComparingLong(Source::arrival));
   private long arrivals;
 
+  /**
+   * Includes those that have been displaced, which stay open for as long as their shard is stuck.
+   */
+  private long open;
+
   ConnectionLimit(long maxConnections, HeapAccount.Share share, ToLongFunction<Channel> idleNanos) {
     this.idleNanos = idleNanos;
     this.maxConnections = maxConnections;
@@ -54,6 +61,9 @@ public final class ConnectionLimit {
 
   /** False if there is no room, and none is to be made for this address. */
   boolean admit(Channel channel, Object address, long bytes) {
+    if (open - maxConnections >= Math.clamp(maxConnections / 8, 1, MAX_CLOSING)) {
+      return false;
+    }
     // Another budget may briefly borrow too much, which lowers this one's limit below its use. That
     // must not make one newcomer displace many connections.
     long limitBytes = Math.max(share.limitBytes(), share.usedBytes());
@@ -74,7 +84,14 @@ public final class ConnectionLimit {
     bySize.add(source);
     admitted.put(channel, new Admission(address, source, bytes));
     share.charge(bytes);
-    channel.closeFuture().addListener(_ -> remove(channel));
+    open++;
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              open--;
+              remove(channel);
+            });
     return true;
   }
 

@@ -6,7 +6,11 @@ import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.Memory;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +59,25 @@ class ConnectionLimitTest {
     assertThat(fleet).filteredOn(each -> !each.isOpen()).hasSize(2).isSubsetOf(idle);
   }
 
+  /** A socket is closed only once its shard has let go of it. */
+  @Test
+  void displacedConnectionsThatCannotCloseDoNotUseUpTheFiles() {
+    var closes = new ArrayList<Runnable>();
+    var held = new ArrayList<Channel>();
+    for (int i = 0; i < 1_000; i++) {
+      Channel channel = connect(new Object(), 1);
+      if (channel.isOpen()) {
+        channel.pipeline().addFirst(new StuckShard(closes));
+        idle.add(channel);
+        held.add(channel);
+      }
+    }
+    assertThat(held.size()).isBetween(100, 112);
+
+    closes.forEach(Runnable::run);
+    assertThat(connect("newcomer", 1).isOpen()).isTrue();
+  }
+
   @Test
   void anotherBudgetsOverdraftCostsOneConnectionForEachNewcomerAndNoMore() {
     var heap = new HeapAccount(1000);
@@ -75,6 +98,19 @@ class ConnectionLimitTest {
         .isGreaterThan(30_000);
     long costliestBytes = Memory.HTTP_CONNECTION_BYTES + Memory.TLS_BYTES;
     assertThat(new Memory(2L << 30).connectionBytes() / costliestBytes).isGreaterThan(30_000);
+  }
+
+  private static final class StuckShard extends ChannelOutboundHandlerAdapter {
+    private final List<Runnable> closes;
+
+    StuckShard(List<Runnable> closes) {
+      this.closes = closes;
+    }
+
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+      closes.add(() -> context.close(promise));
+    }
   }
 
   private Channel connect(Object address, long bytes) {
