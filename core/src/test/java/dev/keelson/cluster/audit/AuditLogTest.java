@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.AuditRecord;
@@ -23,6 +24,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -128,6 +130,44 @@ class AuditLogTest {
     long kept = log.stream().filter(record -> record.action().equals("PutValue")).count();
     assertThat(admitted).isPositive();
     assertThat(kept + admitted).isGreaterThanOrEqualTo(2_000);
+  }
+
+  @Test
+  @KnownBug(id = "N2", failsWith = "changes with no record")
+  void everyChangeKeepsItsRecordWhileTheTopicIsDown() {
+    var single = new NewTopic(AuditLog.TOPIC, 1, 1, AuditArchiver.TOPIC.settings());
+    SimNode holder = cluster.withTopics(List.of(single)).leaderOf(AuditLog.TOPIC);
+    via = cluster.node(holder.id() % 3 + 1);
+    holder.crash();
+    for (int i = 0; i < 2_000; i++) {
+      submit(put(i));
+    }
+    holder.start();
+    cluster.runFor(seconds(35));
+
+    var unrecorded = new HashSet<>(via.metadata().values("key/").keySet());
+    targets(readAll(via)).forEach(unrecorded::remove);
+    assertThat(unrecorded.size()).as("changes with no record").isZero();
+  }
+
+  @Test
+  @KnownBug(id = "N2", failsWith = "deleted with no record")
+  void aDeletionKeepsItsRecordIfItsNodeDiesWhileThereIsNoController() {
+    via = cluster.node(controllerOf(cluster).id() % 3 + 1);
+    cluster.nodes().stream().filter(node -> !node.equals(via)).forEach(SimNode::crash);
+    var started = List.of(new Item("payroll", "", Result.STARTED));
+    var deleted = new ArrayList<String>();
+    via.loop()
+        .execute(
+            () -> auditOf(via).reportFirst(ANN, "Trim", started, () -> deleted.add("payroll")));
+    cluster.runFor(seconds(10));
+
+    via.crash();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+
+    deleted.removeAll(targets(readAll(via)));
+    assertThat(deleted).as("deleted with no record").isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignments;
@@ -87,6 +88,27 @@ class MoveTest {
 
     assertThat(votes(leaving)).isTrue();
     assertThat(votes(newcomer)).isFalse();
+  }
+
+  @Test
+  @KnownBug(id = "N6", failsWith = "the dead node still votes")
+  void repairGoesToAnotherNodeIfItsNewcomersDiskFreezes() {
+    cluster.addNode();
+    cluster.awaitReady();
+    cluster.runFor(seconds(30));
+    List<SimNode> holders = cluster.replicasOf("scans");
+    SimNode lost = cluster.followersOf("scans").getFirst();
+    lost.crash();
+    cluster.await("the repair", () -> !holders.containsAll(cluster.replicasOf("scans")));
+
+    cluster.replicasOf("scans").stream()
+        .filter(node -> !holders.contains(node))
+        .forEach(node -> node.disk().freeze());
+    cluster.runFor(seconds(120));
+
+    assertThat(cluster.votersOf(cluster.partitionOf("scans")))
+        .as("the dead node still votes")
+        .noneMatch(voters -> voters.contains(lost.id()));
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
+import dev.keelson.sim.clients.Publish;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,29 @@ class UnfitLeaderTest {
     load.runFor(seconds(20));
 
     assertThat(load.partitionsLedBy(narrow)).as("led by the narrow node").isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "N7", failsWith = "nothing saved for 2 s")
+  void newLeaderThatLosesPacketsDoesNotStallAHealthyMajority() {
+    for (long seed = 1; seed <= 1_000; seed++) {
+      Simulation cluster = Simulation.setup(3).seed(seed).start().withStream("scans");
+      SimNode lossy = cluster.leaderOf("scans");
+      SimNode via = cluster.followersOf("scans").getFirst();
+      cluster.runFor(seconds(1));
+      lossy.host().setLossShare(0.3);
+
+      var unsaved = new ArrayList<Publish>();
+      long savedAtNanos = cluster.nanos();
+      for (int i = 0; i < 500; i++) {
+        unsaved.add(cluster.publish(via, "scans", "x"));
+        cluster.runFor(millis(20));
+        savedAtNanos = unsaved.removeIf(Publish::isSaved) ? cluster.nanos() : savedAtNanos;
+        assertThat(cluster.nanos() - savedAtNanos)
+            .as("seed %d: nothing saved for 2 s", seed)
+            .isLessThanOrEqualTo(seconds(2));
+      }
+    }
   }
 
   /** {@code SickNodeTest} shows this for one seed. */

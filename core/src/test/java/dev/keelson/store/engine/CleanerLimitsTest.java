@@ -4,6 +4,7 @@ import static dev.keelson.store.engine.KeyedLog.FOR_EVER;
 import static dev.keelson.store.engine.KeyedLog.eager;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.store.CleanupOffsets;
@@ -11,8 +12,13 @@ import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoredLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +86,30 @@ class CleanerLimitsTest {
     assertThat(rig.store.uncompactableLogs()).isZero();
   }
 
+  @Test
+  @KnownBug(id = "N5", failsWith = "unpacked before the other log's turn")
+  void batchesThatUnpackToMuchDoNotKeepAnotherLogWaiting() {
+    KeyedLog other = KeyedLog.create(rig, 2);
+    var large = new SimpleRecord(0, new byte[1], new byte[4 << 20]);
+    var turns = new ArrayList<KeyedLog>();
+    for (KeyedLog log : List.of(odd, other)) {
+      for (int i = 0; i < 20; i++) {
+        log.save(MemoryRecords.withRecords(Compression.zstd().build(), large).buffer());
+      }
+    }
+    for (KeyedLog log : List.of(odd, other)) {
+      var format = new Watched(() -> turns.add(log));
+      rig.allowWhatIsDue(log.log())
+          .compact(new StoredLog.Compaction(eager(FOR_EVER), format, () -> Long.MAX_VALUE));
+    }
+
+    rig.runUntil(() -> turns.containsAll(List.of(odd, other)));
+
+    assertThat(4 * Math.max(turns.indexOf(odd), turns.indexOf(other)))
+        .as("MiB unpacked before the other log's turn")
+        .isLessThanOrEqualTo(64);
+  }
+
   /** A producer may have compressed a batch fifty times as well as the cleaner does. */
   @Test
   void batchesThatGrowAreNotAllHeldAtOnce() {
@@ -110,6 +140,14 @@ class CleanerLimitsTest {
     @Override
     public ByteBuffer filter(ByteBuffer payload, Filter filter) {
       return rewrite.apply(payload);
+    }
+  }
+
+  private record Watched(Runnable onFilter) implements Batches {
+    @Override
+    public @Nullable ByteBuffer filter(ByteBuffer payload, Filter filter) throws IOException {
+      onFilter.run();
+      return BatchFilter.INSTANCE.filter(payload, filter);
     }
   }
 
