@@ -11,6 +11,7 @@ import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.clients.SimBatches.keyed;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -595,6 +596,49 @@ class CleanupThroughTheLogTest {
     restored.disk().setSegmentSyncNanos(millis(1));
 
     assertThat(cluster.readAll("parcels")).hasSizeGreaterThanOrEqualTo(KEYS).doesNotContain(VALUE);
+  }
+
+  /** Every message has a sound copy, but only the replica that was put back has the first. */
+  @Test
+  void damagedReplicasMendEachOtherThoughOneIsPutBackToBeforeItCompacted() {
+    createCompacted();
+    save(VALUE);
+    for (int key = 0; key < KEYS; key++) {
+      save(keyed(key) + (key == 50 ? "first" : key == 51 ? "second" : "") + PADDING);
+    }
+    save(TOMBSTONE);
+    cluster.runFor(millis(400));
+    SimNode restored = cluster.node(4);
+    SimDisk.Backup uncompacted = restored.disk().backup();
+    cluster.runFor(seconds(20));
+    restored.crash();
+    Stream.of(5, 6).forEach(id -> cluster.node(id).rot(disk -> damage(disk, "first")));
+    restored.tamper(
+        disk -> {
+          disk.restore(uncompacted);
+          damage(disk, "second");
+        });
+
+    restored.start();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS).doesNotContain(VALUE);
+  }
+
+  private static void damage(SimDisk disk, String text) {
+    int found = 0;
+    for (String name : disk.files(SimDisk.Kind.SEGMENT)) {
+      int at =
+          ISO_8859_1
+              .decode(requireNonNull(disk.contents().get(name)).duplicate())
+              .toString()
+              .indexOf(text);
+      if (at >= 0) {
+        disk.flipBit(name, at);
+        found++;
+      }
+    }
+    assertThat(found).isPositive();
   }
 
   @Test
