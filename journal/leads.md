@@ -1,0 +1,85 @@
+# Suspicions that nobody had run
+
+An outside audit of f0c347c left suspicions besides its numbered bugs: limits that the guides admitted, and things that it had only seen in the code. This is what became of each.
+*Closed* rests on the named bug's page and tests. New trials were made in the simulator or in unit tests, and none on real processes.
+
+## New bugs
+
+| suspicion | bug | state |
+|---|---|---|
+| A commit's `retention_time_ms` is ignored. | [N1](bug-n1-offsets-expire-early.md) | fixed |
+| The audit log loses records while its stream is stuck, or when a node dies with no controller. | [N2](bug-n2-audit-records-lost.md) | **open** |
+| Mending a missing segment on a full disk stops the node. | [N3](bug-n3-repair-on-a-full-disk.md) | fixed |
+| A stuck shard's mailbox grows without bound. | [N4](bug-n4-stuck-shards-mailbox.md) | fixed |
+| Small batches that unpack to much starve the cleaner. | [N5](bug-n5-one-log-holds-the-cleaner.md) | **open** |
+| A repair waits for a new node whose disk is slow. | [N6](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
+| A leader that loses a fifth to a third of its packets stalls a majority for over 2 s. | [N7](bug-n7-lossy-leader-stalls.md) | **open** |
+| Displaced connections keep their files. | [N8](bug-n8-displaced-connections-keep-files.md) | fixed |
+
+## Closed by another fix
+
+| suspicion | by |
+|---|---|
+| Files that are put back around the fingerprint are trusted, as is a rollback whose witness had not saved its mark. | [L2](bug-l2-old-disk-votes.md): logs are compared. |
+| After 64 restarts a rollback cannot be proved. | L2: no number of restarts ends the doubt. The proof by a peer's mark still lapses, which matters only in L2's open cases. |
+| A survivor that goes back to before its recovery skips the wait. | L2 |
+| A virtual machine that goes back with its memory is never noticed. | L2, once a peer that remembers is heard. Until then it is one of L2's **open** cases. |
+| One failed read at a start sets the log aside. | [L5](bug-l5-read-error-as-damage.md) |
+| `--retention 6M` is six minutes. | [L20](bug-l20-retention-deletes-too-much.md) |
+| DeleteRecords takes "the end" after waiting for its audit record. | [L16](bug-l16-late-commands.md) |
+| MirrorMaker stalls on a large `max.message.bytes`, or leaves a wrongly made topic. | [L9](bug-l9-refused-topic.md). The guide's settings leave `min.insync.replicas` out. A topic that is refused all the same still stops its task. |
+| A commit that the client's own network delays is obeyed as a rewind. | [W5](bug-w5-late-group-requests.md), if the end of the connection follows it. Otherwise it is L16's **open** case. |
+| An HTTP reader that was ahead of a recovery skips messages. | [W13](bug-w13-readers-skip.md), but for its open case. |
+| ReadIndex ignores the recovery fence. | [W2](bug-w2-read-index-after-recovery.md) |
+| A restart forgets that a member has left, so tombstones go early. | [W8](bug-w8-tombstone-goes-early.md) |
+| An hour's run had 26 unexplained sequence errors, and needless new epochs could store a batch twice. | [W9](bug-w9-librdkafka-dies.md) is the likely cause. That run was not repeated. |
+| The limit on producers can fall to 5,000 for a node. | [W1](bug-w1-forgotten-producers.md): short room refuses new producers, and forgets no recent one. |
+| The status is `healthy` over a partition that cannot be compacted, or full room for groups. | [X14](bug-x14-stuck-compaction.md), [X11](bug-x11-group-room.md) |
+| One batch that is unreadable or too long ends its partition's compaction. | X14 |
+| An HTTP body outlives a revocation. | [X4](bug-x4-deleted-user-acts.md) |
+| A node that is cut off honours a deleted user. | X4: the revocation is pending, and names that node. The node does go on honouring the user until it is reached or stopped. |
+| One user fills the room for groups, or stalls others' large requests. | X11, [X10](bug-x10-idle-user-stalls-others.md) |
+| Floods take more memory than the launcher demands. | [X13](bug-x13-compressor-memory.md) |
+| Leader epochs pile up beyond a replica's budget. | [F19](bug-f19-starts-add-segments.md) |
+| Snapshots of over 64 MB in all close a link. | [F6](bug-f6-snapshots-ignore-credit.md) paces them. That size was not tried. |
+| Free inodes are not looked at. | [F20](bug-f20-no-inodes.md) |
+| Clients gather on one node until it has no files. | [F12](bug-f12-full-successor.md), in part. The rest is **open** there. |
+| Group requests do not go round a cut link. | [F22](bug-f22-groups-round-a-cut.md) |
+
+## Refuted, or not reproduced
+
+| suspicion | what was found |
+|---|---|
+| A follower that is down when `Compact` commits is later sent an entry that it cannot read. | No release is such a follower. The entry needs feature level 2, at which 0.2.0 cannot register, and every later release reads it. This is by reading. |
+| No node can join once the seeds are removed. | The audit itself ran it: a new node needs only one living node among its seeds. |
+| Three damaged replicas of a compacted partition, one of them restored, cannot mend each other. | They did, with the damage and the tombstone in 17 arrangements. `CleanupThroughTheLogTest.damagedReplicasMendEachOther…` keeps one. That is no proof, so the guide keeps the limit. |
+
+## No fix is possible
+
+| suspicion | why |
+|---|---|
+| A majority loses its disks, or lies about fsync. | No copy is left. |
+| With the controller down nothing expires, so disks fill. | It is so. A leader cannot tell a dead controller from one that has lifted the retention out of its reach, and to expire then would delete what the operator meant to keep. `CleanupThroughTheLogTest` has both sides, and shows that DeleteRecords still makes room. |
+| No tombstone goes while a replica is down. | That replica may return and serve the deleted value, and its readers must then see the deletion. |
+| Two members of a KIP-848 group read one partition for a moment. | The protocol cannot say "about to own": see [the consumer protocol](groups-consumer-protocol.md#what-is-left). |
+| The status is `healthy` over damage that no read has met. | Nothing knows of it until the scrub gets there. |
+| A process that starts with the id of a node that is down replaces it. | It looks just like [a replacement](peer-duplicate-ids.md), which must need no operator. It counts for nothing until it has caught up. |
+
+## Real, and left as the guides state them
+
+None of these loses a message or gives a wrong answer. Each would take a new feature, and was only confirmed by reading.
+
+- Files that were set aside have no figure in the status or the metrics.
+- Ordinary users share 80% of the metadata, and one can take it all, or lengthen the audit log.
+- Nothing slows the guessing of passwords below the limit on connections, failed sign-ins are not audited, and no certificate can be revoked.
+- A node that was removed over 4,096 removals ago can join again, as a new node with no replicas.
+- A thread that stops in an append holds up its node's fsyncs, until the node withdraws after a second.
+- One request of 200,000 fields is decoded in one piece.
+- If all folders are moved at once, or change their owner on NFS or ZFS, the cluster needs a recovery.
+
+## Not yet tried
+
+- librdkafka's share consumer is said to hang with no error. The tests' librdkafka, 2.0.2, has none.
+- A peer that forwards a malformed batch can keep a partition of the groups from loading. No client can send one, and nodes trust each other.
+- Peers' frames, the metadata and a third backed-up link are in no budget of memory.
+- The suspicions about speed: the p99 at 350,000 messages a second, failover with many partitions, and overload.
