@@ -7,7 +7,7 @@
 
 **Fix.** After a reboot, [L2's rule](bug-l2-old-disk-votes.md) makes such replicas wait for the third. For a clean start or a pause, `RecoveryFence` has a node wait until it is *informed*: until it has heard
 a peer that is, or all of the cluster's nodes but one. Its own neighbours would not do: a node in the middle of a part that was given up hears all of those. So heartbeats pass on who has been heard.
-A survivor does not count the nodes that it has given up, until they return. Meanwhile the controller, and the partitions that it shares with the missing nodes, neither vote nor commit. What a peer has told is kept
+A node does not wait if it misses only nodes that it has given up, or that have been replaced. If it misses another too, they all count, since they may have joined that one in a recovery. Meanwhile the controller, and the partitions that it shares with the missing nodes, neither vote nor commit. What a peer has told is kept
 until its metadata comes, or another recovery does. `keelson recover` and `--restart-wait` end both waits.
 
 **Test.** `GivenUpMajorityTest`.
@@ -15,4 +15,4 @@ until its metadata comes, or another recovery does. `keelson recover` and `--res
 **Cost.** If every running node restarts or is paused while two or more others are away, the controller and the partitions that they share with those wait for them. Heartbeats have one more field, sent only meanwhile.
 
 **Still open.** If the survivor is the *only* node that the old majority misses, and their machines have not rebooted, they still acknowledge. Two nodes of three that crash while the third is dead
-see exactly the same, and must serve at once. `GivenUpMajorityTest` has the expected failure.
+see exactly the same, and must serve at once. So it is if the only survivors are nodes that the old majority had itself replaced or given up. `GivenUpMajorityTest` has the expected failures.

@@ -131,7 +131,7 @@ public final class ClusterMember implements Cluster {
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
     replicaManager.setDirectory(new PartitionDirectory(loop, this, gossip, client, barrier));
-    peers.recoveryFence().setCluster(this::nodesThatAreNotAway);
+    peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
@@ -345,11 +345,13 @@ public final class ClusterMember implements Cluster {
     gossip.gossipPeers().choose(neighbours);
   }
 
-  private List<Integer> nodesThatAreNotAway() {
-    return metadata().nodes().stream()
-        .filter(node -> node.state() != Node.State.AWAY)
-        .map(Node::id)
-        .toList();
+  private List<Integer> nodeIds() {
+    return metadata().nodes().stream().map(Node::id).toList();
+  }
+
+  private boolean isAway(int id) {
+    Node node = metadata().node(id);
+    return node != null && node.state() == Node.State.AWAY;
   }
 
   private boolean isCutOffFrom(Set<Integer> nodes) {

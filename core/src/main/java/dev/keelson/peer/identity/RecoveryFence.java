@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The peers that know may all be out of reach. So a node that has started or woken is
  * <i>informed</i> only once it has heard a peer that is, or all of the cluster's nodes but one: a
  * node that is alone can save nothing after a recovery. Until then the partitions that it shares
- * with the missing nodes wait, and so does the controller. Nodes that an operator has given up are
- * not missed.
+ * with the missing nodes wait, and so does the controller. Nodes that have been given up or
+ * replaced are not missed if all others have been heard. But they may have joined a single absent
+ * node in a recovery, so with them that one is not alone.
  *
  * <p>It belongs to the control loop. A shard learns of an opening by message, and so only after the
  * messages that stop its replicas.
@@ -74,8 +76,11 @@ public final class RecoveryFence {
   /** The peers that a recovery has gone on without, and that have had no link here since. */
   private final Set<Integer> givenUp = new TreeSet<>();
 
-  /** The nodes that the metadata counts on. There are none until this node has some metadata. */
+  /** The nodes that the metadata lists. There are none until this node has some metadata. */
   private Supplier<List<Integer>> cluster = List::of;
+
+  /** Whether a node has been down for so long that its replicas are rebuilt elsewhere. */
+  private IntPredicate isAway = _ -> false;
 
   private List<Integer> missing = List.of();
   private boolean informed;
@@ -109,8 +114,9 @@ public final class RecoveryFence {
     this.isFounder = isFounder;
   }
 
-  public void setCluster(Supplier<List<Integer>> nodes) {
+  public void setCluster(Supplier<List<Integer>> nodes, IntPredicate isAway) {
     cluster = nodes;
+    this.isAway = isAway;
   }
 
   boolean isOpen(long nowNanos) {
@@ -170,11 +176,15 @@ public final class RecoveryFence {
     List<Integer> nodes = cluster.get();
     missing =
         Stream.concat(peers.stream(), nodes.stream())
-            .filter(node -> node != self && !heard.contains(node) && !givenUp.contains(node))
+            .filter(node -> node != self && !heard.contains(node))
             .distinct()
             .sorted()
             .toList();
-    if (hasWaited && (missing.size() <= 1 || isOverLimit)) {
+    boolean areAllWrittenOff =
+        missing.stream()
+            .allMatch(
+                node -> givenUp.contains(node) || (isAway.test(node) && !peers.contains(node)));
+    if (areAllWrittenOff || (hasWaited && (missing.size() <= 1 || isOverLimit))) {
       missing = List.of();
     }
     // An empty node does not know whom it misses, and must not assure others.

@@ -148,6 +148,56 @@ class GivenUpMajorityTest {
     assertThat(others.getFirst().replicas().waiting().awaitedNodes()).containsExactly(2, 3);
   }
 
+  /** Nodes 4 and 5 gave up nodes 2 and 3, which have returned since, and have given them up. */
+  @Test
+  void nodesThatWereOnceGivenUpMayBeTheSurvivorsCompany() {
+    recoverAfter(SimNode::crash);
+    List<SimNode> returning = old;
+    old = List.of(cluster.node(4), cluster.node(5));
+    others = List.of(cluster.node(1), cluster.node(2), cluster.node(3));
+    old.forEach(SimNode::crash);
+    returning.forEach(SimNode::start);
+    recoverAfter(SimNode::crash);
+
+    assertSavesNothingAfter(SimNode::start);
+  }
+
+  @Test
+  void nodeThatTheyHadReplacedMayBeTheSurvivorsCompany() {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(2, 3, 4)));
+    cluster = Simulation.setup(5).rebuildAfterNanos(seconds(5)).start().withTopics(List.of(scans));
+    old = cluster.nodes().subList(0, 3);
+    others = cluster.nodes().subList(3, 5);
+    cluster.node(5).crash();
+    cluster.runFor(seconds(40));
+    old.forEach(SimNode::crash);
+    cluster.node(5).start();
+    recoverAfter(SimNode::crash);
+
+    assertSavesNothingAfter(SimNode::start);
+  }
+
+  /** They see just what a cluster sees that restarts long after it has replaced two dead nodes. */
+  @Test
+  @KnownBug(
+      id = "L13",
+      failsWith = "COMMITTED_NEVER_CHANGES|LEADER_HAS_ALL_COMMITTED|doomed message is saved")
+  void nodesThatTheyHadReplacedMayBeTheOnlySurvivors() {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(2, 4, 5)));
+    cluster = Simulation.setup(5).rebuildAfterNanos(seconds(5)).start().withTopics(List.of(scans));
+    old = cluster.nodes().subList(0, 3);
+    others = cluster.nodes().subList(3, 5);
+    for (SimNode away : others) {
+      away.crash();
+      cluster.runFor(seconds(40));
+    }
+    old.forEach(SimNode::crash);
+    others.forEach(SimNode::start);
+    recoverAfter(SimNode::crash);
+
+    assertSavesNothingAfter(SimNode::start);
+  }
+
   @Test
   void operatorCanGiveUpNodesThatARestartedMajorityWaitsFor() {
     cluster.nodes().forEach(SimNode::crash);
