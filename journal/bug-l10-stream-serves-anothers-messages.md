@@ -8,7 +8,12 @@ and when the rest returned, the stream that had never been created served the ot
 **Fix.** Entries beyond the survivor's commit index are applied only if a majority of the voters have answered with their own logs, or copies of them. Then Raft's election rule holds, and no other entry can have
 been committed in their place. So it is if the survivor was the only voter. Otherwise they stay in the old log, which is [set aside](bug-l11-recovery-undoes-changes.md).
 
-**Test.** `HistoryTest.aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs`. `RecoveryTest.aChangeThatIsOnlyInTheControllersLogIsKept` holds the other side.
+Those logs may be old copies, which nothing can tell from those of a power cut. So a returning node also holds back if one of its partition ids now belongs to another stream, whatever its version.
+The merge deletes that stream if it can have saved nothing. Otherwise it gives the absent nodes new slots in it. Either way their logs are set aside whole.
+
+**Test.** `HistoryTest.aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs`, and the three tests after it. `RecoveryTest.aChangeThatIsOnlyInTheControllersLogIsKept` holds the other side.
 
 **Cost.** If most of the controller's disks are lost, and the survivor crashed within a moment of the last change, that change may be dropped though the survivor has it.
-The rule trusts those voters' logs: if they are old copies, and the nodes with the newer metadata have been named as lost, it can still be fooled.
+
+**Still open.** If old copies have vouched for a creation that never committed, the stream that had committed with the same ids does not come back with its nodes. Its messages are only set aside.
+`HistoryTest.aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes` is the expected failure. A node that lost power before that stream was in its checkpoint cannot tell whose log it has, and takes it for the other's.

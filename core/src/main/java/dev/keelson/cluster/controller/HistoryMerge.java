@@ -100,7 +100,26 @@ final class HistoryMerge {
       }
     }
     theirs.topics().forEach(this::mergePartitions);
+    History.contestedIds(theirs, ours, fork).forEach(this::disownAbsentLogs);
     return nextFork;
+  }
+
+  /**
+   * The absent nodes' logs with this id are another topic's. They get new slots, and set those
+   * aside.
+   */
+  private void disownAbsentLogs(long partitionId) {
+    Placement placement = delta.placement(partitionId);
+    if (placement == null) {
+      return;
+    }
+    for (ReplicaSlot slot : placement.allSlots()) {
+      if (!fork.present().contains(slot.node()) && slot.generation() < History.idOf(ours)) {
+        placement = placement.renewed(slot, delta.version());
+      }
+    }
+    delta.add(new Change.Placed(placement));
+    keepOldLogsWhole(partitionId);
   }
 
   private boolean isTheirChange(String fact) {
@@ -116,8 +135,13 @@ final class HistoryMerge {
   private boolean hasSavedNothingSinceItsDeletion(Topic topic) {
     return theirs.pendingDeletions().of(topic.name()).isEmpty()
         && topic.partitionIds().stream()
-            .allMatch(
-                id -> requireNonNull(ours.placement(id)).recovery().version() <= fork.version());
+            .map(id -> requireNonNull(ours.placement(id)))
+            .allMatch(each -> each.recovery().version() <= fork.version() && !hadMajority(each));
+  }
+
+  private boolean hadMajority(Placement placement) {
+    List<Integer> replicas = placement.replicas();
+    return 2 * replicas.stream().filter(fork.present()::contains).count() > replicas.size();
   }
 
   private void mergePartitions(Topic their) {

@@ -127,7 +127,27 @@ public final class History {
    */
   public static boolean isUnmerged(Metadata earlier, Metadata later) {
     Fork fork = idOf(earlier) == idOf(later) ? null : forkFrom(idOf(earlier), later);
-    return fork != null && fork.version < earlier.version();
+    return fork != null
+        && (fork.version < earlier.version() || !contestedIds(earlier, later, fork).isEmpty());
+  }
+
+  /**
+   * The partition ids that the two histories have given to different topics, and that no merge has
+   * seen yet. A recovery can be misled by old copies into applying a change that never committed.
+   */
+  public static List<Long> contestedIds(Metadata earlier, Metadata later, Fork fork) {
+    var contested = new ArrayList<Long>();
+    for (Topic topic : earlier.topics()) {
+      for (long partitionId : topic.partitionIds()) {
+        Topic other = later.topicOf(partitionId);
+        if (other != null
+            && !other.id().equals(topic.id())
+            && !Objects.equals(fork.hashOf(topicFact(topic)), hashOf(topic))) {
+          contested.add(partitionId);
+        }
+      }
+    }
+    return contested;
   }
 
   /** The changes that begin the history {@code id}, after {@code parent} and overruled rivals. */
@@ -170,7 +190,7 @@ public final class History {
       }
     }
     for (Topic topic : metadata.topics()) {
-      facts.put(topicFact(topic), topic.partitionIds().stream().reduce(0L, Hash::of));
+      facts.put(topicFact(topic), hashOf(topic));
       for (TopicSetting setting : topic.settings().overridden()) {
         facts.put(settingFact(topic, setting), Hash.of(topic.settings().text(setting)));
       }
@@ -183,6 +203,10 @@ public final class History {
       facts.put(placementFact(placement.partitionId()), hash);
     }
     return facts;
+  }
+
+  private static long hashOf(Topic topic) {
+    return topic.partitionIds().stream().reduce(0L, Hash::of);
   }
 
   private static long hashOf(ByteBuffer bytes) {

@@ -8,6 +8,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -24,6 +25,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
+import dev.keelson.store.disk.SimDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,28 +95,94 @@ class HistoryTest {
 
   @Test
   void aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs() {
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayroll, false);
+    startTheRest();
+
+    assertThat(cluster.metadata().topic("public")).isNull();
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+  }
+
+  /** The two logs look just like those of a majority that lost power before it knew of a commit. */
+  @Test
+  void norDoesItIfAnOldCopyOfAnotherVotersLogVouchesForIt() {
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayroll, true);
+    startTheRest();
+
+    assertThat(cluster.metadata().topic("public")).isNull();
+    assertThat(setAsideOn(cluster.node(4))).isEqualTo(texts("salary", 2));
+  }
+
+  @Test
+  void aStreamThatAnOldCopyVouchedForTakesInNoOtherStreamsMessages() {
+    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
+    recover(1);
+    save("public", "notice", 3);
+    startTheRest();
+
+    assertThat(cluster.readAll("public")).isEqualTo(texts("notice", 3));
+    assertThat(setAsideOn(cluster.node(4))).isEqualTo(texts("salary", 2));
+  }
+
+  /** To the merge it looks as if the absent nodes had deleted it. */
+  @Test
+  void aStreamThatAnOldCopyVouchedForKeepsWhatItHasSavedSince() {
+    Runnable twoChanges =
+        () -> {
+          for (String key : List.of("first", "second")) {
+            cluster.submit(
+                cluster.node(4), new Command.PutValue(key, ByteBuffer.allocate(1), false));
+          }
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(1), twoChanges, true);
+    save("public", "notice", 3);
+    startTheRest();
+
+    assertThat(cluster.metadata().topic("public")).isNotNull();
+    assertThat(cluster.readAll("public")).isEqualTo(texts("notice", 3));
+  }
+
+  @Test
+  @KnownBug(id = "L10", failsWith = "the stream that had committed")
+  void aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes() {
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayroll, true);
+    startTheRest();
+
+    assertThat(cluster.metadata().topic("payroll")).as("the stream that had committed").isNotNull();
+  }
+
+  private void savePayroll() {
+    cluster.submit(cluster.node(4), creation("payroll", List.of(4, 5, 6)));
+    save("payroll", "salary", 2);
+  }
+
+  private void startTheRest() {
+    cluster.nodes().forEach(SimNode::start);
+    operator.awaitWhole();
+  }
+
+  /** The creation never commits, and the next controller does something else {@code instead}. */
+  private void recoverFromALogThatCreatesPublicOn(
+      List<Integer> replicas, Runnable instead, boolean withAnOldCopy) {
     ofNodes(6);
     SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     List<SimNode> rest = cluster.nodes().stream().filter(node -> !node.equals(cutOff)).toList();
     WatchedLog log = requireNonNull(cutOff.log(Cluster.CONTROLLER_PARTITION));
     long before = log.endOffset();
-    cutOff.core().cluster().submit(Operator.ACTOR, creation("public", List.of(4, 5, 6)), _ -> {});
+    cutOff.core().cluster().submit(Operator.ACTOR, creation("public", replicas), _ -> {});
     cluster.await("the creation to be in the log", () -> log.endOffset() > before);
     cutOff.host().isolate();
     rest.subList(0, 2).forEach(SimNode::restart); // The entry is on its way to them.
+    SimDisk.Backup oldCopy = rest.getFirst().disk().backup();
     cluster.runFor(seconds(3));
-    cluster.submit(cluster.node(4), creation("payroll", List.of(4, 5, 6)));
-    save("payroll", "salary", 2);
+    instead.run();
     cluster.runFor(seconds(26));
     rest.forEach(SimNode::crash);
+    if (withAnOldCopy) {
+      rest.getFirst().cutPower();
+      rest.getFirst().restartOnCopyOf(oldCopy);
+    }
     cutOff.host().rejoin();
     recover(cutOff.id());
-
-    rest.forEach(SimNode::start);
-    operator.awaitWhole();
-
-    assertThat(cluster.metadata().topic("public")).isNull();
-    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
   }
 
   @Test
@@ -363,6 +431,32 @@ class HistoryTest {
     assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 1));
   }
 
+  /** The recovery gives node 1 back its slot in the controller, whose log it has deleted. */
+  @Test
+  void norDoesItWaitForOneThatHoldsBackWithNoReplicaOfTheController() {
+    cluster = Simulation.setup(5).rebuildAfterNanos(seconds(5)).start();
+    operator = new Operator(cluster);
+    cluster.runFor(seconds(3));
+    for (int replaced : List.of(3, 1)) {
+      crash(replaced);
+      cluster.runFor(seconds(40));
+    }
+    start(1);
+    cluster.await("the move", () -> cluster.node(1).log(Cluster.CONTROLLER_PARTITION) == null);
+    create("scans", List.of(1, 2, 4));
+    save("scans", "parcel", 1);
+    crash(1, 2, 4, 5);
+    start(3);
+    recover(3);
+    cluster.runFor(seconds(2));
+    cluster.node(3).cutPower();
+
+    start(3, 1, 2, 4, 5);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 1));
+  }
+
   private boolean isToldOfARecovery(SimNode node) {
     return !node.core().peers().recoveryFence().state().tellers().isEmpty();
   }
@@ -419,7 +513,7 @@ class HistoryTest {
 
   private static Command creation(String name, List<Integer> nodes) {
     return new Command.CreateTopics(
-        List.of(new NewTopic(name, 1, 3, TopicSettings.DEFAULT, List.of(nodes))));
+        List.of(new NewTopic(name, 1, nodes.size(), TopicSettings.DEFAULT, List.of(nodes))));
   }
 
   private void put(String key) {
