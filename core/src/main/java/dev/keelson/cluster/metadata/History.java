@@ -136,13 +136,16 @@ public final class History {
    * seen yet. A recovery can be misled by old copies into applying a change that never committed.
    */
   public static List<Long> contestedIds(Metadata earlier, Metadata later, Fork fork) {
+    if (fork.isOfRival()) {
+      return List.of(); // No layout is merged from a rival, so no merge would settle them.
+    }
     var contested = new ArrayList<Long>();
     for (Topic topic : earlier.topics()) {
       for (long partitionId : topic.partitionIds()) {
         Topic other = later.topicOf(partitionId);
         if (other != null
             && !other.id().equals(topic.id())
-            && !Objects.equals(fork.hashOf(topicFact(topic)), hashOf(topic))) {
+            && fork.hashOf(topicFact(topic)) == null) {
           contested.add(partitionId);
         }
       }
@@ -190,7 +193,7 @@ public final class History {
       }
     }
     for (Topic topic : metadata.topics()) {
-      facts.put(topicFact(topic), hashOf(topic));
+      facts.put(topicFact(topic), topic.partitionIds().stream().reduce(0L, Hash::of));
       for (TopicSetting setting : topic.settings().overridden()) {
         facts.put(settingFact(topic, setting), Hash.of(topic.settings().text(setting)));
       }
@@ -203,10 +206,6 @@ public final class History {
       facts.put(placementFact(placement.partitionId()), hash);
     }
     return facts;
-  }
-
-  private static long hashOf(Topic topic) {
-    return topic.partitionIds().stream().reduce(0L, Hash::of);
   }
 
   private static long hashOf(ByteBuffer bytes) {

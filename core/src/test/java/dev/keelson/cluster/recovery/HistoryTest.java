@@ -164,6 +164,11 @@ class HistoryTest {
   private void recoverFromALogThatCreatesPublicOn(
       List<Integer> replicas, Runnable instead, boolean withAnOldCopy) {
     ofNodes(6);
+    if (withAnOldCopy) {
+      // Copysets follow the first stream. After those, both sides can end at the same version.
+      create("first", List.of(4, 5, 6));
+      cluster.runFor(seconds(60));
+    }
     SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     List<SimNode> rest = cluster.nodes().stream().filter(node -> !node.equals(cutOff)).toList();
     WatchedLog log = requireNonNull(cutOff.log(Cluster.CONTROLLER_PARTITION));
