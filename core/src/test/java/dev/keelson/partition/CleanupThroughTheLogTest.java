@@ -11,6 +11,7 @@ import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.clients.SimBatches.keyed;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,7 @@ class CleanupThroughTheLogTest {
   private static final CommandResult PENDING =
       new CommandResult.Decided(List.of(Verdict.EXPIRY_PENDING));
 
+  private String padding = PADDING;
   private final AtomicReference<Range> wireOfFour = new AtomicReference<>(new Range(1, 1));
 
   /** Nodes 1 to 3 hold the controller, and nodes 4 to 6 the partition, with node 4 as leader. */
@@ -412,6 +414,45 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  void longCopyOfAHoleGoesOnAfterItsSourceHasBeenAway() {
+    beginLongCopies();
+
+    cluster.node(4).crash();
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(millis(1)));
+    cluster.runFor(seconds(8));
+    cluster.node(4).start();
+    cluster.runFor(seconds(5));
+
+    assertThat(List.of(5, 6)).allMatch(id -> logOn(id).startOffset() == 0);
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  /** An operator who saw nothing amiss might replace the disk that has the only copy. */
+  @Test
+  void holeAwaitsRepairBetweenOneAttemptToCopyItAndTheNext() {
+    beginLongCopies();
+
+    SimDisk disk = cluster.node(5).disk();
+    disk.setCapacityBytes(disk.usedBytes());
+    cluster.runFor(seconds(10));
+    disk.setCapacityBytes(1 << 30);
+
+    assertThat(logOn(5).startOffset()).isEqualTo(KEYS);
+    var described = new ArrayList<ReplicaManager.Description>();
+    cluster.node(5).core().replicaManager().describeReplicas(described::add);
+    cluster.await("the description", () -> !described.isEmpty());
+    assertThat(described.getFirst().damaged()).isEqualTo(1);
+  }
+
+  private void beginLongCopies() {
+    padding = "x".repeat(3_000);
+    leaveHolesUnderAnEarlierRelease(new Range(1, 1));
+    Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(seconds(1)));
+    cluster.runFor(seconds(4));
+    assertThat(List.of(5, 6)).allMatch(id -> logOn(id).startOffset() == KEYS);
+  }
+
+  @Test
   void holeIsCopiedFromALogThatHasBeenCompactedSince() {
     leaveHolesUnderAnEarlierRelease(Feature.LEVELS);
     Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(seconds(600)));
@@ -469,6 +510,24 @@ class CleanupThroughTheLogTest {
     cluster.node(4).start();
     cluster.runFor(seconds(5));
     assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  @KnownBug(id = "L18", failsWith = "the answer for messages that an absent follower has")
+  void norDoesItUnderARetention() {
+    leaveHolesUnderAnEarlierRelease(new Range(1, 1));
+    cluster.node(4).crash();
+    alter(set(RETENTION_MS, 3_600_000));
+    cluster.runFor(seconds(5));
+
+    var answers = new ArrayList<ReadResult>();
+    cluster.read(
+        cluster.leaderOf("parcels"), cluster.partitionOf("parcels"), 0, 1, 0, answers::add);
+    cluster.await("the answer", () -> !answers.isEmpty());
+
+    assertThat(answers)
+        .as("the answer for messages that an absent follower has")
+        .containsExactly(new ReadResult.Unavailable());
   }
 
   @Test
@@ -597,6 +656,49 @@ class CleanupThroughTheLogTest {
     assertThat(cluster.readAll("parcels")).hasSizeGreaterThanOrEqualTo(KEYS).doesNotContain(VALUE);
   }
 
+  /** Every message has a sound copy, but only the replica that was put back has the first. */
+  @Test
+  void damagedReplicasMendEachOtherThoughOneIsPutBackToBeforeItCompacted() {
+    createCompacted();
+    save(VALUE);
+    for (int key = 0; key < KEYS; key++) {
+      save(keyed(key) + (key == 50 ? "first" : key == 51 ? "second" : "") + PADDING);
+    }
+    save(TOMBSTONE);
+    cluster.runFor(millis(400));
+    SimNode restored = cluster.node(4);
+    SimDisk.Backup uncompacted = restored.disk().backup();
+    cluster.runFor(seconds(20));
+    restored.crash();
+    Stream.of(5, 6).forEach(id -> cluster.node(id).rot(disk -> damage(disk, "first")));
+    restored.tamper(
+        disk -> {
+          disk.restore(uncompacted);
+          damage(disk, "second");
+        });
+
+    restored.start();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS).doesNotContain(VALUE);
+  }
+
+  private static void damage(SimDisk disk, String text) {
+    int found = 0;
+    for (String name : disk.files(SimDisk.Kind.SEGMENT)) {
+      int at =
+          ISO_8859_1
+              .decode(requireNonNull(disk.contents().get(name)).duplicate())
+              .toString()
+              .indexOf(text);
+      if (at >= 0) {
+        disk.flipBit(name, at);
+        found++;
+      }
+    }
+    assertThat(found).isPositive();
+  }
+
   @Test
   void leaderThatWasPausedAndReplacedServesNoDeletedValue() {
     createCompacted();
@@ -693,7 +795,7 @@ class CleanupThroughTheLogTest {
 
   private void writeKeys() {
     for (int key = 0; key < KEYS; key++) {
-      save(keyed(key) + PADDING);
+      save(keyed(key) + padding);
     }
   }
 
