@@ -5,7 +5,7 @@
 **Cause.** Nothing connected a refusal with the next request for the same name, which may reach any node.
 
 **Fix.** The controller keeps the names whose creation was refused among the metadata's values (`RefusedTopics`), and refuses to create those on first use until they are created by name.
-A listener that refuses a topic itself gives that answer only once the controller has noted it. No name is forgotten to make room: the names that are most alike give way to their common prefix. The two values that Kafka takes and that can be lowered with no loss, `max.message.bytes` and
+A listener that refuses a topic itself gives that answer only once the controller has noted it. No name is forgotten to make room: the names that are most alike give way to their common prefix. That happens only under the longest prefix that takes half of the room, or one user's flood would widen the others' refusals to prefixes too. The two values that Kafka takes and that can be lowered with no loss, `max.message.bytes` and
 `compression.zstd.level`, are lowered for Kafka clients instead of refused. The guide's settings leave out `remote.storage.enable`.
 
 A topic that is refused all the same fails its MirrorMaker task, and so stops the other topics of that task. A Kafka producer has no answer that means "skip this one".

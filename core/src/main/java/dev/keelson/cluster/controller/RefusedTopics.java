@@ -1,5 +1,7 @@
 package dev.keelson.cluster.controller;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.MetadataDelta;
@@ -85,9 +87,9 @@ final class RefusedTopics {
     }
   }
 
-  /** Leaves half of the keys at most. Each user's names mostly merge under that user's prefix. */
+  /** Leaves half of the crowded keys at most. */
   private void mergeTheMostAlike() {
-    List<String> all = List.copyOf(keys());
+    List<String> all = crowdedKeys();
     int[] shared =
         IntStream.range(1, all.size()).map(i -> commonChars(all.get(i - 1), all.get(i))).toArray();
     int median = Arrays.stream(shared).sorted().toArray()[shared.length / 2];
@@ -101,6 +103,28 @@ final class RefusedTopics {
         first = last + 1;
       }
     }
+  }
+
+  /**
+   * The keys under the longest prefix that takes more than half of the room. Users are given
+   * prefixes, so one user's flood merges none of the others' names.
+   */
+  private List<String> crowdedKeys() {
+    String middle = keys().first();
+    for (int chars = middle.length(); 2 * chars <= keyChars; chars += middle.length()) {
+      middle = requireNonNull(keys().higher(middle));
+    }
+    for (int length = middle.length(); ; length--) {
+      String prefix = middle.substring(0, length);
+      Set<String> crowded = keys().subSet(prefix, prefix + Character.MAX_VALUE);
+      if (2 * charsOf(crowded) > keyChars) {
+        return List.copyOf(crowded);
+      }
+    }
+  }
+
+  private static int charsOf(Set<String> some) {
+    return some.stream().mapToInt(String::length).sum();
   }
 
   private void add(String key) {
@@ -123,7 +147,7 @@ final class RefusedTopics {
                   .committed()
                   .valuesBetween(PREFIX, PREFIX + Character.MAX_VALUE)
                   .navigableKeySet());
-      keyChars = keys.stream().mapToInt(String::length).sum();
+      keyChars = charsOf(keys);
     }
     return keys;
   }

@@ -12,6 +12,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RefusedTopicsTest {
@@ -68,5 +69,21 @@ class RefusedTopicsTest {
     assertThat(create(2, NewTopic.onFirstUse("orders", 1))).isEqualTo(Verdict.DONE);
     assertThat(create(2, NewTopic.onFirstUse("accounts", 1))).isEqualTo(Verdict.INVALID_SETTINGS);
     assertThat(create(2, NewTopic.onFirstUse("payments", 1))).isEqualTo(Verdict.INVALID_SETTINGS);
+  }
+
+  /** These names are long, so that few fill the room, and have as little in common as they can. */
+  @Test
+  void floodUnderOneUsersPrefixWidensNoOtherUsersRefusals() {
+    submit(List.of(NewTopic.refused("team-a-orders"), NewTopic.refused("team-b-orders")));
+
+    submit(
+        IntStream.range(0, 36 * 36)
+            .mapToObj(i -> "own-" + Character.forDigit(i % 36, 36) + Integer.toString(i / 36, 36))
+            .map(start -> NewTopic.refused(start + "x".repeat(240)))
+            .toList());
+
+    assertThat(create(2, NewTopic.onFirstUse("team-c-scans", 1))).isEqualTo(Verdict.DONE);
+    assertThat(create(2, NewTopic.onFirstUse("team-a-orders", 1)))
+        .isEqualTo(Verdict.INVALID_SETTINGS);
   }
 }
