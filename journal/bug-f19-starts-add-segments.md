@@ -16,11 +16,11 @@ Going on in an old segment brought a fault of its own. A replay enters the segme
 So a search now uses the last sound slot wherever the bad ones lie, and a start syncs the index of a segment that it goes on in.
 
 Elections also added up, by 30 bytes on each replica for the term, and 50 more for a leader epoch, of which retention removed none. Terms are now packed into 2 to 6 bytes each. A node remembers 200,000 leader epochs in all,
-and between 8 and 1,000 for each replica.
+and between 8 and 1,000 for each replica. A replica's share always includes the first epoch since its last recovery. Without that, a consumer was not told that the log had been cut, and idle producers might never be forgotten.
 
 **Still open.** Nothing bounds the packed terms, until retention passes them (`RoomTest.electionsDoNotAddUpOnTheHeap`). With 10,500 partitions that keep all their messages, each restart of the cluster takes about 40 kB of heap.
 A bound would mean reading old terms from the segments, and Raft and recoveries both need them at once. Remembering fewer would keep a replica from noticing that its log has diverged.
 
 **Test.** `RoomTest.startsAddNoSegments`, `damageThatASnapshotCovers...`, `norDoesItWhenPartsOfTheIndexAreLost` and `electionsTakeOnly...`; `LeaderEpochsTest`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
 
-**Cost.** A start looks at each log's last segment and index, and syncs each index that it cuts or goes on in. On a node with more than 200 replicas, OffsetForLeaderEpoch gives too late an end for an epoch that has been forgotten, as it always did beyond 1,000. If a node dies within a flush interval of the first message after a long pause, the start appends that to the old segment, whose earlier messages then stay for as long as it does. No format changes.
+**Cost.** A start looks at each log's last segment and index, and syncs each index that it cuts or goes on in. On a node with more than 200 replicas, OffsetForLeaderEpoch gives too late an end for an epoch that has been forgotten, as it always did beyond 1,000 (`LeaderEpochsTest.forgottenEpochEndsWhereItDid`). If a node dies within a flush interval of the first message after a long pause, the start appends that to the old segment, whose earlier messages then stay for as long as it does. No format changes.

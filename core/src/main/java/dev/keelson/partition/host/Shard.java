@@ -358,8 +358,13 @@ final class Shard {
     cleanupTurn = (cleanupTurn + 1) % turns;
     for (int i = cleanupTurn; i < all.size(); i += turns) {
       all.get(i).cleanup.review();
-      all.get(i).replica.state().epochs().keepShareAmong(all.size() * loop.loops().shards().size());
-      repairs.lookForHole(all.get(i).replica);
+      Replica replica = all.get(i).replica;
+      Assignment assignment = replica.assignment();
+      if (assignment != null) {
+        int replicas = all.size() * loop.loops().shards().size();
+        replica.state().epochs().keepShareAmong(replicas, assignment.recovery().epoch());
+      }
+      repairs.lookForHole(replica);
     }
   }
 

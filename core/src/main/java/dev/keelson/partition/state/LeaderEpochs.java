@@ -62,12 +62,17 @@ public final class LeaderEpochs {
 
   /**
    * Keeps to an equal share of what a node remembers for all its {@code replicas}. An epoch that
-   * has been forgotten seems to end where the oldest that is remembered begins.
+   * has been forgotten seems to end where the next that is remembered begins. So the first since
+   * the last recovery stays, since it says where that cut the log.
+   *
+   * @param recoveryEpoch the lowest leader epoch since the last recovery, or 0
    */
-  public void keepShareAmong(int replicas) {
+  public void keepShareAmong(int replicas, int recoveryEpoch) {
     int excess = epochs.size() - Math.max(ALWAYS_REMEMBERED, REMEMBERED_BY_A_NODE / replicas);
     if (excess > 0) {
-      epochs.subList(0, excess).clear();
+      List<Epoch> oldest = epochs.subList(0, excess);
+      oldest.retainAll(
+          oldest.stream().filter(old -> old.number >= recoveryEpoch).limit(1).toList());
     }
   }
 
