@@ -10,6 +10,6 @@ Zstandard with the longest window, which suffices for the audit's. A partition w
 A batch that was stored before its topic was compacted, or by an earlier release, may fit in neither codec. It is kept whole, and the rest of the partition is compacted round it, so publishing its keys again gets rid of it.
 Until then the cleaned offset stays where it is. That keeps the later tombstones, without which the batch would bring deleted keys back. Splitting the batch would not help a single long record, and would give replicas different boundaries.
 
-**Test.** `RecompressionTest`, `BatchFilterTest`, `CleanerLimitsTest`, `NoticeTest`.
+**Test.** `RecompressionTest`, `BatchFilterTest`, `CleanerLimitsTest`, `CleanerCrashTest`, `NoticeTest`.
 
-**Cost.** The new limit on compacted topics. A batch may change its codec in compaction. A partition with a batch that is kept whole keeps its tombstones, is compacted every five minutes at most, and only for as many keys as the map holds.
+**Cost.** The new limit on compacted topics. A batch may change its codec in compaction. A partition with a batch that is kept whole keeps its tombstones, is compacted every five minutes at most, and only for as many keys as the map holds (`CleanerLimitsTest.batchThatCannotBeWrittenAgainLets...`). Keys that are published again beyond those do not get rid of it.

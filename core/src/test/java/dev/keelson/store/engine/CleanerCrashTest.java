@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.Rebuild;
+import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.SimDisk;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -40,6 +41,36 @@ class CleanerCrashTest {
       keyed.compact(eager(0));
       rig.runMillis(3_000);
       assertThat(keyed.read().values()).containsExactlyInAnyOrderElementsOf(table.values());
+      assertSound(rig);
+    }
+    assertThat(steps).isGreaterThan(200);
+  }
+
+  /** The first batch stays whole, and so holds the old value of a key that has been deleted. */
+  @ParameterizedTest
+  @EnumSource(Stop.class)
+  void soDoesCompactionRoundABatchThatCannotBeWrittenAgain(Stop stop) {
+    SimDisk.Backup folder =
+        folderWith(
+            keyed -> {
+              keyed.save("k0=0", "first=0");
+              fill(keyed);
+            });
+    var compaction =
+        new StoredLog.Compaction(eager(0), new CleanerLimitsTest.Bulky(), () -> Long.MAX_VALUE);
+    Map<String, String> table = new KeyedLog(startOn(folder, 0), 1).table();
+    int steps = 0;
+    for (boolean finished = false; !finished; steps++) {
+      StoreRig rig = startOn(folder, steps);
+      var keyed = new KeyedLog(rig, 1);
+      rig.allowWhatIsDue(keyed.log()).compact(compaction);
+      finished = !stopAfter(steps, stop, rig, () -> rig.scheduler.nanos() > Nanos.seconds(3));
+
+      assertThat(keyed.table()).as("after step %d", steps).isEqualTo(table);
+      rig.allowWhatIsDue(keyed.log()).compact(compaction);
+      rig.runMillis(3_000);
+      assertThat(keyed.table()).isEqualTo(table);
+      assertThat(keyed.read().values()).contains("k0=0", "k0=").doesNotContain("hot=0");
       assertSound(rig);
     }
     assertThat(steps).isGreaterThan(200);

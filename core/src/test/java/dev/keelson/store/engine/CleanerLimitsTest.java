@@ -4,6 +4,7 @@ import static dev.keelson.store.engine.KeyedLog.FOR_EVER;
 import static dev.keelson.store.engine.KeyedLog.eager;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.store.CleanupOffsets;
@@ -80,6 +81,26 @@ class CleanerLimitsTest {
     assertThat(rig.store.uncompactableLogs()).isZero();
   }
 
+  /** Each pass begins at the cleaned offset, which stays, and ends where its map is full. */
+  @Test
+  @KnownBug(id = "X14", failsWith = "the values of c")
+  void batchThatCannotBeWrittenAgainLetsAnyNumberOfLaterKeysBeCompacted() {
+    rig.allowWhatIsDue(odd.log())
+        .compact(new StoredLog.Compaction(eager(0), new Bulky(), () -> Long.MAX_VALUE));
+    odd.save("a=1", "b=1");
+    odd.save("a=2");
+    for (int key = 0; key < rig.settings.cleanerMapBytes() / 16; key += 2) {
+      odd.save(key + "=1", (key + 1) + "=1");
+    }
+    odd.save("c=1");
+    odd.save("c=2");
+    rig.runMillis(120_000);
+
+    assertThat(odd.read().values().stream().filter(record -> record.startsWith("c=")))
+        .as("the values of c")
+        .containsExactly("c=2");
+  }
+
   /** A producer may have compressed a batch fifty times as well as the cleaner does. */
   @Test
   void batchesThatGrowAreNotAllHeldAtOnce() {
@@ -114,7 +135,7 @@ class CleanerLimitsTest {
   }
 
   /** The log's first batch can be kept or dropped, but no part of it fits in a batch. */
-  private record Bulky() implements Batches {
+  record Bulky() implements Batches {
     @Override
     public @Nullable ByteBuffer filter(ByteBuffer payload, Filter filter) throws IOException {
       ByteBuffer kept = BatchFilter.INSTANCE.filter(payload, filter);
@@ -125,7 +146,7 @@ class CleanerLimitsTest {
     }
   }
 
-  private interface Batches extends RecordFormat {
+  interface Batches extends RecordFormat {
     @Override
     default ByteBuffer placeholder(long endOffset) {
       return BatchFilter.INSTANCE.placeholder(endOffset);
