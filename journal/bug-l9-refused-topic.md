@@ -8,7 +8,7 @@
 A listener that refuses a topic itself gives that answer only once the controller has noted it. No name is forgotten to make room: the names that are most alike give way to their common prefix. That happens only under the longest prefix that takes half of the room, or one user's flood would widen the others' refusals to prefixes too. The two values that Kafka takes and that can be lowered with no loss, `max.message.bytes` and
 `compression.zstd.level`, are lowered for Kafka clients instead of refused. The guide's settings leave out `remote.storage.enable`.
 
-A topic that is refused all the same fails its MirrorMaker task, and so stops the other topics of that task. A Kafka producer has no answer that means "skip this one".
+A topic that is refused all the same fails its MirrorMaker task, and so stops the other topics of that task. A Kafka producer has no answer that means "skip this one" (`MirrorMakerIT.topicWhoseSettingsAreRefusedStopsNoOther`).
 A creation that times out has not been refused, and as in Kafka its topic can then be created on first use. The guide turns that off for the move.
 
 **Test.** `RefusedTopicsTest`, `AutoTopicCreationTest`, `RefusedStreamTest`.

@@ -2,6 +2,7 @@ package dev.keelson.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
@@ -64,6 +66,36 @@ class MirrorMakerIT {
     assertThat(keelson.setting("parcels", "cleanup.policy")).isEqualTo("compact");
     assertThat(keelson.setting("scans", "retention.ms")).isEqualTo("86400000");
     assertThat(dispatch(keelson, 50)).isEqualTo(scans(1_000, 1_050));
+  }
+
+  /** No answer to a producer means "skip this topic", and one task copies both. */
+  @Test
+  @KnownBug(id = "L9", failsWith = "the task that copies scans")
+  void topicWhoseSettingsAreRefusedStopsNoOther(@TempDir Path folder) throws Exception {
+    int port = kafkaPorts.kafka().port();
+    try (Program broker = KafkaProcesses.startBroker(folder, port, kafkaPorts.peer().port())) {
+      TopicsOf.await(
+          () -> !kafka.admin.describeCluster().nodes().get().isEmpty(), broker::toString);
+      kafka.create("scans", 1, 1, Map.of());
+      kafka.create("accounts", 1, 1, Map.of("unclean.leader.election.enable", "true"));
+      String text = settingsFromTheGuide().replace("unclean.leader.election.enable, ", "");
+      Path settings = Files.writeString(folder.resolve("mm2.properties"), text);
+      try (Program mirror =
+          KafkaProcesses.start("org.apache.kafka.connect.mirror.MirrorMaker", settings)) {
+        kafka.publish("scans", scans(0, 1));
+        TopicsOf.await(() -> keelson.readAll("scans").size() == 1, mirror::toString);
+        kafka.publish("accounts", List.of("a=1"));
+
+        Supplier<Boolean> hasFailed = () -> mirror.toString().contains("Task is being killed");
+        for (int copied = 1; copied < 50 && !hasFailed.get(); copied++) {
+          int count = copied + 1;
+          kafka.publish("scans", scans(copied, count));
+          TopicsOf.await(
+              () -> hasFailed.get() || keelson.readAll("scans").size() == count, mirror::toString);
+        }
+        assertThat(hasFailed.get()).as("the task that copies scans has failed").isFalse();
+      }
+    }
   }
 
   /** The first scans are deleted, so that a message has another offset in each cluster. */
