@@ -240,6 +240,40 @@ class LateCommandTest {
   }
 
   @Test
+  void longRequestIsNotOvertakenByWhatCameBeforeIt() {
+    answer(ask(4, put("a/eve/earlier"), YES, YES));
+    cluster.runFor(seconds(1));
+    SimNode node = cluster.node(4);
+    var requester = new Requester(99, node.metadata().version(), node.loop().nanos(), YES, YES);
+
+    while (node.metadata().version() < requester.version() + 5_000) {
+      assertThat(answer(ask(4, new Command.DeleteValue("a/eve/rule"), _ -> requester)))
+          .isNotEqualTo(OVERTAKEN);
+    }
+  }
+
+  @Test
+  void requestThatLayUnreadForMoreVersionsThanItsNodeRemembersIsRefused() {
+    long arrivedNanos = cluster.node(4).loop().nanos();
+    cluster.runFor(seconds(2));
+    answer(ask(1, retention(-1), YES, YES));
+    // These have the smallest receipts, so that the controller forgets none.
+    var item = new AuditRecord.Item("scans", "", AuditRecord.Result.DENIED);
+    for (long id = 1; id <= 4_100; id++) {
+      var record = new AuditRecord(id, 0, Operator.ACTOR, "Read", List.of(item));
+      answer(ask(4, new Command.Report(List.of(record)), _ -> Requester.NONE));
+    }
+
+    var late =
+        ask(
+            4,
+            retention(1_000),
+            node -> new Requester(99, node.metadata().version(), arrivedNanos, YES, YES));
+
+    assertThat(answer(late)).isEqualTo(OVERTAKEN);
+  }
+
+  @Test
   void clientsThatChangeOneThingAtOnceAreAllServed() {
     var all =
         Stream.of(1, 2, 3, 4, 1, 2, 3, 4)

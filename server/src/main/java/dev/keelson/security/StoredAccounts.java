@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
@@ -62,6 +63,24 @@ public final class StoredAccounts {
 
   public static Command delete(AclBinding rule) {
     return new Command.DeleteValue(key(rule));
+  }
+
+  /** Changes nothing, since no value has this key, but counts as a change of the user's account. */
+  public static Command touch(String user) {
+    return new Command.DeleteValue(RULES + user + "/");
+  }
+
+  /** The user whose rules a filter can match: {@code *} if anyone's, and null if nobody's. */
+  public static @Nullable String userMatchedBy(AclBindingFilter filter) {
+    String principal = filter.entryFilter().principal();
+    if (principal == null) {
+      return EVERYONE;
+    }
+    String user =
+        principal.startsWith(PRINCIPAL_PREFIX)
+            ? principal.substring(PRINCIPAL_PREFIX.length())
+            : "";
+    return user.equals(EVERYONE) || isUserName(user) ? user : null;
   }
 
   /** Why a rule cannot be kept, or null if it can. */

@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.util.AttributeKey;
 
 /**
@@ -18,8 +19,14 @@ public final class ClientProbe {
   public static final AttributeKey<Long> ROUND_TRIP_NANOS =
       AttributeKey.valueOf(ClientProbe.class, "roundTripNanos");
 
-  /** TCP sends nothing again sooner, so a request within this time of a probe is not that old. */
+  /**
+   * TCP sends nothing again sooner, so a request within this time of a probe is not that old. It
+   * counts from the probe's end, or the requests of a distant client would each wait in turn.
+   */
   private static final long RETRANSMISSION_NANOS = Nanos.millis(200);
+
+  /** Without the native transport, the end of a connection is known only once it has been read. */
+  private static final long ASSUMED_ROUND_TRIP_NANOS = Nanos.millis(2);
 
   private static final long SLACK_NANOS = Nanos.millis(1);
   private static final long MAX_WAIT_NANOS = Nanos.millis(500);
@@ -43,6 +50,9 @@ public final class ClientProbe {
     } catch (ChannelException _) {
       return -1; // It has closed.
     }
+    if (channel instanceof SocketChannel) {
+      return ASSUMED_ROUND_TRIP_NANOS;
+    }
     return channel.hasAttr(ROUND_TRIP_NANOS) ? channel.attr(ROUND_TRIP_NANOS).get() : -1;
   }
 
@@ -52,7 +62,7 @@ public final class ClientProbe {
       then.run();
       return;
     }
-    currentUntilNanos = control.nanos() + RETRANSMISSION_NANOS;
+    currentUntilNanos = control.nanos() + waitNanos + RETRANSMISSION_NANOS;
     // The loop's time is that of this cycle's start, and the wait must count from now.
     control.schedule(0, () -> control.schedule(waitNanos, then));
   }

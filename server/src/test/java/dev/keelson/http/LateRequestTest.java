@@ -7,10 +7,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.socket.ClientProbe;
+import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +57,29 @@ class LateRequestTest {
 
     long retention = requireNonNull(cluster.metadata().topic("scans")).settings().retentionMillis();
     assertThat(retention != 1_000).isEqualTo(wasGivenUp);
+  }
+
+  /** The node has read the request, but has yet to be told that the connection has ended. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoveryIsNotBegunForAClientThatHasGone(boolean hasGone) {
+    var socket = new AtomicReference<Channel>();
+    var hasBegun = new AtomicBoolean();
+    // A route asks for its user's rights only once it acts for that user.
+    var admitted = new HttpAuthorizer.Admitted("eve", _ -> !hasBegun.getAndSet(true));
+    HttpAuthorizer authorizer =
+        (_, _, done) -> {
+          if (hasGone) {
+            requireNonNull(socket.get()).close();
+          }
+          done.accept(admitted);
+        };
+    SimNode node = cluster.node(1);
+    new SimHttpClient(cluster, node.loop(), http.listenerOf(node), authorizer, socket::set)
+        .send(SimHttpClient.request("POST /v1/recovery?plan=1", ""));
+    cluster.runFor(seconds(1));
+
+    assertThat(hasBegun.get()).isEqualTo(!hasGone);
   }
 
   @ParameterizedTest

@@ -1,49 +1,175 @@
 package dev.keelson.kafka;
 
+import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.network.KafkaAuthorizer;
+import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.security.SaslAuthorizer;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.Administrator;
+import dev.keelson.security.Credential;
 import dev.keelson.security.StoredAccounts;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AccessControlEntryFilter;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
 import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DeleteAclsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DeleteAclsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
+/** Something is revoked through a node that has not heard of its grant. */
 class LateGrantTest {
-  /** The controller then refuses the grant if it comes later, and undoes it if it came first. */
+  private static final AclBinding RULE =
+      new AclBinding(
+          new ResourcePattern(ResourceType.TOPIC, "scans", PatternType.LITERAL),
+          new AccessControlEntry("User:eve", "*", AclOperation.READ, AclPermissionType.ALLOW));
+  private static final CommandResult OVERTAKEN =
+      new CommandResult.Decided(List.of(Verdict.OVERTAKEN));
+
+  private final Simulation cluster = Simulation.ofNodes(4).withStream("scans");
+  private final List<CommandResult> late = new ArrayList<>();
+
+  static Stream<AclBindingFilter> filters() {
+    var ofEve =
+        new AccessControlEntryFilter("User:eve", null, AclOperation.ANY, AclPermissionType.ANY);
+    return Stream.of(
+        RULE.toFilter(),
+        new AclBindingFilter(ResourcePatternFilter.ANY, ofEve),
+        new AclBindingFilter(RULE.pattern().toFilter(), AccessControlEntryFilter.ANY));
+  }
+
   @ParameterizedTest
-  @EnumSource(names = {"DONE", "NOT_FOUND"})
-  void revocationOfARuleThatHasYetToArriveGoesToTheController(Verdict verdict) {
-    var node = new TestKafkaListener();
-    var accounts = new Accounts(node.cluster, new Administrator("", List.of()));
-    SaslAuthorizer.install(node.listener, node.cluster, accounts);
-    node.allowOnly(AclOperation.ALTER);
-    node.cluster.verdict = verdict;
-    var rule =
-        new AclBinding(
-            new ResourcePattern(ResourceType.TOPIC, "scans", PatternType.LITERAL),
-            new AccessControlEntry("User:eve", "*", AclOperation.READ, AclPermissionType.ALLOW));
-    var filters = List.of(DeleteAclsRequest.deleteAclsFilter(rule.toFilter()));
-    var client = node.connect();
+  @MethodSource("filters")
+  void revocationOvertakesAGrantThatIsOnItsWay(AclBindingFilter filter) {
+    giveUpOnANodeThatIsCutOff(StoredAccounts.put(RULE));
 
-    client.send(3, new DeleteAclsRequestData().setFilters(filters));
-    node.runMillis(1_000);
+    AbstractResponse answer = ask(cluster.node(1), revocation(filter));
+    healAndAwaitTheLateCommand();
 
-    var result = client.answer(DeleteAclsResponseData.class).filterResults().getFirst();
-    assertThat(node.cluster.commands).containsExactly(StoredAccounts.delete(rule));
-    assertThat(result.errorCode()).isZero();
-    assertThat(result.matchingAcls()).hasSize(verdict == Verdict.DONE ? 1 : 0);
+    assertThat(answer.errorCounts()).containsOnlyKeys(Errors.NONE);
+    assertThat(late).containsExactly(OVERTAKEN);
+  }
+
+  @ParameterizedTest
+  @MethodSource("filters")
+  void revocationUndoesAGrantThatCameFirst(AclBindingFilter filter) {
+    cluster.cutOff(List.of(cluster.node(4)));
+    cluster.submit(cluster.node(1), StoredAccounts.put(RULE));
+    cluster.network().heal();
+
+    var answer = (DeleteAclsResponseData) ask(cluster.node(4), revocation(filter)).data();
+
+    assertThat(answer.filterResults().getFirst().matchingAcls())
+        .extracting(match -> match.errorCode())
+        .containsExactly(Errors.NONE.code());
+    assertThat(cluster.node(1).metadata().values("a/")).isEmpty();
+  }
+
+  @Test
+  void deletionOfAUserOvertakesACreationThatIsOnItsWay() {
+    var mechanism = ScramMechanism.SCRAM_SHA_256;
+    var password = Credential.ofSalted(mechanism, new byte[16], new byte[32], 4_096);
+    giveUpOnANodeThatIsCutOff(StoredAccounts.put("eve", password));
+    var deletion = new ScramCredentialDeletion().setName("eve").setMechanism(mechanism.type());
+
+    AbstractResponse answer =
+        ask(
+            cluster.node(1),
+            new AlterUserScramCredentialsRequestData().setDeletions(List.of(deletion)));
+    healAndAwaitTheLateCommand();
+
+    assertThat(answer.errorCounts()).containsOnlyKeys(Errors.RESOURCE_NOT_FOUND);
+    assertThat(late).containsExactly(OVERTAKEN);
+  }
+
+  /** The end of the connection is lost too, so the node takes the client to be waiting. */
+  private void giveUpOnANodeThatIsCutOff(Command grant) {
+    SimNode node = cluster.node(4);
+    cluster.cutOff(List.of(node));
+    var requester =
+        new Requester(1, node.metadata().version(), node.loop().nanos(), () -> true, () -> true);
+    var actor = new Actor("operator", "10.0.0.1", "kafka", node.id());
+    node.loop().execute(() -> node.core().cluster().submit(actor, requester, grant, late::add));
+    cluster.runFor(seconds(2));
+  }
+
+  private void healAndAwaitTheLateCommand() {
+    cluster.network().heal();
+    cluster.await("the late command's end", () -> !late.isEmpty());
+  }
+
+  private static DeleteAclsRequestData revocation(AclBindingFilter filter) {
+    return new DeleteAclsRequestData()
+        .setFilters(List.of(DeleteAclsRequest.deleteAclsFilter(filter)));
+  }
+
+  private AbstractResponse ask(SimNode node, ApiMessage request) {
+    var core = node.core();
+    var listener =
+        new KafkaListener(
+            node.loop(),
+            core.partitions(),
+            core.cluster(),
+            BrokerSettings.DEFAULT,
+            new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
+            48 << 20,
+            HeapAccount.unlimited(),
+            Runnable::run,
+            Runnable::run,
+            List.of());
+    var accounts = new Accounts(core.cluster(), new Administrator("", List.of()));
+    SaslAuthorizer.install(listener, core.cluster(), accounts);
+    listener.authorizeWith(KafkaAuthorizer.OPEN);
+    var channel = new EmbeddedChannel();
+    listener.serve(channel);
+
+    short version = request.highestSupportedVersion();
+    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, "test", 1);
+    ByteBuffer body =
+        RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
+    ByteBuf sent = Unpooled.buffer().writeInt(body.remaining()).writeBytes(body);
+    node.loop().execute(() -> channel.writeInbound(sent));
+    cluster.await("an answer", () -> !channel.outboundMessages().isEmpty());
+    ByteBuf frame = channel.readOutbound();
+    try {
+      return AbstractResponse.parseResponse(frame.skipBytes(Integer.BYTES).nioBuffer(), header);
+    } finally {
+      frame.release();
+    }
   }
 }

@@ -97,10 +97,22 @@ final class UserAdmin extends Output implements AutoCloseable {
     return await(admin().deleteAcls(rules.stream().map(AclBinding::toFilter).toList()).all());
   }
 
-  /** Fails while an earlier revocation does not hold on every node. No rule has this principal. */
-  void confirmRevocations() {
+  void revokeAll(String user) {
+    revokeFor(user, null);
+  }
+
+  /**
+   * Overtakes the changes to the user that are on their way, and fails while an earlier revocation
+   * does not hold on every node. No rule has this host.
+   */
+  void confirmRevocations(String user) {
+    revokeFor(user, "none");
+  }
+
+  private void revokeFor(String user, @Nullable String host) {
     var entry =
-        new AccessControlEntryFilter("None:", null, AclOperation.ANY, AclPermissionType.ANY);
+        new AccessControlEntryFilter(
+            Grants.principal(user), host, AclOperation.ANY, AclPermissionType.ANY);
     await(
         admin().deleteAcls(List.of(new AclBindingFilter(ResourcePatternFilter.ANY, entry))).all());
   }

@@ -126,18 +126,14 @@ final class UserCommand {
       @Mixin Confirmation confirmation,
       @Mixin UserAdmin admin) {
     try (admin) {
-      var rules = admin.rules(user);
       if (admin.mechanismsOf(user).isEmpty()) {
-        admin.confirmRevocations();
+        admin.confirmRevocations(user);
       }
+      var rules = admin.rules(user);
       List<ScramMechanism> mechanisms = existing(admin, user);
       confirmation.require("the user " + user + ", with " + Words.count(rules.size(), "rule"));
       UserAdmin.evenIfPending(() -> admin.deletePassword(user, mechanisms));
-      if (rules.isEmpty()) {
-        admin.confirmRevocations();
-      } else {
-        admin.revoke(rules);
-      }
+      admin.revokeAll(user);
       admin.print(about(user), "Deleted " + user + ".");
     }
   }

@@ -28,6 +28,8 @@ record CommandOrder(MetadataDelta delta) {
   /** A receipt is small, so that of a command with more targets says that it may have any. */
   private static final int MAX_RECORDED_TARGETS = 500;
 
+  private static final String ACCOUNT = "account/";
+
   /** Stands for the accounts of all users. No user has this name. */
   private static final String ALL_ACCOUNTS = account("/");
 
@@ -64,7 +66,8 @@ record CommandOrder(MetadataDelta delta) {
   }
 
   /** Null if nothing on which the command rests has changed since its basis. */
-  ControllerReply.@Nullable Stale objection(Actor actor, Basis basis, List<Integer> targets) {
+  ControllerReply.@Nullable Stale objection(
+      Actor actor, Command command, Basis basis, List<Integer> targets) {
     Metadata committed = delta.committed();
     long recoveredAt =
         Objects.requireNonNull(committed.placement(Cluster.CONTROLLER_PARTITION))
@@ -88,13 +91,17 @@ record CommandOrder(MetadataDelta delta) {
     anyMayHaveChanged |= isForgotten && !isUnderWay;
     boolean overtaken =
         anyMayHaveChanged ? !targets.isEmpty() : targets.stream().anyMatch(changed::contains);
+    // What is revoked from everyone is revoked from each user.
+    boolean isChangedForEveryone = changed.contains(hash(account(AccountKeys.EVERYONE)));
+    overtaken |=
+        isChangedForEveryone && namesIn(command).anyMatch(name -> name.startsWith(ACCOUNT));
     boolean rightsMayDiffer =
         anyMayHaveChanged
             || isForgotten
             || recoveredAt > basis.version()
             || changed.contains(hash(ALL_ACCOUNTS))
             || changed.contains(hash(account(actor.user())))
-            || changed.contains(hash(account(AccountKeys.EVERYONE)));
+            || isChangedForEveryone;
     return overtaken || rightsMayDiffer
         ? new ControllerReply.Stale(delta.versionSoFar(), overtaken)
         : null;
@@ -137,7 +144,7 @@ record CommandOrder(MetadataDelta delta) {
   }
 
   private static String account(String user) {
-    return "account/" + user;
+    return ACCOUNT + user;
   }
 
   private static int hash(String name) {

@@ -43,7 +43,8 @@ public final class ControllerClient {
   private static final int MAX_UNANSWERED = 10_000;
   private static final int NOBODY = -1;
 
-  private static final int MAX_REMEMBERED_VERSIONS = 1_024;
+  /** More than there are receipts, or a long request would be overtaken by what came before it. */
+  private static final int MAX_REMEMBERED_VERSIONS = 4_096;
 
   private record Awaited(long version, PendingRequest pending, Runnable then) {}
 

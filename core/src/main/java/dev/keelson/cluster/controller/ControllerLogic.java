@@ -119,7 +119,8 @@ final class ControllerLogic {
     var order = new CommandOrder(delta);
     List<Integer> targets = order.targetsOf(submit.command());
     ControllerRequest.Basis basis = submit.basis();
-    ControllerReply stale = basis == null ? null : order.objection(submit.actor(), basis, targets);
+    ControllerReply stale =
+        basis == null ? null : order.objection(submit.actor(), submit.command(), basis, targets);
     if (stale != null) {
       return stale;
     }

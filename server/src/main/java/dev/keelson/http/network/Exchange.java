@@ -83,7 +83,10 @@ public final class Exchange {
   }
 
   private void runRoute() {
-    if (audit != null && connection != null && isChange()) {
+    if (audit != null && isChange()) {
+      if (connection == null || !connection.tcpState().isOpen()) {
+        throw Problem.clientGone();
+      }
       requester =
           new Requester(
               loop.random().nextLong(1, Long.MAX_VALUE),
@@ -91,9 +94,6 @@ public final class Exchange {
               loop.nanos() - connection.tcpState().silentNanos(),
               () -> connection != null && connection.tcpState().isOpen(),
               this::isStillAllowed);
-      if (!requester.isWaiting().getAsBoolean()) {
-        throw Problem.clientGone();
-      }
     }
     // The request has waited for its body, and perhaps for its turn. A publish checks for itself.
     if (!route.carriesMessages()) {

@@ -7,12 +7,17 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.security.StoredAccounts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourceType;
 
 /** The commands that one request needs, sent to the controller a few at a time. */
 final class AccountCommands {
@@ -20,7 +25,7 @@ final class AccountCommands {
   private static final ApiError NO_CONTROLLER =
       new ApiError(Errors.REQUEST_TIMED_OUT, "The controller did not answer. Try again.");
 
-  private record Edit(Command command, Runnable onChange, Consumer<ApiError> onFailure) {}
+  private record Edit(Command command, Consumer<ApiError> onFailure) {}
 
   private final Cluster cluster;
   private final Call call;
@@ -35,12 +40,27 @@ final class AccountCommands {
     this.cluster = cluster;
   }
 
-  void add(Command command, Consumer<ApiError> onFailure) {
-    add(command, () -> {}, onFailure);
+  /**
+   * Comes before a look at what there is to delete. A grant that its client has given up may still
+   * be on its way. Once the users' accounts have been touched, this node either knows of it, or the
+   * controller will refuse it. {@code then} is given the failure, or {@link ApiError#NONE}.
+   */
+  static void overtakeEarlier(
+      Cluster cluster, Call call, Stream<String> users, Consumer<ApiError> then) {
+    var touches = new AccountCommands(cluster, call);
+    var failures = new ArrayList<ApiError>();
+    if (call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
+      users.distinct().forEach(user -> touches.add(StoredAccounts.touch(user), failures::add));
+    }
+    call.holdLaterRequests();
+    touches.run(
+        () ->
+            call.attempt(
+                () -> then.accept(failures.isEmpty() ? ApiError.NONE : failures.getFirst())));
   }
 
-  void add(Command command, Runnable onChange, Consumer<ApiError> onFailure) {
-    unsent.add(new Edit(command, onChange, onFailure));
+  void add(Command command, Consumer<ApiError> onFailure) {
+    unsent.add(new Edit(command, onFailure));
   }
 
   /**
@@ -95,10 +115,8 @@ final class AccountCommands {
   private void conclude(Edit edit, CommandResult result) {
     switch (result) {
       case CommandResult.Decided decided -> {
-        // What was to be deleted and is not found is gone all the same.
-        if (decided.verdict() == Verdict.DONE) {
-          edit.onChange().run();
-        } else if (decided.verdict() != Verdict.NOT_FOUND) {
+        // What was to be deleted is gone either way.
+        if (decided.verdict() != Verdict.DONE && decided.verdict() != Verdict.NOT_FOUND) {
           Errors error =
               switch (decided.verdict()) {
                 case OVERTAKEN -> Errors.NOT_CONTROLLER;

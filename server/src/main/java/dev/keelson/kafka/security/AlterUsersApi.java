@@ -10,6 +10,7 @@ import dev.keelson.security.StoredAccounts;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
@@ -36,12 +37,20 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
 
   @Override
   public void handle(Call call, AlterUserScramCredentialsRequestData request) {
+    Stream<String> users =
+        request.deletions().stream()
+            .map(ScramCredentialDeletion::name)
+            .filter(StoredAccounts::isUserName);
+    AccountCommands.overtakeEarlier(cluster, call, users, failure -> alter(call, request, failure));
+  }
+
+  private void alter(Call call, AlterUserScramCredentialsRequestData request, ApiError failure) {
     var plans = new LinkedHashMap<String, Plan>();
     for (ScramCredentialDeletion deletion : request.deletions()) {
-      plans.computeIfAbsent(deletion.name(), user -> plan(call, user)).delete(deletion);
+      plans.computeIfAbsent(deletion.name(), user -> plan(call, user, failure)).delete(deletion);
     }
     for (ScramCredentialUpsertion upsertion : request.upsertions()) {
-      plans.computeIfAbsent(upsertion.name(), user -> plan(call, user)).put(upsertion);
+      plans.computeIfAbsent(upsertion.name(), user -> plan(call, user, failure)).put(upsertion);
     }
     var response = new AlterUserScramCredentialsResponseData();
     var commands = new AccountCommands(cluster, call);
@@ -55,16 +64,17 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
         commands.confirmRevocation(plan::notConfirmed);
       }
     }
-    call.holdLaterRequests();
     commands.run(() -> call.reply(response));
   }
 
-  private Plan plan(Call call, String user) {
+  private Plan plan(Call call, String user, ApiError failure) {
     var plan = new Plan(user);
     if (!call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
       plan.refuse(new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED));
     } else if (!StoredAccounts.isUserName(user)) {
       plan.refuse(new ApiError(Errors.UNACCEPTABLE_CREDENTIAL, StoredAccounts.USER_NAME_RULE));
+    } else if (failure.isFailure()) {
+      plan.refuse(failure);
     }
     return plan;
   }

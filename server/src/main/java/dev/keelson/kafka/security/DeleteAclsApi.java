@@ -5,7 +5,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.StoredAccounts;
-import org.apache.kafka.common.acl.AccessControlEntry;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -21,10 +21,8 @@ import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DeleteAclsResponse;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.Resource;
-import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
-import org.jspecify.annotations.Nullable;
 
 /** Deletes the access rules that match some filters. */
 record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAclsRequestData> {
@@ -35,6 +33,14 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
 
   @Override
   public void handle(Call call, DeleteAclsRequestData request) {
+    Stream<String> users =
+        request.filters().stream()
+            .flatMap(filter -> Stream.ofNullable(StoredAccounts.userMatchedBy(parse(filter))));
+    AccountCommands.overtakeEarlier(
+        cluster, call, users, failure -> delete(call, request, failure));
+  }
+
+  private void delete(Call call, DeleteAclsRequestData request, ApiError failure) {
     boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var response = new DeleteAclsResponseData();
     var commands = new AccountCommands(cluster, call);
@@ -44,6 +50,9 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
       if (!allowed) {
         result.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
         continue;
+      } else if (failure.isFailure()) {
+        result.setErrorCode(failure.error().code()).setErrorMessage(failure.message());
+        continue;
       }
       for (AclBinding rule : accounts.rules(parse(filter))) {
         var match = DeleteAclsResponse.matchingAcl(rule, ApiError.NONE);
@@ -52,41 +61,16 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
             StoredAccounts.delete(rule),
             error -> match.setErrorCode(error.error().code()).setErrorMessage(error.message()));
       }
-      // The rule may be on its way to the controller, from a client that has given it up.
-      AclBinding absent = result.matchingAcls().isEmpty() ? onlyRuleOf(parse(filter)) : null;
-      if (absent != null) {
-        commands.add(
-            StoredAccounts.delete(absent),
-            () -> result.matchingAcls().add(DeleteAclsResponse.matchingAcl(absent, ApiError.NONE)),
-            error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
-      }
       // Also with no match, which is what a request that is repeated finds.
       commands.confirmRevocation(
           error -> {
-            if (result.errorCode() == Errors.NONE.code()
-                && result.matchingAcls().stream()
-                    .allMatch(match -> match.errorCode() == Errors.NONE.code())) {
+            if (result.matchingAcls().stream()
+                .allMatch(match -> match.errorCode() == Errors.NONE.code())) {
               result.setErrorCode(error.error().code()).setErrorMessage(error.message());
             }
           });
     }
-    call.holdLaterRequests();
     commands.run(() -> call.reply(response));
-  }
-
-  /** Null unless exactly one rule that can be kept would match. */
-  private static @Nullable AclBinding onlyRuleOf(AclBindingFilter filter) {
-    if (!filter.matchesAtMostOne() || !filter.patternFilter().patternType().isSpecific()) {
-      return null;
-    }
-    ResourcePatternFilter pattern = filter.patternFilter();
-    AccessControlEntryFilter entry = filter.entryFilter();
-    var rule =
-        new AclBinding(
-            new ResourcePattern(pattern.resourceType(), pattern.name(), pattern.patternType()),
-            new AccessControlEntry(
-                entry.principal(), entry.host(), entry.operation(), entry.permissionType()));
-    return StoredAccounts.fault(rule) == null ? rule : null;
   }
 
   private static AclBindingFilter parse(DeleteAclsFilter filter) {

@@ -216,6 +216,26 @@ class GroupRoutesTest {
   }
 
   @Test
+  void resetIsRefusedIfItsUserLosesTheRightToAStreamWhileItWaits() {
+    reset("dispatch", "'offset':2,'stream':'scans'");
+    SimNode slow = cluster.node(coordinatorOf("dispatch").id() == 3 ? 2 : 3);
+    var placed = List.of(List.of(slow.id()));
+    cluster.withTopics(List.of(new NewTopic("lone", 1, 1, TopicSettings.DEFAULT, placed)));
+    reset("dispatch", "'to':'latest','stream':'lone'");
+    long revokedAtNanos = cluster.nanos() + seconds(1);
+    Predicate<Permission> may =
+        needed -> !(needed instanceof Permission.OnStream) || cluster.nanos() < revokedAtNanos;
+    SimHttpClient eve =
+        http.connect(
+            cluster.node(1), (_, _, done) -> done.accept(new HttpAuthorizer.Admitted("eve", may)));
+    slow.pause();
+    cluster.after(seconds(2), slow::resume);
+
+    assertThat(reset(eve, "dispatch", "'to':'earliest'").status()).isNotEqualTo(200);
+    assertThat(client.get("/v1/groups/dispatch").text("/lag")).isEqualTo("3");
+  }
+
+  @Test
   void userWhoMakesGroupsByResetsLeavesRoomForAnother() {
     String stream = "s".repeat(249);
     cluster.withTopics(List.of(new NewTopic(stream, 40, 1, TopicSettings.DEFAULT)));
