@@ -15,11 +15,13 @@ The version alone was not enough, since a woken node may catch up before it read
 
 Both together still let through a request that was sent into a cut between the client and the node. The client's kernel delivers it when the cut heals, and sends the end of the connection
 only once it has been acknowledged. On real processes that deleted a stream in 3 rounds of 3. So a change now has the kernel acknowledge it at once, and waits two round trips before it starts (`ClientProbe`).
-A rule that is named exactly is revoked at the controller even if it is not there, since its grant may be on the way. A command for a stream that has been made again is told to ask again, and not that there is none.
+A grant may be on its way when its rule or user is deleted, and there is then nothing to find. So a deletion first touches the user's account at the controller, or everyone's
+if it may concern several, and only then looks for what matches. The grant has by then either been made, and is found, or it is overtaken.
+A command for a stream that has been made again is told to ask again, and not that there is none.
 
-**Test.** `LateGrantTest`, `LateCommandTest` (each kind of command, a change of controller, level 1), `LateRequestTest`, `LateDeleteRecordsTest`, `NodeAwayIT`.
+**Test.** `LateGrantTest`, `ClientProbeTest`, `LateCommandTest` (each kind of command, a change of controller, level 1), `LateRequestTest`, `LateDeleteRecordsTest`, `NodeAwayIT`.
 
-**Cost.** One system call for each attempt and each new connection. A change waits a millisecond and two round trips, unless its connection has had one within 200 ms. Commands for one target take a round each, where they shared one. A command that changes nothing is now written to the controller's log, unless it is a creation.
+**Cost.** One system call for each attempt and each new connection. A change waits a millisecond and two round trips, unless its connection ended such a wait within 200 ms. A deletion of rules or passwords takes one more round at the controller. Commands for one target take a round each, where they shared one. A command that changes nothing is now written to the controller's log, unless it is a creation.
 A client must stay connected until it is answered. A request that has waited over a second may get 503 or `NOT_CONTROLLER`. The new fields are ignorable, so no feature level is needed.
 
 **Left.** A request that a proxy delivers late, on a connection that it keeps open, looks the same as a new one (`requestThatAProxyDeliversLateOnAnOpenConnectionIsNotCarriedOut`).

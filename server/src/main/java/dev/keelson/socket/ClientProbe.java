@@ -6,7 +6,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.util.AttributeKey;
+import jdk.net.ExtendedSocketOptions;
 
 /**
  * Lets the end of a connection catch up with a request. A client that sends into a broken network
@@ -72,6 +74,8 @@ public final class ClientProbe {
     try {
       if (channel.isOpen() && channel instanceof EpollSocketChannel socket) {
         socket.config().setTcpQuickAck(true);
+      } else if (channel instanceof SocketChannel) {
+        channel.config().setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK), true);
       }
       return channel.isOpen();
     } catch (ChannelException _) {

@@ -8,6 +8,7 @@ import static dev.keelson.kafka.KafkaRequests.metadata;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.TestKafkaListener.Wire;
 import dev.keelson.kafka.network.ClientContext;
@@ -128,6 +129,31 @@ class UnconfirmedAnswersTest {
 
     rounds.getLast().accept(true);
     assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isZero();
+  }
+
+  @Test
+  void formerLeaderDoesNotTellOfTheEndWhileItWaitsToHearOfItsSuccessor() {
+    var scans = node.lead("scans");
+    var atTheEnd = fetch("scans", 0).setMaxWaitMs(10);
+    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isZero();
+
+    scans.end();
+
+    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isEqualTo(-1);
+  }
+
+  @Test
+  @KnownBug(id = "W3", failsWith = "from a leader that has been replaced")
+  void leaderThatIsCutOffDoesNotTellItsReadersOfTheEnd() {
+    var scans = node.lead("scans");
+    var atTheEnd = fetch("scans", 0).setMaxWaitMs(100);
+    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isZero();
+
+    scans.rounds = new ArrayList<>();
+
+    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class)))
+        .as("from a leader that has been replaced")
+        .isEqualTo(-1);
   }
 
   private static long highWatermark(FetchResponseData response) {

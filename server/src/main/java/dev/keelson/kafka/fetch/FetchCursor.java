@@ -291,7 +291,6 @@ final class FetchCursor {
         leadership = here.leadership();
         partitionId = leadership.partitionId();
         leadership.watchOnAnyLoop(watcher);
-        doubtLeader();
       }
       case Routing.Elsewhere(LeaderAndEpoch leader) -> {
         hint = leader;
@@ -554,6 +553,7 @@ final class FetchCursor {
     if (leadership != null) {
       leadership.unwatch(watcher);
       leadership = null;
+      doubtLeader();
     }
   }
 

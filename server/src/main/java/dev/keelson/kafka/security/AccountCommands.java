@@ -1,5 +1,6 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -50,7 +51,9 @@ final class AccountCommands {
     var touches = new AccountCommands(cluster, call);
     var failures = new ArrayList<ApiError>();
     if (call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
-      users.distinct().forEach(user -> touches.add(StoredAccounts.touch(user), failures::add));
+      users
+          .reduce((one, other) -> one.equals(other) ? one : AccountKeys.EVERYONE)
+          .ifPresent(user -> touches.add(StoredAccounts.touch(user), failures::add));
     }
     call.holdLaterRequests();
     touches.run(
