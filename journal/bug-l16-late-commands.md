@@ -21,7 +21,7 @@ A command for a stream that has been made again is told to ask again, and not th
 
 **Test.** `LateGrantTest`, `ClientProbeTest`, `LateCommandTest` (each kind of command, a change of controller, level 1), `LateRequestTest`, `LateDeleteRecordsTest`, `NodeAwayIT`.
 
-**Cost.** One system call for each attempt and each new connection. A change waits a millisecond and two round trips, unless its connection ended such a wait within 200 ms. A deletion of rules or passwords takes one more round at the controller. Commands for one target take a round each, where they shared one. A command that changes nothing is now written to the controller's log, unless it is a creation.
+**Cost.** One system call for each attempt and each new connection. A change waits a millisecond and two round trips, unless its connection ended such a wait within 200 ms. Without Netty's native transport it waits 61 ms. A deletion of rules or passwords takes one more round at the controller. Commands for one target take a round each, where they shared one. A command that changes nothing is now written to the controller's log, unless it is a creation.
 A client must stay connected until it is answered. A request that has waited over a second may get 503 or `NOT_CONTROLLER`. The new fields are ignorable, so no feature level is needed.
 
 **Left.** A request that a proxy delivers late, on a connection that it keeps open, looks the same as a new one (`requestThatAProxyDeliversLateOnAnOpenConnectionIsNotCarriedOut`).

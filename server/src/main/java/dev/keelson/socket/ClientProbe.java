@@ -6,9 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.util.AttributeKey;
-import jdk.net.ExtendedSocketOptions;
 
 /**
  * Lets the end of a connection catch up with a request. A client that sends into a broken network
@@ -27,8 +25,8 @@ public final class ClientProbe {
    */
   private static final long RETRANSMISSION_NANOS = Nanos.millis(200);
 
-  /** Without the native transport, the end of a connection is known only once it has been read. */
-  private static final long ASSUMED_ROUND_TRIP_NANOS = Nanos.millis(2);
+  /** Without the native transport, the wait must outlast a delayed acknowledgment, of 40 ms. */
+  private static final long ASSUMED_ROUND_TRIP_NANOS = Nanos.millis(30);
 
   private static final long SLACK_NANOS = Nanos.millis(1);
   private static final long MAX_WAIT_NANOS = Nanos.millis(500);
@@ -74,8 +72,6 @@ public final class ClientProbe {
     try {
       if (channel.isOpen() && channel instanceof EpollSocketChannel socket) {
         socket.config().setTcpQuickAck(true);
-      } else if (channel instanceof SocketChannel) {
-        channel.config().setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_QUICKACK), true);
       }
       return channel.isOpen();
     } catch (ChannelException _) {

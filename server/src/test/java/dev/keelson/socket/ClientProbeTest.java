@@ -46,12 +46,12 @@ class ClientProbeTest {
   }
 
   @Test
-  void withoutTheNativeTransportARequestWaitsUntilTheEndBehindItCanHaveBeenRead() {
+  void withoutTheNativeTransportARequestOutwaitsADelayedAcknowledgment() {
     var channel = new NioSocketChannel();
     try {
       startInTurn(new ClientProbe(channel), 1);
 
-      cluster.runFor(millis(1));
+      cluster.runFor(millis(50));
       assertThat(started).isZero();
       cluster.runFor(seconds(1));
       assertThat(started).isOne();
