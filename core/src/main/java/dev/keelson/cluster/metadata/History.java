@@ -127,7 +127,30 @@ public final class History {
    */
   public static boolean isUnmerged(Metadata earlier, Metadata later) {
     Fork fork = idOf(earlier) == idOf(later) ? null : forkFrom(idOf(earlier), later);
-    return fork != null && fork.version < earlier.version();
+    return fork != null
+        && (fork.version < earlier.version() || !contestedIds(earlier, later, fork).isEmpty());
+  }
+
+  /**
+   * The partition ids that the two histories have given to different topics, and that no merge has
+   * seen yet. A recovery can be misled by old copies into applying a change that never committed.
+   */
+  public static List<Long> contestedIds(Metadata earlier, Metadata later, Fork fork) {
+    if (fork.isOfRival()) {
+      return List.of(); // No layout is merged from a rival, so no merge would settle them.
+    }
+    var contested = new ArrayList<Long>();
+    for (Topic topic : earlier.topics()) {
+      for (long partitionId : topic.partitionIds()) {
+        Topic other = later.topicOf(partitionId);
+        if (other != null
+            && !other.id().equals(topic.id())
+            && fork.hashOf(topicFact(topic)) == null) {
+          contested.add(partitionId);
+        }
+      }
+    }
+    return contested;
   }
 
   /** The changes that begin the history {@code id}, after {@code parent} and overruled rivals. */

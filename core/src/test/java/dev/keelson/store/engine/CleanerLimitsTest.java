@@ -86,6 +86,26 @@ class CleanerLimitsTest {
     assertThat(rig.store.uncompactableLogs()).isZero();
   }
 
+  /** Each pass begins at the cleaned offset, which stays, and ends where its map is full. */
+  @Test
+  @KnownBug(id = "X14", failsWith = "the values of c")
+  void batchThatCannotBeWrittenAgainLetsAnyNumberOfLaterKeysBeCompacted() {
+    rig.allowWhatIsDue(odd.log())
+        .compact(new StoredLog.Compaction(eager(0), new Bulky(), () -> Long.MAX_VALUE));
+    odd.save("a=1", "b=1");
+    odd.save("a=2");
+    for (int key = 0; key < rig.settings.cleanerMapBytes() / 16; key += 2) {
+      odd.save(key + "=1", (key + 1) + "=1");
+    }
+    odd.save("c=1");
+    odd.save("c=2");
+    rig.runMillis(120_000);
+
+    assertThat(odd.read().values().stream().filter(record -> record.startsWith("c=")))
+        .as("the values of c")
+        .containsExactly("c=2");
+  }
+
   @Test
   @KnownBug(id = "N5", failsWith = "unpacked before the other log's turn")
   void batchesThatUnpackToMuchDoNotKeepAnotherLogWaiting() {
@@ -152,7 +172,7 @@ class CleanerLimitsTest {
   }
 
   /** The log's first batch can be kept or dropped, but no part of it fits in a batch. */
-  private record Bulky() implements Batches {
+  record Bulky() implements Batches {
     @Override
     public @Nullable ByteBuffer filter(ByteBuffer payload, Filter filter) throws IOException {
       ByteBuffer kept = BatchFilter.INSTANCE.filter(payload, filter);
@@ -163,7 +183,7 @@ class CleanerLimitsTest {
     }
   }
 
-  private interface Batches extends RecordFormat {
+  interface Batches extends RecordFormat {
     @Override
     default ByteBuffer placeholder(long endOffset) {
       return BatchFilter.INSTANCE.placeholder(endOffset);
