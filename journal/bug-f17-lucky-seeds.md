@@ -1,13 +1,54 @@
-# F17: Promises 10, 14 and 17 hold in their tests only at the chosen seeds (open)
+# F17: Promises 10, 14 and 17 hold in their tests only at the chosen seeds (partly open)
 
-**How it showed.** At other seeds a node with 5% loss still led after 2.5 s, a starved node kept its clients for 4 s, and an overload gave unknown outcomes.
+**How it showed.** At other seeds (`-Dsim.seed=N`) a node with 5% loss still led after 2.5 s, equal noise moved leaders, a starved node kept its clients for 4 s,
+and an overload gave unknown outcomes. A leader that loses a fifth of its packets has [its own page](bug-n7-lossy-leader-stalls.md), and is open.
 
-`SickNodeTest.newReplicaDoesNotExcuseHeavyLoss` misses its 2 s at 4 of 30 other seeds, so a change elsewhere can make it fail.
+## Fixed
 
-**Cause.** Not traced.
+| cause | fix | test |
+|---|---|---|
+| Stalls were judged at every third tick, and a starved node's ticks are a second apart. Two stalls could also fall in one period, and count as one. | A long stall is recorded and judged as it ends. | `SickNodeTest.twoLongStallsWithOneTickBetweenThemAreFoundAsTheSecondEnds` |
+| An overloaded leader that waited for credit blamed its disk if a write took over 500 ms just then, and stepped down. With syncs of 300 ms every disk crosses that line all the time. | Its disk must also be full, or far slower than a follower's. | `OverloadTest.leaderWhoseDiskIsAsSlowAsItsFollowersDoesNotStepDown` |
+| A sick node handed off an eighth of what was left at each tick, so the last of 50 partitions waited for far more than 200 ms. | The eight ticks count down. | `SickNodeTest.sickNodeHandsOffManyPartitionsAsSoonAsFew` |
+| A link three times as late as the median was left out, so a further loss could make a node look better. | Such a link is scaled down. | `RareLossTest.linkThatIsFarWorseThanTheOtherStillCounts` |
+| Both directions went in one sum, which doubled the noise that all nodes share. | Each direction has its own sum, with a limit of 200 ms where both had 250. | `RareLossTest.lossThatAllShareSeldomMakesOneSick` |
 
-**Fix.** Not yet tried.
+| runs that fail | before | after |
+|---|---|---|
+| `OverloadTest`, 30 seeds | 2 | 0 |
+| the same with messages of 200 kB, 30 seeds | 8, of which 4 gave errors | 0 |
+| a starved node is not found within 2 s, 100 seeds | 48 | 0 |
+| its clients' p99 is over 20 ms in the half second after 2.5 s, 100 seeds | 2 | **2** |
+| `SickNodeTest`, 5% loss on 3 and on 6 nodes, 30 seeds each | 5 | 0 |
+| `SickNodeTest`, equal loss, 8 settings of 30 seeds | 20 | **3** |
+| `SickNodeTest`, equal stalls, lag or slowness, 10 settings of 8 seeds | 0 | 0 |
+| `SickNodeTest.newReplicaDoesNotExcuseHeavyLoss`, 30 seeds | 4 | 0 |
+| `NoisyNetworkTest`, 5% loss, 100 seeds | 14 | **2** |
 
-**Test.** `UnfitLeaderTest.nodeThatLosesPacketsGivesWayInTimeAtEverySeed` shows the first, and is expected to fail.
+The other cases of `SickNodeTest` were not run on 30 seeds. The wait of 4 s did not come again in 130 seeds, so its cause is inferred.
+An earlier verdict did little for the starved node's clients, who can be sent away only when its present cycle ends, and that took up to 1.3 s.
 
-**Cost.** None so far.
+## Open: rare losses
+
+A loss of 5% on one node is still sometimes not found in 2.5 s, and a loss that all nodes share still sometimes makes one sick.
+`RareLossTest.lossOnOneNodeIsNeverMissed` and `lossThatAllShareNeverMakesOneSick` count 300 runs each, and are expected to fail.
+In one run of `SickNodeTest` at seed 1, with 5% loss on six nodes, hardly a heartbeat was late between 0.6 and 2.2 s. It passes by about one tick, and would not with a limit of 250 ms. **So a change elsewhere can still make these tests fail.**
+
+The evidence is thin. A lost packet on a busy connection is repaired within the 10 ms that are allowed, and so, most often, is a lost ping. That leaves 0.7 late heartbeats a second on each link.
+These rules were tried on the same recorded runs. A miss is no verdict on 5% loss in 2.25 s (3 s on eleven nodes). The equal losses were of 0.2 to 2%.
+
+| rule | misses in 420 | false verdicts in 440 |
+|---|---|---|
+| as it was | 60 | 25 |
+| as it was, with a limit of 200 ms | 47 | 34 |
+| outliers scaled down | 20 | 27 |
+| directions apart | 60 | 4 |
+| both | 23 | 4 |
+| **both, with a limit of 200 ms** | 17 | 4 |
+| both, with 150 ms | 7 | 24 |
+
+To count no period as more than 75 ms late changed little. A heartbeat at each tick on busy links would give three times the events. It was not tried:
+it costs packets and wake-ups, and a lost heartbeat would then be only 25 ms late, which a noisy host also is.
+
+**Cost.** The simulator loses only the packets that a node sends, as in all the figures above. A loss in both directions used to count twice, and now is found little sooner than a loss in one.
+On idle links, 5% both ways was found within 2.5 s in 123 of 300 runs on three nodes and 294 on six, and now is in 20 and 267. None of this was measured on real processes.
