@@ -16,4 +16,4 @@ The merge deletes that stream if it can have saved nothing. Otherwise it gives t
 **Cost.** If most of the controller's disks are lost, and the survivor crashed within a moment of the last change, that change may be dropped though the survivor has it.
 
 **Still open.** If old copies have vouched for a creation that never committed, the stream that had committed with the same ids does not come back with its nodes. Its messages are only set aside.
-`HistoryTest.aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes` is the expected failure. A node that lost power before that stream was in its checkpoint cannot tell whose log it has, and takes it for the other's.
+`HistoryTest.aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes` is the expected failure. A node that lost power before that stream was in its checkpoint could not tell whose log it has. No test has reached that: the creation is its controller's first change, which is normally saved at once.
