@@ -10,8 +10,9 @@ been committed in their place. So it is if the survivor was the only voter. Othe
 
 Those logs may be old copies, which nothing can tell from those of a power cut. So a returning node also holds back if one of its partition ids now belongs to another stream, whatever its version.
 The merge deletes that stream if it can have saved nothing. Otherwise it gives the absent nodes new slots in it. Either way their logs are set aside whole.
+So it is with the id of a partition that was added to a stream. A node that is older than the fork has only its ids settled, since to merge its metadata would undo later changes.
 
-**Test.** `HistoryTest.aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs`, and the three tests after it. `RecoveryTest.aChangeThatIsOnlyInTheControllersLogIsKept` holds the other side.
+**Test.** `HistoryTest.aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs`, the three tests after it, `aNodeThatMissedTheDeletionOfAContestedStreamUndoesNoLaterChange` and the test after that. `RecoveryTest.aChangeThatIsOnlyInTheControllersLogIsKept` holds the other side.
 
 **Cost.** If most of the controller's disks are lost, and the survivor crashed within a moment of the last change, that change may be dropped though the survivor has it.
 

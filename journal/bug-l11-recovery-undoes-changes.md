@@ -23,3 +23,6 @@ To treat the returning nodes as rivals would have been less code. But they may b
 
 **Cost.** A script that confirms plans must now name the absent nodes. A node with unmerged changes serves nothing until there is a controller. The fork takes 16 bytes for each stream, setting, partition and value,
 is kept for the last three recoveries, needs feature level 3, and is left out if the metadata has no room for it. A recovery of a *partition* that only the lost nodes knew of is not merged: its messages are set aside.
+
+**Still open.** A deletion is not repeated if most of the stream's nodes took part in the recovery, even with empty folders. The stream then stays listed until it is deleted again.
+`HistoryTest.aStreamThatWasDeletedStaysSoIfMostOfItsNodesWereEmptied` is the expected failure.

@@ -68,6 +68,10 @@ final class HistoryMerge {
   }
 
   void run() {
+    if (!isOfRival && theirs.version() < fork.version()) {
+      settleContestedIds();
+      return;
+    }
     History.Fork next = isOfRival ? History.Fork.ofRival(theirs.version()) : mergeLayout();
     for (Topic their : theirs.topics()) {
       Topic our = delta.topic(their.id());
@@ -79,6 +83,16 @@ final class HistoryMerge {
     keys.addAll(ours.values("").keySet());
     keys.stream().filter(key -> isTheirChange(History.valueFact(key))).forEach(this::takeValue);
     delta.add(next.storedFor(History.idOf(theirs)));
+    delta.invalidateLayouts();
+  }
+
+  /** Metadata from before the fork has no changes. To merge it would undo the later ones. */
+  private void settleContestedIds() {
+    for (long partitionId : History.contestedIds(theirs, ours, fork)) {
+      disownAbsentLogs(partitionId);
+      fork.note(requireNonNull(theirs.topicOf(partitionId)));
+    }
+    delta.add(fork.storedFor(History.idOf(theirs)));
     delta.invalidateLayouts();
   }
 

@@ -63,6 +63,11 @@ public final class History {
       hashes.put(Hash.of(fact), Objects.requireNonNull(earlier.hashOf(fact)));
     }
 
+    /** Records that a merge has seen the topic's ids. */
+    public void note(Topic topic) {
+      hashes.put(Hash.of(topicFact(topic)), History.hashOf(topic));
+    }
+
     public Change storedFor(long historyId) {
       var out = new Encoder().number(version);
       out.list(present, out::number);
@@ -145,7 +150,7 @@ public final class History {
         Topic other = later.topicOf(partitionId);
         if (other != null
             && !other.id().equals(topic.id())
-            && fork.hashOf(topicFact(topic)) == null) {
+            && !Objects.equals(fork.hashOf(topicFact(topic)), hashOf(topic))) {
           contested.add(partitionId);
         }
       }
@@ -193,7 +198,7 @@ public final class History {
       }
     }
     for (Topic topic : metadata.topics()) {
-      facts.put(topicFact(topic), topic.partitionIds().stream().reduce(0L, Hash::of));
+      facts.put(topicFact(topic), hashOf(topic));
       for (TopicSetting setting : topic.settings().overridden()) {
         facts.put(settingFact(topic, setting), Hash.of(topic.settings().text(setting)));
       }
@@ -206,6 +211,10 @@ public final class History {
       facts.put(placementFact(placement.partitionId()), hash);
     }
     return facts;
+  }
+
+  private static long hashOf(Topic topic) {
+    return topic.partitionIds().stream().reduce(0L, Hash::of);
   }
 
   private static long hashOf(ByteBuffer bytes) {

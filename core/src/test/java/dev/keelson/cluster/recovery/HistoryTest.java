@@ -150,6 +150,75 @@ class HistoryTest {
     assertThat(cluster.metadata().topic("payroll")).as("the stream that had committed").isNotNull();
   }
 
+  @Test
+  void aNodeThatMissedTheDeletionOfAContestedStreamUndoesNoLaterChange() {
+    Runnable changes =
+        () -> {
+          savePayroll();
+          cluster.runFor(seconds(26));
+          cluster.node(6).crash();
+          Topic payroll = requireNonNull(cluster.node(4).metadata().topic("payroll"));
+          cluster.submit(cluster.node(4), new Command.DeleteTopics(List.of(payroll.id())));
+          cluster.submit(cluster.node(4), creation("scans", List.of(4, 5)));
+          save("scans", "parcel", 3);
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 3), changes, true);
+    recover(1);
+    start(1, 2, 3, 4, 5);
+    cluster.runFor(seconds(20));
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+
+    startTheRest();
+
+    assertThat(cluster.metadata().topic("scans")).isNotNull();
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(setAsideOn(cluster.node(6))).isEqualTo(texts("salary", 2));
+  }
+
+  @Test
+  void aStreamThatAnOldCopyVouchedForDoesNotServeAPartitionThatWasAddedToAnother() {
+    Runnable addAndSave =
+        () -> {
+          SimNode via = cluster.node(4);
+          Topic first = requireNonNull(via.metadata().topic("first"));
+          cluster.submit(
+              via, new Command.AddPartitions(first.id(), 2, List.of(List.of(4, 5, 6)), false));
+          long added = requireNonNull(via.metadata().topic("first")).partitionId(1);
+          var producer = cluster.producer(added).via(() -> via);
+          producer.send("salary");
+          cluster.await("the message", () -> producer.unsaved() == 0);
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), addAndSave, true);
+    startTheRest();
+
+    if (cluster.metadata().topic("public") != null) {
+      assertThat(cluster.readAll("public")).isEmpty();
+    }
+    assertThat(setAsideOn(cluster.node(4))).containsExactly("salary");
+  }
+
+  /** Nodes 1 and 2 take part in the recovery with empty folders, and so have saved nothing. */
+  @Test
+  @KnownBug(id = "L11", failsWith = "the deleted stream")
+  void aStreamThatWasDeletedStaysSoIfMostOfItsNodesWereEmptied() {
+    ofNodes(7);
+    create("scans", List.of(7, 4, 5));
+    create("other", List.of(1, 2, 4));
+    cluster.runFor(seconds(2));
+    cluster.node(7).crash();
+    cluster.submit(new Command.DeleteTopics(List.of(topic("other").id())));
+    cluster.runFor(seconds(30));
+    nodes(1, 2, 3).forEach(SimNode::wipe);
+    crash(4, 5, 6);
+    start(7, 1, 2);
+    cluster.runFor(seconds(5));
+    operator.recover(cluster.node(7), new Scope("scans", null));
+    start(3, 4, 5, 6);
+    cluster.runFor(seconds(40));
+
+    assertThat(cluster.metadata().topic("other")).as("the deleted stream").isNull();
+  }
+
   private void savePayroll() {
     cluster.submit(cluster.node(4), creation("payroll", List.of(4, 5, 6)));
     save("payroll", "salary", 2);
