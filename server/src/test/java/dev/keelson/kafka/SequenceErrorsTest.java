@@ -81,7 +81,28 @@ class SequenceErrorsTest {
   @Test
   void otherClientsTooMayHaveSentTheMissingBatchThroughAnotherNode() {
     assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    assertThat(answer(other, 0, 4, GAP))
+        .as("batch 3 has gone to the other side of a split again")
+        .isEqualTo(NOT_ENOUGH_REPLICAS);
+  }
+
+  @Test
+  void otherClientsAreToldOfAGapThatTheyKeepComingBackTo() {
+    for (int round = 0; round < 8; round++) {
+      assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+      assertThat(answer(other, 0, 5, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+
     assertThat(answer(other, 0, 4, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void missingBatchThatShowsItselfStartsTheCountAgain() {
+    for (int round = 0; round < 20; round++) {
+      assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+      assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+      turnAway(3);
+    }
   }
 
   @Test
@@ -130,7 +151,9 @@ class SequenceErrorsTest {
       answer(other, epoch + 1, 0, new Outcome.Saved(0));
     }
     answer(other, 3, 1, new Outcome.Unknown());
-    answer(other, 3, 1, forgotten);
+    for (int round = 0; round < 8; round++) {
+      assertThat(answer(other, 3, 1, forgotten)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
 
     assertThat(answer(other, 3, 1, forgotten)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(node.memoryPartitions.publishes).allMatch(one -> one.sender().isOld());
@@ -180,11 +203,22 @@ class SequenceErrorsTest {
 
     retries.foundGap(0, 4, Nanos.seconds(10));
 
-    assertThat(retries.arrived(0, 4)).isTrue();
+    assertThat(retries.arrived(0, 4)).isOne();
+  }
+
+  @Test
+  void fullTableKeepsCountingForAClientThatRetriesSlowly() {
+    var retries = new RetryDetector();
+    for (int round = 0; round < 9; round++) {
+      assertThat(retries.arrived(0, 4)).isEqualTo(round);
+      for (long partitionId = 0; partitionId <= RetryDetector.MAX_PARTITIONS; partitionId++) {
+        retries.foundGap(partitionId, 4, Nanos.seconds(3L * round));
+      }
+    }
   }
 
   private static boolean isRecognized(RetryDetector retries, long partitionId) {
-    boolean isResent = retries.arrived(partitionId, 4);
+    boolean isResent = retries.arrived(partitionId, 4) > 0;
     if (isResent) {
       retries.saved(partitionId);
     } else {

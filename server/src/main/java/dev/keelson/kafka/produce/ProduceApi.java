@@ -299,7 +299,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       private long partitionId = -1;
       private int messages;
       private long position;
-      private boolean isResent;
+      private int resends;
       private boolean mayStart;
 
       Part(TopicProduceData named, PartitionProduceData partition) {
@@ -419,7 +419,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             }
             messages = batch.countOrNull();
             position = RetryDetector.position(batch.producerEpoch(), batch.baseSequence());
-            isResent = producer.arrived(partitionId, position);
+            resends = producer.arrived(partitionId, position);
             open++;
             call.publishedTo(partitionId);
             mayStart = producer.mayStartAnywhere() && routing.metadata().isOn(Feature.SAFEGUARDS);
@@ -429,7 +429,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
                         <= wallMillis.getAsLong() - ProducerLimits.KEPT_MILLIS / 2;
             long key = producer.keyOf(batch.producerId(), sha256);
             partitions.publish(
-                partitionId, key, producer.sender(isResent && mayStart, isOld), bytes, this);
+                partitionId, key, producer.sender(resends > 0 && mayStart, isOld), bytes, this);
             bytes = NO_BYTES;
           }
         }
@@ -462,7 +462,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       @Override
       public void accept(Outcome outcome) {
         Errors error =
-            producer.errorFor(outcome, partitionId, position, isResent, mayStart, loop.nanos());
+            producer.errorFor(outcome, partitionId, position, resends, mayStart, loop.nanos());
         failed |= error != Errors.NONE;
         call.published(outcome instanceof Outcome.Refused);
         answer.setErrorCode(error.code());

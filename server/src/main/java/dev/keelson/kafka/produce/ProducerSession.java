@@ -20,6 +20,13 @@ public final class ProducerSession {
   /** Every client takes this to mean "not stored", and sends the batch again as it is. */
   private static final Errors TRY_AGAIN = Errors.NOT_ENOUGH_REPLICAS;
 
+  /**
+   * While the leader keeps changing, librdkafka may resend a batch to one node and the batch before
+   * it to another. That takes a change of leader each time, whereas a real gap comes back without
+   * end. It goes by many names, so this holds for every name but the Java client's.
+   */
+  private static final int RESENDS_OF_A_LASTING_GAP = 8;
+
   private static final AttributeKey<ProducerSession> KEY = AttributeKey.valueOf("producerSession");
 
   private final ClientContext client;
@@ -94,7 +101,7 @@ public final class ProducerSession {
   }
 
   /** See {@link RetryDetector#arrived}. To be called as each batch is published, in their order. */
-  boolean arrived(long partitionId, long position) {
+  int arrived(long partitionId, long position) {
     return retries.arrived(partitionId, position);
   }
 
@@ -103,7 +110,7 @@ public final class ProducerSession {
       Outcome outcome,
       long partitionId,
       long position,
-      boolean isResent,
+      int resends,
       boolean mayStart,
       long nowNanos) {
     Errors error =
@@ -115,7 +122,7 @@ public final class ProducerSession {
           case Outcome.OutOfSequence(int expected)
               when expected == 0 && !mayStart && !client.isJava() && !isFailing(partitionId) ->
               Errors.UNKNOWN_PRODUCER_ID;
-          case Outcome.OutOfSequence _ -> outOfSequence(partitionId, position, isResent, nowNanos);
+          case Outcome.OutOfSequence _ -> outOfSequence(partitionId, position, resends, nowNanos);
           case Outcome.Unknown _ -> maybeSaved();
           case Outcome.Refused(Outcome.Reason reason) ->
               switch (reason) {
@@ -123,7 +130,7 @@ public final class ProducerSession {
                 case OVERLOADED, TOO_MANY_PRODUCERS -> TRY_AGAIN;
                 case PERHAPS_FORGOTTEN ->
                     isFailing(partitionId)
-                        ? outOfSequence(partitionId, position, isResent, nowNanos)
+                        ? outOfSequence(partitionId, position, resends, nowNanos)
                         : Errors.UNKNOWN_PRODUCER_ID;
                 case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
                 // The Java client raises its epoch without waiting for the batches on their way.
@@ -162,8 +169,8 @@ public final class ProducerSession {
    * partition cannot recognize a duplicate of them. So it is not told while the missing batch may
    * yet be saved: the client may have sent it through another node, or may retry it.
    */
-  private Errors outOfSequence(long partitionId, long position, boolean isResent, long nowNanos) {
-    if (isResent) {
+  private Errors outOfSequence(long partitionId, long position, int resends, long nowNanos) {
+    if (resends >= (client.isNamed() && !client.isJava() ? RESENDS_OF_A_LASTING_GAP : 1)) {
       return Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
     }
     retries.foundGap(partitionId, position, nowNanos);

@@ -1,13 +1,14 @@
 package dev.keelson.kafka.produce;
 
 import dev.keelson.loop.Nanos;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes, on one connection, a producer that is retrying a batch which was refused for a gap in
- * its sequence numbers. A client retries from its oldest batch that has no final answer. So once
- * such a batch comes again, no earlier batch is still on its way, and the gap is permanent.
+ * its sequence numbers. A client retries from its oldest batch that has no final answer, so going
+ * back to a batch is a sign that no earlier one is on its way. {@link ProducerSession} decides how
+ * many such signs it takes.
  */
 public final class RetryDetector {
   /**
@@ -16,14 +17,23 @@ public final class RetryDetector {
    */
   public static final int MAX_PARTITIONS = 256;
 
-  /** If a full table has not changed for so long, its batches were resent through other nodes. */
+  /** If none of a full table's batches comes for so long, they were resent through other nodes. */
   private static final long STALE_NANOS = Nanos.seconds(10);
 
-  private static final long NONE = -1;
   private static final int HALF_OF_SEQUENCES = 1 << 30;
 
-  /** The epoch and sequence number of the latest batch, for each partition that has had a gap. */
-  private @Nullable Long2LongHashMap latest;
+  /** What has arrived for a partition since it had a gap. */
+  private static final class Gap {
+    long latest;
+    long wentBackTo;
+    int times;
+
+    Gap(long position) {
+      latest = position;
+    }
+  }
+
+  private @Nullable Long2ObjectHashMap<Gap> gaps;
 
   private long staleAtNanos;
 
@@ -32,29 +42,41 @@ public final class RetryDetector {
     return (long) Short.toUnsignedInt(epoch) << 32 | Integer.toUnsignedLong(sequence);
   }
 
-  /** Notes a batch's arrival, and says whether the producer has gone back to it. */
-  public boolean arrived(long partitionId, long position) {
-    if (latest == null || !latest.containsKey(partitionId)) {
-      return false;
+  /**
+   * Notes a batch's arrival. If the producer has gone back to it, returns how many times it has
+   * done so without going back to any other, and otherwise 0.
+   */
+  public int arrived(long partitionId, long position) {
+    Gap gap = gaps == null ? null : gaps.get(partitionId);
+    if (gap == null) {
+      return 0;
     }
-    long previous = latest.put(partitionId, position);
-    return previous >>> 32 == position >>> 32
-        && ((previous - position) & Integer.MAX_VALUE) < HALF_OF_SEQUENCES;
+    long previous = gap.latest;
+    gap.latest = position;
+    if (previous >>> 32 != position >>> 32
+        || ((previous - position) & Integer.MAX_VALUE) >= HALF_OF_SEQUENCES) {
+      return 0;
+    }
+    gap.times = position == gap.wentBackTo ? gap.times + 1 : 1;
+    gap.wentBackTo = position;
+    return gap.times;
   }
 
   public void foundGap(long partitionId, long position, long nowNanos) {
-    if (latest == null || (latest.size() == MAX_PARTITIONS && nowNanos >= staleAtNanos)) {
-      latest = new Long2LongHashMap(NONE);
+    if (gaps == null || (gaps.size() == MAX_PARTITIONS && nowNanos >= staleAtNanos)) {
+      gaps = new Long2ObjectHashMap<>();
     }
-    if (latest.size() < MAX_PARTITIONS && !latest.containsKey(partitionId)) {
-      latest.put(partitionId, position);
+    if (gaps.size() < MAX_PARTITIONS && !gaps.containsKey(partitionId)) {
+      gaps.put(partitionId, new Gap(position));
+    }
+    if (gaps.containsKey(partitionId)) {
       staleAtNanos = nowNanos + STALE_NANOS;
     }
   }
 
   public void saved(long partitionId) {
-    if (latest != null) {
-      latest.remove(partitionId);
+    if (gaps != null) {
+      gaps.remove(partitionId);
     }
   }
 }
