@@ -17,4 +17,23 @@ The leader judges that. When a forwarding node guessed, 5 of 6 producers with ol
 
 **Test.** `SequenceErrorsTest`, and `ForgottenProducerTest` for the partition's part.
 
-**Cost.** A real gap, and an unknown producer, take one more retry: about 0.3 s.
+**Cost.** A real gap, and an unknown producer, take one more retry: about 0.3 s. See below for librdkafka.
+
+## A relative: one resend proves nothing during a split
+
+**How it showed.** Once, with five nodes split three against two, a stock librdkafka producer was told of a gap and raised its epoch. No duplicate
+followed, but a new epoch renumbers batches whose outcome is unknown.
+
+**Cause.** The fix above trusted a client to resend from its oldest batch. This one kept changing between a node on each side. Twice within a second,
+a batch was refused on the smaller side, and 0.2 s later, which is how long a leader waits for a missing batch, the next one failed on the larger.
+That node saw only the later batch, twice, and took the gap for real.
+
+**Fix.** A client that gives a name other than the Java client's must go back to the same batch eight times, and to no other in between.
+A false gap needs that race each time, whereas a real one comes back without end.
+
+**Test.** `SequenceErrorsTest.otherClientsTooMayHaveSentTheMissingBatchThroughAnotherNode`, and the two after it. The race has not been forced on the real client.
+
+**Cost.** Such a client hears of a real gap seven retries later. One that is allowed fewer than eight retries fails the batch without hearing of it.
+
+**What remains.** No count is a proof: a node cannot see what the client has sent to another. And a partition that does not know the producer still
+takes a batch as its first after one resend, so the same race on a producer's very first batch could save its second before it.
