@@ -34,6 +34,7 @@ A false gap needs that race each time, whereas a real one comes back without end
 **Test.** `SequenceErrorsTest.otherClientsTooMayHaveSentTheMissingBatchThroughAnotherNode`, and the two after it. The race has not been forced on the real client.
 
 **Cost.** Such a client hears of a real gap seven retries later. One that is allowed fewer than eight retries fails the batch without hearing of it.
+librdkafka 2.0.2 does not wait to hear of a gap that it made itself: after a batch that was too large, it went on within 0.4 s.
 
 **What remains.** No count is a proof: a node cannot see what the client has sent to another. And a partition that does not know the producer still
 takes a batch as its first after one resend, so the same race on a producer's very first batch could save its second before it.
