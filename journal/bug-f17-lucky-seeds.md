@@ -28,6 +28,13 @@ and an overload gave unknown outcomes. A leader that loses a fifth of its packet
 The other cases of `SickNodeTest` were not run on 30 seeds. The wait of 4 s did not come again in 130 seeds, so its cause is inferred.
 An earlier verdict did little for the starved node's clients, who can be sent away only when its present cycle ends, and that took up to 1.3 s.
 
+## Open: one stall beside one bad link
+
+Scaling an outlier down brought a fault of its own. One stall gives the median link a loss, and the outlier then counts for three times that, spread beyond the worst half second.
+So beside a sick peer, one pause of 150 ms made well nodes sick. An outlier whose peer says that it is sick is now left out again (`SickNodeTest.oneStallMakesNobodySickBesideASickPeer`).
+It can still happen beside a bad link whose ends are both well, or before the peer has been found sick (`RareLossTest.oneStallBesideOneBadLinkMakesNobodySick`, expected to fail).
+Leaving outliers out whenever the median link has had only one stall was tried. It found 5% loss later than 2.5 s in 2 of 60 runs, against none.
+
 ## Open: rare losses
 
 A loss of 5% on one node is still sometimes not found in 2.5 s, and a loss that all nodes share still sometimes makes one sick.

@@ -20,6 +20,7 @@ public final class LinkWatch {
   private Lateness theirs = Lateness.NONE;
   private int periodsUnheard = LateTime.PERIODS;
   private boolean isDown;
+  private boolean isPeerSick;
   private long worstDelayNanos;
   private long theirWorstNanos;
   private long lastLateNanos;
@@ -39,6 +40,11 @@ public final class LinkWatch {
       worstDelayNanos = Math.max(worstDelayNanos, delayNanos - report.waitNanos());
       theirWorstNanos = Math.max(theirWorstNanos, report.linkNanos());
     }
+  }
+
+  /** Takes what the peer's latest heartbeat says of it. */
+  public void onPeersReport(DiskReport report) {
+    isPeerSick = report.fitness() == DiskReport.Fitness.SICK;
   }
 
   public void onLinkDown() {
@@ -65,6 +71,10 @@ public final class LinkWatch {
 
   boolean isDown() {
     return isDown;
+  }
+
+  boolean isPeerSick() {
+    return isPeerSick;
   }
 
   /** By this end's own measure. */

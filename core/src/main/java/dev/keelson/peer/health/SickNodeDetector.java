@@ -142,12 +142,23 @@ public final class SickNodeDetector {
     }
     // Noise that all nodes share is spread over both directions, and a fault shows in full in one.
     long noiseNanos = peersNoise(links, Lateness::linkNoiseNanos);
-    if (isTooLate(bestFirst(links, link -> link.inbound), LINK_LIMIT_NANOS, noiseNanos)
-        || isTooLate(bestFirst(links, link -> link.outbound), LINK_LIMIT_NANOS, noiseNanos)) {
+    if (isTooLate(evidence(links, link -> link.inbound), LINK_LIMIT_NANOS, noiseNanos)
+        || isTooLate(evidence(links, link -> link.outbound), LINK_LIMIT_NANOS, noiseNanos)) {
       boolean isAlwaysLate = links.stream().allMatch(link -> link.lastLateNanos() > 0);
       return isAlwaysLate ? Sickness.FAR_AWAY : Sickness.LOSING_PACKETS;
     }
     return null;
+  }
+
+  /** An outlier whose peer is sick is that peer's doing, and must not multiply one stall here. */
+  private static List<LateTime> evidence(
+      List<LinkWatch> links, Function<LinkWatch, LateTime> kind) {
+    long mostNanos = FAR_WORSE * medianNanos(bestFirst(links, kind));
+    return bestFirst(
+        links.stream()
+            .filter(link -> !link.isPeerSick() || kind.apply(link).totalNanos() <= mostNanos)
+            .toList(),
+        kind);
   }
 
   private static List<LateTime> bestFirst(

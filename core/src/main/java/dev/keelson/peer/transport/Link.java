@@ -231,6 +231,7 @@ final class Link {
 
   private void onHeartbeat(Heartbeat heartbeat) {
     latest = heartbeat;
+    peer.watch().onPeersReport(heartbeat.disk());
     echoOffsetNanos = heartbeat.sentAtNanos() - loop.nanos();
     if (heartbeat.echoNanos() >= 0) {
       long stillNanos = loop.nanos() - dataMovedAtNanos - TICK_SLACK_NANOS;

@@ -46,6 +46,19 @@ class RareLossTest {
   }
 
   @Test
+  @KnownBug(id = "F17", failsWith = "the verdict after one stall")
+  void oneStallBesideOneBadLinkMakesNobodySick() {
+    Node node = new Node(2);
+    for (int period = 0; period < 140; period++) {
+      node.links.get(0).onHeartbeat(period == 130 ? millis(125) : 0, NONE);
+      node.links.get(1).onHeartbeat(millis(40), NONE);
+      node.detector.endPeriod(period * PERIOD_NANOS, node.links);
+    }
+
+    assertThat(node.detector.sickness()).as("the verdict after one stall").isNull();
+  }
+
+  @Test
   void lossThatAllShareSeldomMakesOneSick() {
     assertThat(falseVerdicts()).isLessThan(RUNS / 12);
   }

@@ -391,6 +391,23 @@ class SickNodeTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"3, DISTANCE", "3, LOSS", "6, DISTANCE", "6, LOSS"})
+  void oneStallMakesNobodySickBesideASickPeer(int nodes, Fault fault) {
+    OpenLoad load = warmLoad(nodes, 100);
+    Set<Integer> found = watchForSickNodes(load.cluster);
+    fault.begin(load.cluster.node(3));
+    load.runFor(seconds(10));
+
+    load.cluster.node(2).loop().standStill(millis(250));
+    load.runFor(seconds(8));
+    load.cluster.node(2).host().isolate();
+    load.cluster.after(millis(250), load.cluster.node(2).host()::rejoin);
+    load.runFor(seconds(8));
+
+    assertThat(found).containsExactly(3);
+  }
+
+  @ParameterizedTest
   @CsvSource({"15, 40", "20, 100", "40, 50", "40, 290", "80, 400", "300, 1000"})
   void costlyRequestsMakeNobodySick(int costMillis, int everyMillis) {
     OpenLoad load = warmLoad(3, 300);
