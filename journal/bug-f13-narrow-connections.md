@@ -16,5 +16,8 @@ The first try counted only a backlog of over half a second. It passed in the sim
 
 **Test.** `UnfitLeaderTest.leaderWhoseConnectionsAreTooNarrowIsReplaced`. On real processes the node was found sick and closed its links, which also ended the limit on those connections. The median wait after 45 s was 5 ms.
 
+**Still open.** A busy node's word excuses the backlog at the other end too. So a narrow node is not found while its peers carry over 20 MB/s each, however little it carries itself,
+and its publishes wait as they did before the fix. `UnfitLeaderTest.leaderWhoseConnectionsAreTooNarrowIsReplacedThoughItsPeersAreBusy` is expected to fail. No fix has been tried.
+
 **Cost.** A node whose links are full at more than 10 MB/s each, or 20 MB/s together, is still taken for busy. Where all links are narrower than that, and only one node has too much for them,
 its partitions move, as they do for any fault that follows the leader. So they may while it catches up over such links. Heartbeats have one more ignorable field.

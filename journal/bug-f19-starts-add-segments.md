@@ -17,6 +17,7 @@ So a search now uses the last sound slot wherever the bad ones lie, and a start 
 
 Elections also added up, by 30 bytes on each replica for the term, and 50 more for a leader epoch, of which retention removed none. Terms are now packed into 2 to 6 bytes each. A node remembers 200,000 leader epochs in all,
 and between 8 and 1,000 for each replica. A replica's share always includes the first epoch since its last recovery. Without that, a consumer was not told that the log had been cut, and idle producers might never be forgotten.
+The limit of 1,000 still takes that epoch too (`LeaderEpochsTest.soItDoesAfterAThousandElections`, expected to fail).
 
 **Still open.** Nothing bounds the packed terms, until retention passes them (`RoomTest.electionsDoNotAddUpOnTheHeap`). With 10,500 partitions that keep all their messages, each restart of the cluster takes about 40 kB of heap.
 A bound would mean reading old terms from the segments, and Raft and recoveries both need them at once. Remembering fewer would keep a replica from noticing that its log has diverged.

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.peer.transport.PeerRpc;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
 import dev.keelson.sim.clients.Publish;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +73,31 @@ class UnfitLeaderTest {
     OpenLoad load = OpenLoad.on(Simulation.setup(3), 3, 900);
     load.runFor(seconds(16));
     SimNode narrow = load.cluster.node(2);
+
+    narrow.host().setBytesPerSecond(30_000);
+    load.runFor(seconds(20));
+
+    assertThat(load.partitionsLedBy(narrow)).as("led by the narrow node").isEmpty();
+  }
+
+  /** Its peers send each other 25 MB/s, and so take the backlog for their own doing. */
+  @Test
+  @KnownBug(id = "F13", failsWith = "led by the narrow node")
+  void leaderWhoseConnectionsAreTooNarrowIsReplacedThoughItsPeersAreBusy() {
+    OpenLoad load = OpenLoad.on(Simulation.setup(3), 3, 900);
+    load.runFor(seconds(16));
+    SimNode narrow = load.cluster.node(2);
+    PeerRpc busy = load.cluster.node(1).core().peers().rpc();
+    load.cluster.world.every(
+        millis(8),
+        () ->
+            busy.call(
+                3,
+                Service.PROBE,
+                ByteBuffer.allocate(200_000),
+                seconds(10),
+                ByteBuffer::remaining,
+                _ -> {}));
 
     narrow.host().setBytesPerSecond(30_000);
     load.runFor(seconds(20));

@@ -42,6 +42,16 @@ class LeaderEpochsTest {
     assertThat(epochs.endOf(8, 9_000).endOffset()).as("never too early").isGreaterThan(90);
   }
 
+  @Test
+  @KnownBug(id = "F19", failsWith = "the place of the cut")
+  void soItDoesAfterAThousandElections() {
+    elect(1_100);
+
+    epochs.keepShareAmong(100, 7);
+
+    assertThat(epochs.endOf(6, 12_000).endOffset()).as("the place of the cut").isEqualTo(70);
+  }
+
   /** So a consumer that has been away since before an earlier recovery is not told of its cut. */
   @Test
   @KnownBug(id = "F19", failsWith = "the end of a forgotten epoch")

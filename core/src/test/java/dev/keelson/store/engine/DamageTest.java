@@ -12,6 +12,7 @@ import dev.keelson.store.disk.SimDisk.Kind;
 import dev.keelson.store.disk.SimFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,38 @@ class DamageTest {
     rig.runMillis(10_000);
 
     assertThat(rig.disk.files(Kind.SEGMENT)).isEmpty();
+  }
+
+  @Test
+  void repairThatWaitsForRoomLeavesAloneWhatFollowsARecoverysCut() {
+    StoredLog log = rig.logInSegments();
+    rig.disk.remove("stream1-0.index");
+    rig.disk.flipBit("stream1-0.segment", 1_000);
+    rig.disk.setCapacityBytes(rig.disk.usedBytes() + rig.settings.reserveBytes() * 5 / 8);
+    rig.runMillis(1_000);
+    var isWritten = new AtomicBoolean();
+    log.repair(entries(5, 40), () -> isWritten.set(true));
+
+    var isCut = new AtomicBoolean();
+    log.setAsideAfter(3, 9, cut -> cut.apply(() -> isCut.set(true)));
+    rig.runUntil(isCut::get);
+    log.setGeneration(9);
+    var expected = new ArrayList<>(entries(1, 3));
+    for (long index = 4; index <= 50; index++) {
+      expected.add(StoreRig.entry(index, 2));
+      log.append(expected.getLast());
+    }
+    rig.sync();
+    log.commit(50);
+    rig.runMillis(5_000);
+    assertThat(isWritten).isFalse();
+
+    rig.disk.setCapacityBytes(1L << 40);
+    rig.runUntil(isWritten::get);
+    rig.runMillis(5_000);
+    rig.close();
+    rig.start();
+    assertThat(rig.readAll(rig.owned(rig.log(1)))).isEqualTo(expected);
   }
 
   @Test
