@@ -31,7 +31,7 @@ An earlier verdict did little for the starved node's clients, who can be sent aw
 ## Open: one stall beside one bad link
 
 Scaling an outlier down brought a fault of its own. One stall gives the median link a loss, and the outlier then counts for three times that, spread beyond the worst half second.
-So beside a sick peer, one pause of 150 ms made well nodes sick. An outlier whose peer says that it is sick is now left out again (`SickNodeTest.oneStallMakesNobodySickBesideASickPeer`).
+So beside a sick peer, one pause of 150 ms made well nodes sick. A link that is worse than the median is now left out if its peer says that it is sick, so a second sick node has less evidence (`SickNodeTest.oneStallMakesNobodySickBesideASickPeer`).
 It can still happen beside a bad link whose ends are both well, or before the peer has been found sick (`RareLossTest.oneStallBesideOneBadLinkMakesNobodySick`, expected to fail).
 Leaving outliers out whenever the median link has had only one stall was tried. It found 5% loss later than 2.5 s in 2 of 60 runs, against none.
 

@@ -150,10 +150,10 @@ public final class SickNodeDetector {
     return null;
   }
 
-  /** An outlier whose peer is sick is that peer's doing, and must not multiply one stall here. */
+  /** Leaves out a link that is worse than the median if its peer is sick, which explains it. */
   private static List<LateTime> evidence(
       List<LinkWatch> links, Function<LinkWatch, LateTime> kind) {
-    long mostNanos = FAR_WORSE * medianNanos(bestFirst(links, kind));
+    long mostNanos = medianNanos(bestFirst(links, kind));
     return bestFirst(
         links.stream()
             .filter(link -> !link.isPeerSick() || kind.apply(link).totalNanos() <= mostNanos)
