@@ -22,6 +22,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 
 | | |
 |---|---|
+| **Bugs** | [those that an outside audit found, and what the fixes cost](bugs.md) · [its other suspicions](leads.md) · [each promise, checked from outside](promises.md) · [what confirms each answer](confirmed-answers.md) · [tests that failed now and then](tests-that-failed-now-and-then.md) |
 | **Speed** | [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one bad second](node-bad-second.md) · [a rolling restart](node-rolling-restart.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [lanes that run freely](lanes-free-running.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [catch-up on a real network](fleet-catch-up.md) · [epoll or io_uring](sockets-epoll-or-io-uring.md) · [the load generator](bench-generator.md) · [lost, or only unread](bench-lost-or-unread.md) |
 | **Slow disks** | [what each mechanism is worth](stream-what-each-mechanism-is-worth.md) · [syncing segments gently](store-gentle-syncs.md) · [the detector](peer-slow-disk-detector.md) · [sick nodes, and quicker failover](peer-sick-nodes.md) · [one rule for sick nodes](peer-one-rule.md) · [failover within 300 ms](failover.md) · [two round trips, not three](moving-producers.md) · [links that stall](peer-link-progress.md) · [no file on the loop](node-no-file-on-the-loop.md) · [starting sooner](node-quick-start.md) · [no heartbeats, no stored votes](raft-no-heartbeats.md) |
 | **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the first long search on shards](search-on-shards.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [an absent witness](peer-absent-witness.md) · [trusted or new](peer-restart-rule.md) · [recovering a lost majority](recover.md) · [the last copy, after a recovery](recover-last-copy.md) · [nothing goes early](store-nothing-goes-early.md) · [damage or a tear, and copied folders](store-damage-or-tear.md) · [two processes with one id](peer-duplicate-ids.md) · [fuzzing the peer port](peer-fuzzing.md) · [bad input or a bug](peer-bad-input-or-bug.md) · [progress during faults](simulator-liveness.md) · [faults of a sick machine](sick-machine-faults.md) |

@@ -1,0 +1,104 @@
+# The bugs of f0c347c
+
+An outside audit of that commit found 70 bugs: losses (L), attacks (X), wrong answers (W), and crashes or hangs (F). [Its other suspicions](leads.md) gave eight more (N).
+Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Relatives that were found while a fix was attacked are on that bug's page.
+What is left of those fixed *in part* is in the README's [known issues](../README.md#known-issues).
+
+## What the fixes cost together
+
+The referee on a quiet machine of 32 cores, three runs of each build in turn. The fixed build is c0866af4.
+
+| | f0c347c | fixed |
+|---|---|---|
+| slow disk: p99 on its streams, ms | 8.7; 7.9; 8.9 | 8.9; 8.7; 8.4 |
+| slow disk: messages per CPU-second | 5,641; 5,711; 5,848 | 5,354; 5,382; 5,460 |
+| failover: longest wait, ms | 187; 188; 1,989 (the host withheld CPU in this run) | 223; 239; 224 |
+| two nodes of three restart: longest wait, ms | 3,790; 3,878; 3,789 | 3,824; 3,875; 3,879 |
+
+So a message takes about 6% more CPU, and a failover about 35 ms longer. Neither was traced to one fix. The larger cost is in availability: the [changelog](../CHANGELOG.md) lists the new waits.
+
+## The bugs
+
+| id | bug | state |
+|---|---|---|
+| L1 | [A new message is called a duplicate](bug-l1-false-duplicate.md) | fixed |
+| L2 | [An old disk votes](bug-l2-old-disk-votes.md) | **in part** |
+| L3 | [A zeroed sector passes for a tear](bug-l3-zeroed-sector.md) | fixed |
+| L4 | [A disk undoes its last write](bug-l4-undone-last-write.md) | fixed |
+| L5 | [A file that cannot be read counts as destroyed](bug-l5-read-error-as-damage.md) | fixed |
+| L6 | [Emptied seeds found a second cluster](bug-l6-second-cluster.md) | fixed |
+| L7 | [A deleted stream goes on acknowledging](bug-l7-deleted-stream-acknowledges.md) | fixed |
+| L8 | [HTTP answers 200 and stores other bytes](bug-l8-http-bytes.md) | fixed |
+| L9 | [A topic that was refused appears with the defaults](bug-l9-refused-topic.md) | **in part** |
+| L10 | [One stream serves another's messages](bug-l10-stream-serves-anothers-messages.md) | **in part** |
+| L11 | [A recovery of the controller destroys streams that lost no disk](bug-l11-recovery-undoes-changes.md) | **in part** |
+| L12 | [The plan says that no loss is known](bug-l12-none-known.md) | fixed |
+| L13 | [A majority that was given up restarts](bug-l13-given-up-majority-restarts.md) | **in part** |
+| L13 | [After a recovery, a message is saved on one disk of three](bug-l13-saved-on-one-disk.md) | **in part** |
+| L14 | [Copies that were set aside cannot repair the survivor](bug-l14-set-aside-cannot-repair.md) | **in part** |
+| L15 | [An old majority that is only cut off acknowledges after a recovery](bug-l15-cut-off-majority.md) | **open** |
+| L16 | [A command that was given up is carried out after later ones](bug-l16-late-commands.md) | **in part** |
+| L17 | [A jump of one monotonic clock expires messages everywhere](bug-l17-clock-jump-expires.md) | fixed |
+| L18 | [A hole that 0.2.0 made outlives the upgrade](bug-l18-hole-from-old-release.md) | **in part** |
+| L19 | [A rival recovery's log is taken for the survivor's](bug-l19-rival-recoveries.md) | fixed |
+| L20 | [Retention deletes what the operator meant to keep](bug-l20-retention-deletes-too-much.md) | **in part** |
+| X1 | [A member's subscription stops every coordinator](bug-x1-subscription-stops-nodes.md) | fixed |
+| X2 | [Refused JSON fills the heap](bug-x2-json-names.md) | fixed |
+| X3 | [Unfinished requests pin the allocator's chunks](bug-x3-pinned-chunks.md) | fixed |
+| X4 | [A deleted user still acts through a node that was away](bug-x4-deleted-user-acts.md) | fixed |
+| X4 | [A recovery brings a deleted user back](bug-x4-deleted-user-returns.md) | fixed |
+| X5 | [The default cluster answers to any Host](bug-x5-any-host.md) | fixed |
+| X6 | [Chosen producer IDs make a table quadratic](bug-x6-chosen-producer-ids.md) | fixed |
+| X7 | [One IncrementalAlterConfigs freezes a node](bug-x7-subtract.md) | fixed |
+| X8 | [Short requests parse a long subscription](bug-x8-saved-subscription.md) | fixed |
+| X9 | [Tiny segments fill the heap](bug-x9-tiny-segments.md) | fixed |
+| X10 | [A user with no permission stops consumers and publishes](bug-x10-idle-user-stalls-others.md) | fixed |
+| X11 | [One user fills the room for groups](bug-x11-group-room.md) | fixed |
+| X12 | [Forged records crowd the audit log](bug-x12-forged-audit.md) | fixed |
+| X13 | [A tenant takes a node beyond its memory limit](bug-x13-compressor-memory.md) | fixed |
+| X14 | [One batch ends its partition's compaction](bug-x14-stuck-compaction.md) | **in part** |
+| W1 | [A replica that a recovery cut back forgets producers](bug-w1-forgotten-after-recovery.md) | **in part** |
+| W1 | [A retry is stored twice once its producer is forgotten](bug-w1-forgotten-producers.md) | **in part** |
+| W2 | [A majority that was given up confirms stale offsets](bug-w2-read-index-after-recovery.md) | fixed |
+| W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | **in part** |
+| W4 | [A replaced leader with a stuck thread says "nothing new" for good](bug-w4-stuck-thread-says-nothing-new.md) | fixed |
+| W5 | [Group requests that were given up are obeyed later](bug-w5-late-group-requests.md) | fixed |
+| W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | fixed |
+| W7 | [Kafka's tools are told that broken partitions are well](bug-w7-broken-partitions-look-well.md) | fixed |
+| W8 | [A tombstone goes early after restarts](bug-w8-tombstone-goes-early.md) | fixed |
+| W9 | [librdkafka producers die of a gap that is not one](bug-w9-librdkafka-dies.md) | fixed |
+| W10 | [Adding a partition stops devices that name none](bug-w10-added-partition.md) | fixed |
+| W11 | [Wrong totals](bug-w11-wrong-totals.md) | fixed |
+| W12 | [A group is deleted without asking](bug-w12-unasked-group-delete.md) | fixed |
+| W13 | [After a recovery, readers skip saved messages](bug-w13-readers-skip.md) | **in part** |
+| F1 | [A crash while the disks fill leaves no room to start](bug-f1-no-room-to-start.md) | fixed |
+| F2 | [A full follower is flooded with its backlog](bug-f2-full-follower-flooded.md) | **in part** |
+| F3 | [A full follower never frees what has been deleted](bug-f3-full-follower-frees-nothing.md) | fixed |
+| F4 | [With full disks no consumer can join a group](bug-f4-full-disks-stop-groups.md) | fixed |
+| F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | **in part** |
+| F6 | [Snapshots ignore credit](bug-f6-snapshots-ignore-credit.md) | fixed |
+| F7 | [A node never catches up on a large compacted stream](bug-f7-copy-needs-room.md) | fixed |
+| F8 | [A leader whose disk hangs only on reads keeps leading](bug-f8-hung-reads.md) | fixed |
+| F9 | [Forwarded publishes starve the leader's own producers](bug-f9-forwards-starve-own-producers.md) | fixed |
+| F10 | [Forwarding overfills a link](bug-f10-forwarding-overfills-link.md) | fixed |
+| F11 | [A node that drops out every ten seconds keeps getting its partitions back](bug-f11-flapping.md) | fixed |
+| F12 | [A slow disk drives producers to nodes that refuse them](bug-f12-full-successor.md) | **in part** |
+| F13 | [A leader whose connections are too narrow was never replaced](bug-f13-narrow-connections.md) | fixed |
+| F14 | [Partitions that cannot elect delay one that can](bug-f14-elections-behind-stuck-partitions.md) | fixed |
+| F15 | [A stream that is created on lost disks never gets a leader](bug-f15-created-on-lost-disks.md) | fixed |
+| F16 | [One failure stops a partition that grows from one replica](bug-f16-growth-from-one.md) | fixed |
+| F17 | [Promises 10, 14 and 17 hold in their tests only at the chosen seeds (partly open)](bug-f17-lucky-seeds.md) | **in part** |
+| F18 | [A clock that is set back keeps secured nodes apart](bug-f18-clock-set-back.md) | fixed |
+| F19 | [Each start adds a segment to each replica](bug-f19-starts-add-segments.md) | **in part** |
+| F20 | [A disk with no free inodes stops the node](bug-f20-no-inodes.md) | fixed |
+| F21 | [A cluster whose addresses all change never forms again](bug-f21-all-addresses-change.md) | fixed |
+| F22 | [Group requests do not go round a cut link](bug-f22-groups-round-a-cut.md) | fixed |
+| F23 | [A node passes its memory limit under ordinary faults](bug-f23-compilers-memory.md) | fixed |
+| N1 | [An offset goes sooner than its commit asked](bug-n1-offsets-expire-early.md) | fixed |
+| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | **open** |
+| N3 | [A repair stops a node whose disk is full](bug-n3-repair-on-a-full-disk.md) | fixed |
+| N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
+| N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | **open** |
+| N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
+| N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | **open** |
+| N8 | [Displaced connections use up the files](bug-n8-displaced-connections-keep-files.md) | fixed |
