@@ -23,3 +23,11 @@ The EOFException in `SecureCluster.settle` came twice in about 20 runs on an ove
 With nodes stopped at random for 200 to 600 ms, it failed once in 24 runs, with a 504: the stopping node had lost its links while a publish was under way. That is a true answer, so the test asked more than is promised. It also never looked at the stream.
 
 It now numbers its messages and reads them back from another node. Every acknowledged one must be there once and in order, and no refused one. Any failure but a refused connection still fails the test, unless a node has logged a stall since the stop began. The message before the stop is sent by `keelson publish`, which tries again.
+
+## Two more, each seen once on a busy machine
+
+**`KcatIT.publishesWithoutAcknowledgments`** waited for messages that never came. That run kept no logs. On a starved machine the same steps stored the first 713 of 2,000 messages:
+kcat had exited with a request unanswered, and an answer to a closed socket resets the connection, with whatever had yet to be read. Nothing is promised for `acks=0`,
+so the test was wrong. It now waits for the topic's first leader, and keeps the producer running until all 2,000 have been read.
+
+**`RecoverIT.allFoldersAreMovedAndThenTwoDisksAreLost`** took the leader from one description, which named none. Since [W3](bug-w3-stale-end-over-http.md), a description leaves out a leader that a majority has not just confirmed. The test now asks until one is named.

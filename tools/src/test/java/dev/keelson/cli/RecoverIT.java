@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -48,11 +50,7 @@ class RecoverIT {
 
     statusOnceItSays("all is well");
     // Only the leader is sure to have the last message already.
-    int survivor =
-        Integer.parseInt(
-            keelson("stream describe scans --json")
-                .output()
-                .replaceFirst("(?s).*?\"leader\":(\\d+).*", "$1"));
+    int survivor = leaderOfScans();
     List<LocalNode> lost = cluster.nodes().stream().filter(node -> node.id() != survivor).toList();
     lost.forEach(LocalNode::kill);
     lost.forEach(LocalNode::wipe);
@@ -113,6 +111,15 @@ class RecoverIT {
     command.add("--json");
     assertThat(Ran.program(new byte[0], command).output())
         .containsPattern("\"offset\":2,.*\"value\":\"parcel 3\"");
+  }
+
+  /** A description names no leader during a hand-off, or while the leader cannot be confirmed. */
+  private int leaderOfScans() {
+    Matcher leader = Pattern.compile("\"leader\":(\\d+)").matcher("");
+    while (!leader.reset(keelson("stream describe scans --json").output()).find()) {
+      Thread.onSpinWait();
+    }
+    return Integer.parseInt(leader.group(1));
   }
 
   private String planId() {
