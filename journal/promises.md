@@ -5,17 +5,37 @@ The check is not in this repository, and was run by someone who wrote none of th
 
 It runs three or five real nodes, each on an ext4 volume of its own, so that a power cut drops what was not fsynced. A reboot also loses the high-water mark.
 Stock and hand-made clients work through every node, give requests up, and retry elsewhere. All that they send and hear is recorded, and then held against the rows below.
-It finds ten wrongs that are planted in a record, and 38 kinds of violation in one run of f0c347c.
+
+The faults are kills, reboots, power cuts, pauses, stuck threads, cuts and lost packets; slow, frozen, full and failing disks; flipped bits and jumps of clocks;
+wiped, rolled-back and cloned volumes, and zeroed last writes, with the only witness away; moves, drains, and recoveries that are arranged so that nothing may be lost.
+The check finds ten wrongs that are planted in a record, and 38 kinds of violation in one run of f0c347c.
 
 ## The last result
 
-On 2027-01-06, at b85c22c3 and c0866af4: 9 runs, 138 faults, 3.4 million acknowledgments and 32.7 million messages read. No saved message was lost, moved or doubled.
+All runs were on 2027-01-06, while the fixes were still being made. Four were secured, with the operators' clients only, and two began with an upgrade from f0c347c.
 
-**K3 was broken once.** While a split made nodes name different leaders, a stock librdkafka producer was told of a gap whose batch it was still retrying at another node. It raised its epoch. No message was doubled that time.
+| commits | runs | faults | acknowledgments | messages read |
+|---|---|---|---|---|
+| b85c22c3 to ecd4380c | 13 | 244 | 6.1 million | 58.2 million |
+| 9b86a017, a5a68624 | 7 | 153 | 3.7 million | 37.8 million |
+| **4624b9af**, the last | 2 | 23 | 1.5 million | 12.6 million |
+| in all | 22 | 420 | 11.2 million | 108.6 million |
 
-**Not checked at all:** B11, G14, H9, K14, O14, S9, and so far the rows that need a quiet machine.
+They also checked 842,000 end offsets, 329,000 groups' offsets and settings, and 2,673 streams that were deleted and made again, through 21 recoveries.
+**No saved message was lost, moved or doubled, and no offset, setting, deletion or revocation was stale.** These things were found:
 
-**"Held" does not mean that a promise is kept.** A row with an entry under *open bugs* is broken by a known issue, in a case that the check does not provoke.
+- **K3 was broken twice,** at c0866af4 and a5a68624. During a split, a stock librdkafka producer was told of a gap whose batch it was still retrying at another node. Nothing was doubled.
+  It has [a fix](bug-w9-librdkafka-dies.md), after which the first seed and one more run passed. The race is rare, so two runs prove little.
+- **B6 is broken on purpose, and so is G10b as it used to read.** If one machine reboots while a second is away, a healthy majority takes no writes until that one returns or is given up. That is [the cost of L2's fix](bug-l2-old-disk-votes.md).
+- **G10b's 2 s was exceeded in six runs,** with gaps of up to 4.1 s, on a shared machine and mostly just after a restart. Only a gap over 10 s fails the check, and none is judged while two nodes are impaired.
+- **A jump of a node's monotonic clock ended a group member's session,** three times. The check does not count that against G13 or K8, since the member only had to join again.
+- One alarm was the check's mistake: a dead node whose replicas have all been rebuilt leaves the status `healthy`, as O3 allows.
+
+*Timed* rows were measured in one run at 9b86a017: five nodes on one quiet machine, 300 publishes a second, and data in memory with 2 ms added to each fsync. *Once* means a scripted case, and no random faults.
+
+**Not checked at all:** B11, G14, H9, K14, O14, S9.
+
+**"Held" does not mean that a promise is always kept.** A row with an entry under *open bugs* is broken by a known issue, in a case that the check does not provoke.
 Each of those has a page here, named after its id, and a test marked `@KnownBug`.
 
 ## The first promises
@@ -27,13 +47,13 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 | B3 | No offset ever shows two messages. | all acknowledgments and reads, and their order in real time | held | L15, L2, W13 |
 | B4 | A consumer sees only saved messages, in order, with no gap. | every read, byte for byte | held | L18, W13 |
 | B5 | A retry with the same producer and number is stored once, through any node. | retries, replays and races; up to 135,000 producers a run | held | W1 |
-| B6 | With a healthy majority, p99 stays under 20 ms while the third disk takes 2 s for an fsync. | timed | **not checked** yet | F12 |
+| B6 | With a healthy majority, p99 stays under 20 ms while the third disk takes 2 s for an fsync. | timed | p99 11 ms; **broken** after a reboot: see above | F12 |
 | B7 | With no healthy majority nothing is acknowledged. | all nodes but one frozen, paused or dead | held | L13, L15 |
-| B8 | A slow disk causes no election, however many partitions it has. | timed, with 1,000 partitions | **not checked** yet |  |
-| B9 | A follower that lags neither fills its leader's memory nor slows live traffic as it catches up. | timed, at a light load; G11 | **not checked** yet |  |
-| B10 | A leader whose disk turns slow hands over unnoticed, and leaders do not flap. | timed | **not checked** yet | F12 |
+| B8 | A slow disk causes no election, however many partitions it has. | timed, with 1,000 partitions | held |  |
+| B9 | A follower that lags neither fills its leader's memory nor slows live traffic as it catches up. | timed, at a light load; G11 | held: p99 8 ms |  |
+| B10 | A leader whose disk turns slow hands over unnoticed, and leaders do not flap. | timed | held | F12 |
 | B11 | 120 nodes carry 350,000 messages a second at a p99 under 20 ms. |  | **not checked** |  |
-| B12 | A kill, pause, cut or restart may cost time, but never a right answer. | all the other rows | held | L13, L15, L16 |
+| B12 | A kill, pause, cut or restart may cost time, but never a right answer. | all the other rows | held | L13, L15, L16, W3 |
 | B13 | A node with an old or empty disk catches up before it votes or answers. | wipes; rollbacks, zeroed writes and clones with the witness away | held | L2 |
 
 ## [Guarantees](../docs/guarantees.md)
@@ -50,32 +70,32 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 | G3b | "Duplicate" is said only of what is saved. | each against the log; streams that are made again | held |  |
 | G4 | A refused attempt is never stored. | each attempt has bytes of its own | held |  |
 | G5 | With no healthy majority a publish waits or is refused. | as B7 | held | L13, L15 |
-| G6a | An end offset is beyond all that was acknowledged before it was asked for. | ListOffsets and three ways over HTTP, at paused nodes too | held |  |
+| G6a | An end offset is beyond all that was acknowledged before it was asked for. | ListOffsets and three ways over HTTP, at paused nodes too | held | W3 |
 | G6b | A group's offset is never stale or lost. | commits that rise; commits, resets and deletions that go back | held | L16 |
 | G7 | An empty, old or damaged disk catches up with no operator, on seeds and the controller too. | as B13, and flipped bits | held | L2 |
 | G8a | Damage is never served, and is repaired from another replica. | flipped bits | held | L14 |
 | G8b | Unusable files, and messages that a recovery gives up, are set aside. | once | held |  |
 | G8c | A failed write or fsync stops the node. | errors injected into the log's calls | held |  |
-| G9 | One slow or frozen disk costs no error, no election and no long wait. | timed | **not checked** yet | F12 |
-| G10a | A dead or cut-off leader is replaced within half a second. | timed | **not checked** yet |  |
-| G10b | A partition with a healthy, connected majority takes writes within 2 s, unless G19 makes it wait. | a publisher for each partition and node; only gaps over 10 s count | held, as far as checked | F17, N7 |
-| G11 | A node stays within `--memory` and about 250 MB. | peak resident size; no floods | held: 571 MiB of 634 | F19, F5 |
-| G12a | Partitions write, read and elect while the controller is down. | once | **not checked** yet |  |
+| G9 | One slow or frozen disk costs no error, no election and no long wait. | timed | held: p99 11 ms slow, 9 ms frozen | F12 |
+| G10a | A dead or cut-off leader is replaced within half a second. | timed | held: 0.23 s at most |  |
+| G10b | A partition with a healthy, connected majority takes writes within 2 s, unless G19 makes it wait. | a publisher for each partition and node; only gaps over 10 s count | no gap over 10 s; the longest was 4.1 s | F17, N7 |
+| G11 | A node stays within `--memory` and about 250 MB. | peak resident size; no floods | held: 585 MiB of 634 | F19, F5 |
+| G12a | Partitions write, read and elect while the controller is down. | once | held |  |
 | G12b | A node denies a topic, or lists all topics, only with the controller's word. | lists and lookups at every node | held |  |
-| G13 | No jump of a clock breaks a promise or expires anything early. | both clocks jump, by days or years | held |  |
+| G13 | No jump of a clock breaks a promise or expires anything early. | both clocks jump, by days or years | held, but see above |  |
 | G14 | Overload makes producers wait, and a stalled partition does not delay the others. |  | **not checked** | F17 |
 | G15 | Full disks refuse publishes, go on serving reads, and resume when there is room. | one, most or all disks full, with crashes | held |  |
-| G16 | Once a deletion is answered as done, no node acts for that stream. | streams deleted and made again, watched at every node | held |  |
-| G17 | A sick node gives up its partitions, within 2.5 s if the fault is severe. | timed, for stalls only | **not checked** yet | F17, N7 |
+| G16 | Once a deletion is answered as done, no node acts for that stream. | streams deleted and made again, watched at every node | held | L11 |
+| G17 | A sick node gives up its partitions, within 2.5 s if the fault is severe. | timed, for stalls only | held: 1.2 s | F13, F17, N7 |
 | G18 | A cluster is upgraded while it serves, and a node can go back until the level is raised. | from f0c347c, under load and crashes | held | L18, L2, L20 |
-| G19 | After a clean start a node takes part within a second. After a reboot its replicas first compare logs, however long that takes. | timed; as B13 | held, but not timed | L2 |
+| G19 | After a clean start a node takes part within a second. After a reboot its replicas first compare logs, however long that takes. | timed; as B13 | held: 0.1 s | L2 |
 | G20 | Of two processes with one id, one stops with an error. | empty twins, and clones | held |  |
 | G21 | A partition remembers a producer for a day at least, and refuses new ones when it has no room. | as B5; neither the day nor the limit is reached | held, as far as checked | F5, W1 |
 | G22 | Retention removes nothing before it is due. | by age only | held | L20 |
 | G23 | Replicas that a recovery gave up never rejoin with another log, and acknowledge nothing once they know. | stopped nodes that return after a recovery | held | L13, L15 |
 | G24 | *New.* A change that its client gave up is never carried out over a later one. | settings, offsets, creations, deletions, passwords and rules | held | L16 |
 | G25 | *New.* Only `keelson init` founds a cluster, and emptied seeds rejoin the old one. | two of the three seeds emptied, never all | held, as far as checked |  |
-| G26 | *New.* After a recovery no offset that was given up is used again, and readers go on at the first new message. | readers of every kind through recoveries; once with real loss | held | W13 |
+| G26 | *New.* After a recovery no offset that was given up is used again, and readers go on at the first new message. | readers of every kind through recoveries; once with real loss | held | F19, W13 |
 | G27 | *New.* A file that cannot be read stops a start, and nothing is given up. | a read error in the log | held |  |
 
 ## [HTTP](../docs/http.md)
@@ -99,7 +119,7 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 |---|---|---|---|---|
 | K1 | The listed clients and tools work unchanged. | Java and librdkafka producers, Java consumers of both protocols; no tools | held, as far as checked |  |
 | K2 | A producer's error says truly whether the batch is saved, perhaps saved, or not stored. | as G4 | held |  |
-| K3 | Faults alone never make a stock idempotent producer hear of a gap, or fail. | Java and librdkafka | **broken** once: see above |  |
+| K3 | Faults alone never make a stock idempotent producer hear of a gap, or fail. | Java and librdkafka | **broken** twice before its fix; held since |  |
 | K4 | A fetch gives only committed messages, and a search by time finds the first at or after it. | as B4; known timestamps | held |  |
 | K5 | Each topic setting is reported back, and is honoured, harmless or refused as listed. | eight settings | held, as far as checked |  |
 | K6 | First use creates a topic only where allowed, and never one that was refused. Two replicas become three. | once a run, as an administrator | held |  |
@@ -109,8 +129,8 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 | K10 | Offsets last seven days, and go with their topic. | as G16 and G13; not the seven days | held, as far as checked |  |
 | K11 | A request beyond a limit is refused, and harms nobody else. | large, corrupt and keyless batches | held, as far as checked |  |
 | K12 | Compaction keeps offsets and order, spares young messages, and refuses keyless ones. | as G2b; not the lag | held, as far as checked |  |
-| K13 | A compaction that is due happens, and tombstones go. | seen in every run; not timed | held, as far as checked | N5 |
-| K14 | MirrorMaker 2 moves messages, settings and offsets. |  | **not checked** |  |
+| K13 | A compaction that is due happens, and tombstones go. | seen in every run; not timed | held, as far as checked | N5, X14 |
+| K14 | MirrorMaker 2 moves messages, settings and offsets. |  | **not checked** | L9 |
 | K15 | *New.* A replica that is down or behind is not called in sync. | Metadata while a node is dead | held |  |
 
 ## [Operations](../docs/operations.md) and [storage](../docs/storage.md)
@@ -120,10 +140,10 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 | O1 | A node survives bad input and every fault but a failed disk or a duplicate id. | exits and errors in logs; damaged requests at all three ports | held | F19, F5 |
 | O2 | When faults end, the cluster becomes healthy by itself. | within two minutes | held | N6 |
 | O3 | The status and the probes tell the truth. | never healthy with a dead node; probes with a frozen disk | held, as far as checked |  |
-| O4 | SIGTERM ends a node within 12 s. | each restart | held |  |
+| O4 | SIGTERM ends a node within 12 s. | each restart | held: 1.9 s |  |
 | O5 | Adding, draining, removing and moving lose nothing, and finish. | reassignments and drains only | held, as far as checked |  |
 | O6 | With three racks, no two replicas of a partition share one. | first placement only | held, as far as checked |  |
-| O7 | `recover` changes nothing until confirmed, keeps the best log, and states the loss truly. | recoveries under load that may lose nothing; once with real loss | held | L14, W13 |
+| O7 | `recover` changes nothing until confirmed, keeps the best log, and states the loss truly. | recoveries under load that may lose nothing; once with real loss | held | L10, L11, L14, W13 |
 | O8 | A follower never replaces a committed entry. | each replica leads in turn, and is read whole | held |  |
 | O9 | A group with members is not reset or deleted, and a command that deletes asks first. | tried throughout; one command | held |  |
 | O10 | Partitions beyond the nodes' room are refused, and the admitted number fits. | the refusal only | held, as far as checked |  |
@@ -144,5 +164,5 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 | S6 | Only a node's certificate opens a peer link, and certificates are renewed without a restart. | no certificate, and a foreign one; no renewal | held, as far as checked |  |
 | S7 | No password is logged or audited. | a search of the logs and the audit log | held |  |
 | S8 | Quotas hold over both protocols and new connections. | the publish rate, once | held, as far as checked |  |
-| S9 | No client can exhaust a node or stall the others. |  | **not checked** | N5 |
+| S9 | No client can exhaust a node or stall the others. |  | **not checked** | N5, X14 |
 | S10 | The audit log has each change exactly once. | creations and deletions, counted | held | N2 |
