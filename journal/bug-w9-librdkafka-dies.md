@@ -38,3 +38,6 @@ librdkafka 2.0.2 does not wait to hear of a gap that it made itself: after a bat
 
 **What remains.** No count is a proof: a node cannot see what the client has sent to another. And a partition that does not know the producer still
 takes a batch as its first after one resend, so the same race on a producer's very first batch could save its second before it.
+The count also starts again each time if one connection has gaps in 256 partitions and waits over 10 s between retries, so that client never hears of them.
+`SequenceErrorsTest` shows the three, as expected failures: `batchBehindOneThatKeepsGoingToAnotherNodeIsNeverToldOfAGap`,
+`newProducerWhoseFirstBatchWentToAnotherNodeDoesNotStartAtItsSecond` and `fullTableKeepsCountingForAClientThatWaitsOverTenSeconds`.

@@ -66,7 +66,7 @@ So a message takes about 6% more CPU, and a failover about 35 ms longer. Neither
 | W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | fixed |
 | W7 | [Kafka's tools are told that broken partitions are well](bug-w7-broken-partitions-look-well.md) | fixed |
 | W8 | [A tombstone goes early after restarts](bug-w8-tombstone-goes-early.md) | fixed |
-| W9 | [librdkafka producers die of a gap that is not one](bug-w9-librdkafka-dies.md) | fixed |
+| W9 | [librdkafka producers die of a gap that is not one](bug-w9-librdkafka-dies.md) | **in part** |
 | W10 | [Adding a partition stops devices that name none](bug-w10-added-partition.md) | fixed |
 | W11 | [Wrong totals](bug-w11-wrong-totals.md) | fixed |
 | W12 | [A group is deleted without asking](bug-w12-unasked-group-delete.md) | fixed |

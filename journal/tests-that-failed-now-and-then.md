@@ -29,5 +29,6 @@ It now numbers its messages and reads them back from another node. Every acknowl
 **`KcatIT.publishesWithoutAcknowledgments`** waited for messages that never came. That run kept no logs. On a starved machine the same steps stored the first 713 of 2,000 messages:
 kcat had exited with a request unanswered, and an answer to a closed socket resets the connection, with whatever had yet to be read. Nothing is promised for `acks=0`,
 so the test was wrong. It now waits for the topic's first leader, and keeps the producer running until all 2,000 have been read.
+That a clean hang-up loses nothing is shown by `ProduceTest.acksZeroGetsNoAnswerAndIsPublishedEvenAfterAHangUp` and, on a real socket, by `LoopSocketTest.endThatIsNotReadingGetsAllThatWasSentBeforeAHangUp`.
 
 **`RecoverIT.allFoldersAreMovedAndThenTwoDisksAreLost`** took the leader from one description, which named none. Since [W3](bug-w3-stale-end-over-http.md), a description leaves out a leader that a majority has not just confirmed. The test now asks until one is named.

@@ -9,6 +9,7 @@ import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMB
 import static org.apache.kafka.common.protocol.Errors.UNKNOWN_PRODUCER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.kafka.produce.RetryDetector;
@@ -94,6 +95,44 @@ class SequenceErrorsTest {
     }
 
     assertThat(answer(other, 0, 4, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void clientThatGivesNoNameIsToldOfAGapAfterOneResend() {
+    TestKafkaListener.Wire nameless = node.connect();
+
+    assertThat(answer(nameless, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    assertThat(answer(nameless, 0, 4, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  /** Each connection is judged alone, so a second one stands for the other node. */
+  @Test
+  @KnownBug(id = "W9", failsWith = "resend 8, .*but was: OUT_OF_ORDER_SEQUENCE_NUMBER")
+  void batchBehindOneThatKeepsGoingToAnotherNodeIsNeverToldOfAGap() {
+    TestKafkaListener.Wire elsewhere = node.connect();
+    for (int resend = 0; resend < 20; resend++) {
+      answer(elsewhere, 0, 3, new Outcome.Unknown());
+
+      assertThat(answer(other, 0, 4, GAP))
+          .as("resend %d, while batch 3 may yet be saved", resend)
+          .isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+  }
+
+  /** The partition would save the second, and then refuse the first as out of sequence. */
+  @Test
+  @KnownBug(id = "W9", failsWith = "the second batch may begin the producer")
+  void newProducerWhoseFirstBatchWentToAnotherNodeDoesNotStartAtItsSecond() {
+    TestKafkaListener.Wire elsewhere = node.connect();
+    answer(elsewhere, 0, 0, new Outcome.Unknown());
+    answer(other, 0, 1, UNKNOWN);
+    answer(elsewhere, 0, 0, new Outcome.Unknown());
+
+    send(other, 0, 1);
+
+    assertThat(node.memoryPartitions.publishes.getLast().sender().startsAnywhere())
+        .as("the second batch may begin the producer")
+        .isFalse();
   }
 
   @Test
@@ -215,6 +254,21 @@ class SequenceErrorsTest {
         retries.foundGap(partitionId, 4, Nanos.seconds(3L * round));
       }
     }
+  }
+
+  @Test
+  @KnownBug(id = "W9", failsWith = "the resends that were counted")
+  void fullTableKeepsCountingForAClientThatWaitsOverTenSeconds() {
+    var retries = new RetryDetector();
+    int most = 0;
+    for (int round = 0; round < 20; round++) {
+      for (long partitionId = 0; partitionId < RetryDetector.MAX_PARTITIONS; partitionId++) {
+        most = Math.max(most, retries.arrived(partitionId, 4));
+        retries.foundGap(partitionId, 4, Nanos.seconds(11L * round));
+      }
+    }
+
+    assertThat(most).as("the resends that were counted").isGreaterThanOrEqualTo(8);
   }
 
   private static boolean isRecognized(RetryDetector retries, long partitionId) {

@@ -76,8 +76,7 @@ class KcatIT {
     assertThat(read("-t", "unheard")).isEmpty(); // This waits for the first leader.
     Process producer = kcat("-P", "-t", "unheard", "-X", "acks=0", "-X", "batch.num.messages=1");
 
-    // If kcat exits while it is owed an answer, as to Metadata, TCP discards what it has yet to
-    // send.
+    // If kcat exits while it is owed an answer, as to Metadata, TCP discards what is left to send.
     try (Writer lines = producer.outputWriter(UTF_8)) {
       write(lines, scans(0, 2_500)); // The rest push the first 2,000 through its input buffer.
       Process reader = kcat("-C", "-q", "-c", "2000", "-t", "unheard");

@@ -232,6 +232,31 @@ class LoopSocketTest {
     real.runUntil(() -> far.records.get() == 1);
   }
 
+  /** A producer with acks=0 may hang up while its requests are being held back. */
+  @Test
+  void endThatIsNotReadingGetsAllThatWasSentBeforeAHangUp() throws IOException {
+    assumeTrue(Epoll.isAvailable());
+    connect();
+    near.moves = false;
+    far.moves = false;
+    // Once this has arrived, so has all of the handshake, and the close is no reset.
+    far.socket.send(record(0, 0, 100));
+    far.socket.flush();
+    real.runUntil(() -> near.records.get() == 1);
+    far.socket.setReading(false);
+    far.move();
+    real.runUntil(() -> !far.channel.isRegistered());
+
+    for (int number = 0; number < 200; number++) {
+      near.socket.send(record(0, number, 100));
+    }
+    near.socket.flush();
+    real.runUntil(() -> near.socket.unsentBytes() == 0);
+    close(near);
+
+    assertThat(far.recordsWhenClosed).isEqualTo(200);
+  }
+
   @Test
   void closeNotifyFollowsTheLastRecord() throws IOException {
     assertThat(closeSendsCloseNotify(() -> {})).isEqualTo(encrypted);
@@ -309,6 +334,7 @@ class LoopSocketTest {
     final Channel channel;
     final LoopSocket socket;
     final AtomicInteger records = new AtomicInteger();
+    volatile int recordsWhenClosed;
     volatile boolean hasSentAll;
     volatile boolean closed;
     volatile boolean moves = true;
@@ -368,6 +394,7 @@ class LoopSocketTest {
     @Override
     public void onClosed() {
       assertThat(closed).isFalse();
+      recordsWhenClosed = records.get();
       closed = true;
     }
   }
