@@ -1,6 +1,6 @@
 # The bugs of f0c347c
 
-An outside audit of that commit found 70 bugs: losses (L), attacks (X), wrong answers (W), and crashes or hangs (F). [Its other suspicions](leads.md) gave eight more (N).
+An outside audit of that commit found 70 bugs: losses (L), attacks (X), wrong answers (W), and crashes or hangs (F). [Its other suspicions](leads.md) gave eight more (N), and a search of seeds a ninth.
 Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Relatives that were found while a fix was attacked are on that bug's page.
 What is left of those fixed *in part* is in the README's [known issues](../README.md#known-issues).
 
@@ -83,7 +83,7 @@ So a message takes about 6% more CPU, and a failover about 35 ms longer. Neither
 | F10 | [Forwarding overfills a link](bug-f10-forwarding-overfills-link.md) | fixed |
 | F11 | [A node that drops out every ten seconds keeps getting its partitions back](bug-f11-flapping.md) | fixed |
 | F12 | [A slow disk drives producers to nodes that refuse them](bug-f12-full-successor.md) | **in part** |
-| F13 | [A leader whose connections are too narrow was never replaced](bug-f13-narrow-connections.md) | fixed |
+| F13 | [A leader whose connections are too narrow was never replaced](bug-f13-narrow-connections.md) | **in part** |
 | F14 | [Partitions that cannot elect delay one that can](bug-f14-elections-behind-stuck-partitions.md) | fixed |
 | F15 | [A stream that is created on lost disks never gets a leader](bug-f15-created-on-lost-disks.md) | fixed |
 | F16 | [One failure stops a partition that grows from one replica](bug-f16-growth-from-one.md) | fixed |
@@ -102,3 +102,4 @@ So a message takes about 6% more CPU, and a failover about 35 ms longer. Neither
 | N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
 | N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | **open** |
 | N8 | [Displaced connections use up the files](bug-n8-displaced-connections-keep-files.md) | fixed |
+| N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | **open** |

@@ -78,7 +78,7 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 | G8c | A failed write or fsync stops the node. | errors injected into the log's calls | held |  |
 | G9 | One slow or frozen disk costs no error, no election and no long wait. | timed | held: p99 11 ms slow, 9 ms frozen | F12 |
 | G10a | A dead or cut-off leader is replaced within half a second. | timed | held: 0.23 s at most |  |
-| G10b | A partition with a healthy, connected majority takes writes within 2 s, unless G19 makes it wait. | a publisher for each partition and node; only gaps over 10 s count | no gap over 10 s; the longest was 4.1 s | F17, N7 |
+| G10b | A partition with a healthy, connected majority takes writes within 2 s, unless G19 makes it wait. | a publisher for each partition and node; only gaps over 10 s count | no gap over 10 s; the longest was 4.1 s | F17, N7, N9 |
 | G11 | A node stays within `--memory` and about 250 MB. | peak resident size; no floods | held: 585 MiB of 634 | F19, F5 |
 | G12a | Partitions write, read and elect while the controller is down. | once | held |  |
 | G12b | A node denies a topic, or lists all topics, only with the controller's word. | lists and lookups at every node | held |  |
@@ -119,7 +119,7 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 |---|---|---|---|---|
 | K1 | The listed clients and tools work unchanged. | Java and librdkafka producers, Java consumers of both protocols; no tools | held, as far as checked |  |
 | K2 | A producer's error says truly whether the batch is saved, perhaps saved, or not stored. | as G4 | held |  |
-| K3 | Faults alone never make a stock idempotent producer hear of a gap, or fail. | Java and librdkafka | **broken** twice before its fix; held since |  |
+| K3 | Faults alone never make a stock idempotent producer hear of a gap, or fail. | Java and librdkafka | **broken** twice before its fix; held since | W9 |
 | K4 | A fetch gives only committed messages, and a search by time finds the first at or after it. | as B4; known timestamps | held |  |
 | K5 | Each topic setting is reported back, and is honoured, harmless or refused as listed. | eight settings | held, as far as checked |  |
 | K6 | First use creates a topic only where allowed, and never one that was refused. Two replicas become three. | once a run, as an administrator | held |  |

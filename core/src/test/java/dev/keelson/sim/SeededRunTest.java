@@ -3,8 +3,10 @@ package dev.keelson.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.keelson.KnownBug;
 import java.util.ArrayList;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,12 @@ class SeededRunTest {
     assertThatCode(() -> SeededRun.run(seed, null))
         .as("bin/simulate --seed %d", seed)
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownBug(id = "N9", failsWith = "PROGRESS: s3 has saved nothing")
+  void twoFrozenDisksOfFiveDoNotStallTheHealthyThree() {
+    SeededRun.run(9_002_995, null);
   }
 
   @ParameterizedTest
