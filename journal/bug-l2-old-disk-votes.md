@@ -30,4 +30,5 @@ A replica in doubt also waits for a frozen node that has the best durable log. T
 
 - A virtual machine that goes back with its memory sees just what a paused one sees. Nothing in it can tell.
 - A cluster's first node that goes back to before any other joined sees just what a cluster of one sees after a reboot, and that must serve.
+  `bin/simulate --seed 9013996` reaches this at 4624b9af. There it led a millisecond after a peer had first told it of a higher term, so the case may be narrowed.
 - A peer that runs an earlier release has no report to give. To wait for one would stop every upgrade. Its pre-votes do tell where its log ends, so a fix may be possible, and has not been tried.

@@ -16,3 +16,5 @@ A first fix took a leader's silence for that word, and asked only if the change 
 
 **Cost.** An expiry comes 0.2 s later, and takes one more entry in an idle partition. Such a change of settings takes two round trips more, by a new call, `CLEANUP_BARRIER`.
 It is carried out, but answered as pending, while any of the stream's partitions has no majority within reach.
+That is a loss of availability: f0c347c answered at once, and rightly whenever nothing was due. If leaders recorded each expiry at the controller before they proposed it,
+only those partitions would have to be asked. That has not been tried.

@@ -17,6 +17,14 @@ The referee on a quiet machine of 32 cores, three runs of each build in turn. Th
 
 So a message takes about 6% more CPU, and a failover about 35 ms longer. Neither was traced to one fix. The larger cost is in availability: the [changelog](../CHANGELOG.md) lists the new waits.
 
+## The last search of seeds
+
+At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 30,000 ordinary seeds from 9000001, three failed:
+
+- 9013996 breaks `ONE_LEADER_PER_TERM`. A cluster's first node went back to before any other had joined, which is an open case of [L2](bug-l2-old-disk-votes.md).
+- 9002995 stalls for 2.85 s. That is [N9](bug-n9-frozen-disks-take-turns.md).
+- 9001320 stalls for 2.05 s beside a node that loses 18% of its packets. It looks like [N7](bug-n7-lossy-leader-stalls.md), and was not traced.
+
 ## The bugs
 
 | id | bug | state |
