@@ -8,7 +8,8 @@ import java.util.Arrays;
  */
 public enum Feature {
   COMPACTION(2, "compacted streams"),
-  SAFEGUARDS(3, "safeguards against losses and stale answers");
+  SAFEGUARDS(3, "safeguards against losses and stale answers"),
+  MORE_SAFEGUARDS(4, "further safeguards");
 
   /** The level of a cluster that uses none of these. */
   public static final int FIRST_LEVEL = 1;
