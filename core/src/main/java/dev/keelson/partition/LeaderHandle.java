@@ -74,8 +74,11 @@ public interface LeaderHandle {
   /**
    * Answers true only if every deletion that takes effect from now on goes by settings that the
    * controller confirms after this call.
+   *
+   * @param interrupts whether a decision that awaits the controller is dropped. If it is not, the
+   *     answer is false.
    */
-  void settleCleanup(Consumer<Boolean> done);
+  void settleCleanup(boolean interrupts, Consumer<Boolean> done);
 
   /** Moves the start offset forward, on every replica. */
   void trimBefore(long offset, Consumer<Outcome> done);

@@ -63,6 +63,13 @@ public interface ReplicaManager {
      * controller, however long in coming.
      */
     void whenMetadataIsCurrent(Runnable done);
+
+    /**
+     * As {@link #whenMetadataIsCurrent}, but the controller first records that the partition may
+     * delete by its settings. The record stays until a leader has {@linkplain
+     * LeaderHandle#settleCleanup settled}.
+     */
+    void whenCleanupIsGranted(long partitionId, Runnable done);
   }
 
   /**

@@ -76,7 +76,7 @@ class CleanupThroughTheLogTest {
     create(set(RETENTION_MS, 10_000));
     writeKeys();
     cluster.cutOff(cluster.replicasOf("parcels"));
-    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+    alter(set(RETENTION_MS, -1));
     assertThat(requireNonNull(cluster.metadata().topic("parcels")).settings().retentionMillis())
         .isEqualTo(-1);
     cluster.runFor(seconds(60));
@@ -91,8 +91,7 @@ class CleanupThroughTheLogTest {
   void leaderThatMissesTheChangeRefusesPublishesRatherThanExpire() {
     create(set(RETENTION_MS, 5_000));
     writeKeys();
-    fillDisksOutOfTheControllersReach(
-        () -> assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING));
+    fillDisksOutOfTheControllersReach(() -> alter(set(RETENTION_MS, -1)));
 
     assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).allowed().startOffset() == 0);
   }
@@ -113,7 +112,7 @@ class CleanupThroughTheLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 3, 4})
   void longerRetentionIsNotCalledDoneWhileAnExpiryWaitsToBeCommitted(int level) {
     cluster =
         Simulation.setup(6).releases(_ -> Release.ofThisBuild("new").limitedTo(level)).start();
@@ -159,6 +158,56 @@ class CleanupThroughTheLogTest {
     freezeFollowersJustBeforeAnExpiry();
 
     assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+  }
+
+  @Test
+  void raiseOfTheFeatureLevelGrantsToEveryPartitionUntilItHasSettled() {
+    var release = new AtomicReference<>(Release.ofThisBuild("new").limitedTo(3));
+    cluster = Simulation.setup(6).releases(_ -> release.get()).start();
+    release.set(Release.ofThisBuild("new"));
+    for (SimNode node : cluster.nodes()) {
+      node.restart();
+      cluster.runFor(seconds(2));
+    }
+    create();
+
+    cluster.submit(new Command.SetFeatureLevel(4));
+    cluster.await("the raise", () -> cluster.metadata().isOn(Feature.MORE_SAFEGUARDS));
+    assertThat(cluster.metadata().cleanupGrants()).containsKey(cluster.partitionOf("parcels"));
+
+    cluster.await("the end of the grants", () -> cluster.metadata().cleanupGrants().isEmpty());
+  }
+
+  @Test
+  void longerRetentionIsDoneOutOfReachOnceTheLastExpiryIsOver() {
+    create(set(RETENTION_MS, 8_000));
+    writeKeys();
+    cluster.await("the expiry", () -> logOn(4).allowed().startOffset() == KEYS);
+    writeKeys();
+    cluster.runFor(seconds(1));
+    cluster.cutOff(cluster.replicasOf("parcels"));
+
+    alter(set(RETENTION_MS, -1));
+    cluster.runFor(seconds(20));
+    cluster.network().heal();
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void grantOutlastsTheControllerAndIsEndedByTheNextLeader() {
+    freezeFollowersJustBeforeAnExpiry();
+    cluster.node(4).crash();
+    for (int id : List.of(1, 2, 3)) {
+      cluster.node(id).restart();
+      cluster.runFor(seconds(3));
+    }
+    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+
+    Stream.of(5, 6).forEach(node -> cluster.node(node).disk().thaw());
+
+    cluster.await("the end of the grant", () -> cluster.metadata().cleanupGrants().isEmpty());
   }
 
   @Test

@@ -294,7 +294,7 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public void settleCleanup(Consumer<Boolean> done) {
+    public void settleCleanup(boolean interrupts, Consumer<Boolean> done) {
       done.accept(true);
     }
 

@@ -95,6 +95,7 @@ final class ControllerLogic {
           return new ControllerReply.NotNow();
         } else if (History.isUnmerged(theirs, delta.committed())) {
           new HistoryMerge(delta, audit, deletions, theirs).run();
+          addIfGrantsAreOn(theirs.cleanupGrantedToAll(delta.version()));
           delta.add(new CommandOrder(delta).receiptForAllAccounts(random.nextLong()));
         }
       }
@@ -104,8 +105,18 @@ final class ControllerLogic {
       case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
       case ControllerRequest.Checkpointed report -> deletions.checkpointed(report);
+      case ControllerRequest.GrantCleanup(var partitionIds) ->
+          addIfGrantsAreOn(new Change.CleanupGranted(delta.version(), partitionIds));
+      case ControllerRequest.EndCleanup(var grants) -> grants.forEach(this::addIfGrantsAreOn);
     }
     return new ControllerReply.Decided(delta.versionSoFar(), List.of(Verdict.DONE));
+  }
+
+  /** A node may have seen a level that a recovery of the controller has undone. */
+  private void addIfGrantsAreOn(Change change) {
+    if (delta.featureLevel().current() >= Feature.MORE_SAFEGUARDS.level()) {
+      delta.add(change);
+    }
   }
 
   private ControllerReply decideOnce(ControllerRequest.Submit submit) {

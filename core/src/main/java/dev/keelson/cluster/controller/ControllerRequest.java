@@ -4,6 +4,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.ChangeFormat;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Node;
@@ -66,6 +67,11 @@ public sealed interface ControllerRequest {
   /** Asks that slots whose replicas the node may have deleted get a new generation. */
   record RenewSlots(int node, List<ForgottenSlot> slots) implements ControllerRequest {}
 
+  /** Asks for a {@link Change.CleanupGranted}. */
+  record GrantCleanup(List<Long> partitionIds) implements ControllerRequest {}
+
+  record EndCleanup(List<Change.CleanupEnded> grants) implements ControllerRequest {}
+
   record ForgottenSlot(long partitionId, long generation) {}
 
   /** A partition whose voters are now the slots that it was given at {@code version}. */
@@ -79,7 +85,9 @@ public sealed interface ControllerRequest {
     CHECKPOINTED,
     PREPARED,
     MERGE,
-    RENEW_SLOTS
+    RENEW_SLOTS,
+    GRANT_CLEANUP,
+    END_CLEANUP
   }
 
   /** The ordinal is sent. */
@@ -127,6 +135,13 @@ public sealed interface ControllerRequest {
           out.constant(Kind.RENEW_SLOTS)
               .number(node)
               .list(slots, slot -> out.number(slot.partitionId).number(slot.generation).end());
+      case GrantCleanup(var partitionIds) ->
+          out.constant(Kind.GRANT_CLEANUP).list(partitionIds, out::number);
+      case EndCleanup(var grants) ->
+          out.constant(Kind.END_CLEANUP)
+              .list(
+                  grants,
+                  one -> out.number(one.version()).list(one.partitionIds(), out::number).end());
       case Merge(var metadata) -> out.constant(Kind.MERGE).bytes(metadata.encode());
       case Checkpointed(int node, long version, var incarnation) ->
           out.constant(Kind.CHECKPOINTED)
@@ -156,6 +171,10 @@ public sealed interface ControllerRequest {
           case RENEW_SLOTS ->
               new RenewSlots(
                   in.integer(), in.list(() -> in.end(new ForgottenSlot(in.number(), in.number()))));
+          case GRANT_CLEANUP -> new GrantCleanup(in.list(in::number));
+          case END_CLEANUP ->
+              new EndCleanup(
+                  in.list(() -> in.end(new Change.CleanupEnded(in.number(), in.list(in::number)))));
           case MERGE -> Merge.of(in.bytes());
           case CHECKPOINTED ->
               new Checkpointed(in.integer(), in.number(), in.tagged(1, in::integer));

@@ -8,6 +8,7 @@ import dev.keelson.cluster.metadata.Change.FeatureLevel;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -35,6 +36,10 @@ final class FeatureLevelRules {
     FeatureLevel level = delta.featureLevel();
     if (level.isRising() && delta.committed().unpreparedNodes().isEmpty()) {
       settleAt(level.target());
+      int grantsLevel = Feature.MORE_SAFEGUARDS.level();
+      if (level.current() < grantsLevel && level.target() >= grantsLevel) {
+        delta.add(delta.committed().cleanupGrantedToAll(delta.version()));
+      }
     }
   }
 

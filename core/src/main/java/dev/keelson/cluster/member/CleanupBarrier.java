@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -24,6 +25,7 @@ import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -38,9 +40,9 @@ import java.util.function.Consumer;
 /**
  * Holds back the answer to a change of what a topic keeps, until no deletion by the earlier
  * settings can take effect any more. A deletion that is in a leader's log cannot be taken back, and
- * a leader that is out of reach may have one. So a leader of each partition must say that it has
- * none. If that takes too long the change is pending, and the same command can be sent again. It
- * belongs to the control loop.
+ * a leader that is out of reach may have one. So a leader of each partition that has a {@linkplain
+ * CleanupGrants grant} must say that it has none. If that takes too long the change is pending, and
+ * the same command can be sent again. It belongs to the control loop.
  */
 final class CleanupBarrier {
   private static final Set<TopicSetting> GUARDED =
@@ -95,6 +97,14 @@ final class CleanupBarrier {
     };
   }
 
+  /** Whoever gets a grant after the change learns of the change with it. */
+  private boolean mayBeDeleting(long partitionId) {
+    Metadata metadata = cluster.metadata();
+    return metadata.isOn(Feature.MORE_SAFEGUARDS)
+        ? metadata.cleanupGrants().containsKey(partitionId)
+        : metadata.placement(partitionId) != null;
+  }
+
   /** Any node may have to relay the call. */
   private boolean canAskEveryNode() {
     return cluster.metadata().nodes().stream()
@@ -116,7 +126,7 @@ final class CleanupBarrier {
     }
 
     void ask() {
-      unsettled.removeIf(partitionId -> cluster.metadata().placement(partitionId) == null);
+      unsettled.removeIf(partitionId -> !mayBeDeleting(partitionId));
       if (unsettled.isEmpty() || loop.nanos() >= deadlineNanos) {
         end();
         return;
@@ -179,6 +189,7 @@ final class CleanupBarrier {
     replyIfComplete.run();
     for (LeaderHandle leadership : led) {
       leadership.settleCleanup(
+          true,
           isSettled -> {
             (isSettled ? settled : unsettled).add(leadership.partitionId());
             replyIfComplete.run();

@@ -130,7 +130,9 @@ public final class ClusterMember implements Cluster {
     peers
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
-    replicaManager.setDirectory(new PartitionDirectory(loop, this, gossip, client, barrier));
+    var grants = new CleanupGrants(loop, cache, client, barrier, partitions);
+    replicaManager.setDirectory(
+        new PartitionDirectory(loop, this, gossip, client, barrier, grants));
     peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.

@@ -26,15 +26,22 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   private final Gossip gossip;
   private final ControllerReporter reporter;
   private final MetadataBarrier barrier;
+  private final CleanupGrants grants;
   private final Set<ControllerRequest.SettledMove> unreported = new LinkedHashSet<>();
 
   PartitionDirectory(
-      Loop loop, Cluster cluster, Gossip gossip, ControllerClient client, MetadataBarrier barrier) {
+      Loop loop,
+      Cluster cluster,
+      Gossip gossip,
+      ControllerClient client,
+      MetadataBarrier barrier,
+      CleanupGrants grants) {
     this.gossip = gossip;
     this.loop = loop;
     this.cluster = cluster;
     reporter = new ControllerReporter(loop, client, this::nextReport);
     this.barrier = barrier;
+    this.grants = grants;
   }
 
   @Override
@@ -42,6 +49,12 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     // The answer reaches the caller's shard after the assignments that were sent to it before.
     Loop caller = loop.loops().current();
     loop.execute(() -> barrier.await(() -> caller.execute(done)));
+  }
+
+  @Override
+  public void whenCleanupIsGranted(long partitionId, Runnable done) {
+    Loop caller = loop.loops().current();
+    loop.execute(() -> grants.await(partitionId, () -> caller.execute(done)));
   }
 
   @Override

@@ -81,4 +81,15 @@ public sealed interface Change {
 
   /** The node has this version on its disk, so no replica that was deleted by then can return. */
   record Checkpointed(int node, long version) implements Change {}
+
+  /**
+   * A leader of each of these partitions may propose a deletion by its topic's settings, or may
+   * have done so. It replaces the partitions' earlier grants.
+   *
+   * @param version of the metadata at which this was decided, which tells one grant from another
+   */
+  record CleanupGranted(long version, List<Long> partitionIds) implements Change {}
+
+  /** Ends those of the partitions' grants that have this version: nothing is left of their use. */
+  record CleanupEnded(long version, List<Long> partitionIds) implements Change {}
 }

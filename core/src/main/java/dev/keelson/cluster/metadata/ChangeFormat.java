@@ -26,7 +26,9 @@ public final class ChangeFormat {
     PENDING_DELETION,
     CHECKPOINTED,
     FEATURE_LEVEL,
-    PREPARED
+    PREPARED,
+    CLEANUP_GRANTED,
+    CLEANUP_ENDED
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -68,6 +70,10 @@ public final class ChangeFormat {
           out.constant(Kind.PREPARED).number(node).number(incarnation);
       case Change.Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
+      case Change.CleanupGranted(long version, var partitionIds) ->
+          out.constant(Kind.CLEANUP_GRANTED).number(version).list(partitionIds, out::number);
+      case Change.CleanupEnded(long version, var partitionIds) ->
+          out.constant(Kind.CLEANUP_ENDED).number(version).list(partitionIds, out::number);
     }
     out.end();
   }
@@ -142,6 +148,8 @@ public final class ChangeFormat {
           case FEATURE_LEVEL -> new Change.FeatureLevel(in.integer(), in.integer(), in.number());
           case PREPARED -> new Change.Prepared(in.integer(), in.integer());
           case CHECKPOINTED -> new Change.Checkpointed(in.integer(), in.number());
+          case CLEANUP_GRANTED -> new Change.CleanupGranted(in.number(), in.list(in::number));
+          case CLEANUP_ENDED -> new Change.CleanupEnded(in.number(), in.list(in::number));
         };
     return in.end(change);
   }

@@ -1,6 +1,8 @@
 package dev.keelson.cluster.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.keelson.cluster.metadata.Change.Copysets;
 import dev.keelson.cluster.metadata.Change.FeatureLevel;
@@ -66,6 +68,7 @@ public final class Metadata {
 
   private final LinkedHashMap<Long, Receipt> receipts = new LinkedHashMap<>();
   private final PendingDeletions pendingDeletions = new PendingDeletions();
+  private final NavigableMap<Long, Long> cleanupGrants = new TreeMap<>();
   private FeatureLevel featureLevel = new FeatureLevel(Feature.FIRST_LEVEL, Feature.FIRST_LEVEL, 0);
   private final Map<Integer, Change.Prepared> preparedNodes = new TreeMap<>();
   private int receiptBytes;
@@ -228,6 +231,20 @@ public final class Metadata {
     return pendingDeletions;
   }
 
+  /**
+   * The version of each open {@link Change.CleanupGranted}, by partition. From {@link
+   * Feature#MORE_SAFEGUARDS} on, no other partition has a deletion by its settings under way.
+   */
+  public NavigableMap<Long, Long> cleanupGrants() {
+    return Collections.unmodifiableNavigableMap(cleanupGrants);
+  }
+
+  /** For when it is not known which partitions have a deletion under way. */
+  public Change cleanupGrantedToAll(long atVersion) {
+    return new Change.CleanupGranted(
+        atVersion, topics().stream().flatMap(topic -> topic.partitionIds().stream()).toList());
+  }
+
   @Nullable Receipt receipt(long request) {
     return receipts.get(request);
   }
@@ -297,6 +314,9 @@ public final class Metadata {
     values.forEach((key, value) -> changes.add(new Change.ValuePut(key, value)));
     changes.addAll(receipts.values());
     changes.addAll(pendingDeletions.all());
+    cleanupGrants.keySet().stream()
+        .collect(groupingBy(cleanupGrants::get, TreeMap::new, toList()))
+        .forEach((granted, ids) -> changes.add(new Change.CleanupGranted(granted, ids)));
     return changes;
   }
 
@@ -322,6 +342,12 @@ public final class Metadata {
       case Change.PendingDeletion deletion -> pendingDeletions.add(deletion);
       case Change.Checkpointed(int node, long savedVersion) ->
           pendingDeletions.checkpointed(node, savedVersion);
+      case Change.CleanupGranted(long granted, var partitionIds) ->
+          partitionIds.stream()
+              .filter(topicsByPartition::containsKey)
+              .forEach(partitionId -> cleanupGrants.put(partitionId, granted));
+      case Change.CleanupEnded(long granted, var partitionIds) ->
+          partitionIds.forEach(partitionId -> cleanupGrants.remove(partitionId, granted));
     }
   }
 
@@ -383,6 +409,7 @@ public final class Metadata {
       sizeBytes -= sizeBytesOfTopic(topic.name(), topic.settings());
       for (long partitionId : topic.partitionIds()) {
         topicsByPartition.remove(partitionId);
+        cleanupGrants.remove(partitionId);
         Placement placement = Objects.requireNonNull(placements.remove(partitionId));
         count(placement, -1);
         pendingDeletions.deleted(topic.name(), version, placement);

@@ -111,6 +111,7 @@ public final class MetadataCache {
         case Change.ValuePut _, Change.ValueDeleted _, Change.Copysets _, Change.Receipt _ -> {}
         case Change.FeatureLevel _, Change.Prepared _ -> {}
         case Change.PendingDeletion _, Change.Checkpointed _ -> {}
+        case Change.CleanupGranted _, Change.CleanupEnded _ -> {}
       }
     }
     metadata.apply(delta.version(), delta.changes());

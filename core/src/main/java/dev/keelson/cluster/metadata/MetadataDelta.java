@@ -214,6 +214,8 @@ public final class MetadataDelta {
         receipts.put(receipt.request(), receipt);
         addedBytes += receipt.verdicts().size();
       }
+      case Change.CleanupGranted(_, var partitionIds) -> addedBytes += 4L * partitionIds.size();
+      case Change.CleanupEnded(_, var partitionIds) -> addedBytes += 4L * partitionIds.size();
       case Change.PendingDeletion _,
           Change.Checkpointed _ -> {} // A name is free only once that has committed.
     }

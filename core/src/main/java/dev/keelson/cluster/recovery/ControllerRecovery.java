@@ -151,6 +151,9 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
               : old.withVersion(version);
       metadata.apply(version, List.of(new Change.Placed(next)));
     }
+    if (newest.isOn(Feature.MORE_SAFEGUARDS)) {
+      metadata.apply(version, List.of(newest.cleanupGrantedToAll(version)));
+    }
     return metadata;
   }
 }

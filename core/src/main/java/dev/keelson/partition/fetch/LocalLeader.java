@@ -323,10 +323,10 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
-  public void settleCleanup(Consumer<Boolean> done) {
+  public void settleCleanup(boolean interrupts, Consumer<Boolean> done) {
     onShard(
         reply -> {
-          if (!over && cleanup.settle()) {
+          if (!over && cleanup.settle(interrupts)) {
             readIndex(reply); // A successor would have a log of its own.
           } else {
             reply.accept(false);

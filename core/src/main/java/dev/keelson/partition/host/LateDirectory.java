@@ -54,6 +54,12 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public void whenCleanupIsGranted(long partitionId, Runnable done) {
+    Objects.requireNonNull(real, "only a replica that has been assigned asks")
+        .whenCleanupIsGranted(partitionId, done);
+  }
+
+  @Override
   public void behind(long partitionId, int epoch, List<Integer> nodes) {
     if (real != null) {
       real.behind(partitionId, epoch, nodes);

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The leader first finds what is due, then has the controller confirm that its settings are
  *       current, and only then proposes. So nothing goes by settings that had been replaced before
  *       it fell due.
- *   <li>A change of settings is answered as done only once a leader has {@linkplain #settle
- *       settled}.
+ *   <li>The controller records that as a grant. A change of settings is answered as done only once
+ *       each partition has no grant, or its leader has {@linkplain #settle settled}.
  *   <li>A message expires once it is too old on any replica, since a new replica takes all its
  *       messages for young.
  *   <li>A tombstone goes once every replica has been without the values before it for {@code
@@ -151,13 +151,16 @@ public final class Cleanup {
   }
 
   /**
-   * Forgets a decision that still awaits the controller. Returns whether this replica leads, and
-   * its log has no deletion that is yet to be committed. An entry of an earlier term might be one.
+   * Whether this replica leads, and has no deletion that awaits the controller or a commit. An
+   * entry of an earlier term might be one.
+   *
+   * @param interrupts whether to forget a decision that awaits the controller
    */
-  public boolean settle() {
-    isDecisionVoid = true;
+  public boolean settle(boolean interrupts) {
+    isDecisionVoid |= interrupts;
     noteTerm();
     return replica.raft().isEstablished()
+        && (!awaitsController || isDecisionVoid)
         && (hasAwaitedACommit || replica.log().commitIndex() >= proposedIndex);
   }
 
@@ -181,7 +184,7 @@ public final class Cleanup {
             carryOut(due);
           }
         };
-    node.directory.whenMetadataIsCurrent(confirmed);
+    node.directory.whenCleanupIsGranted(replica.partitionId(), confirmed);
   }
 
   /**
