@@ -16,6 +16,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
@@ -151,13 +152,21 @@ class CleanupThroughTheLogTest {
     assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
   }
 
-  @Test
-  @KnownBug(id = "L20", failsWith = "EXPIRY_PENDING")
-  void norWhileANodeRunsAnEarlierRelease() {
-    runEarlierReleaseOn(3);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6})
+  void norWhileANodeRunsAnEarlierRelease(int earlier) {
+    runEarlierReleaseOn(earlier);
     freezeFollowersJustBeforeAnExpiry();
 
     assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+  }
+
+  @Test
+  void longerRetentionIsDoneThoughANodeThatDoesNotLeadRunsAnEarlierRelease() {
+    runEarlierReleaseOn(6);
+    create(set(RETENTION_MS, 60_000));
+
+    alter(set(RETENTION_MS, -1));
   }
 
   @Test
@@ -388,7 +397,7 @@ class CleanupThroughTheLogTest {
 
   @Test
   void holeThatAnEarlierReleaseLeftIsCopiedBackBeforeItCanSpread() {
-    leaveHolesOnTheFollowers(Feature.LEVELS);
+    leaveHolesOnTheFollowers(new Range(1, 3));
     cluster.runFor(seconds(5));
 
     replaceDiskOf(4);
@@ -503,7 +512,7 @@ class CleanupThroughTheLogTest {
 
   @Test
   void holeIsCopiedFromALogThatHasBeenCompactedSince() {
-    leaveHolesUnderAnEarlierRelease(Feature.LEVELS);
+    leaveHolesUnderAnEarlierRelease(new Range(1, 3));
     Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(seconds(600)));
     upgradeTheLeader();
     alter(set(SEGMENT_MS, 100));
@@ -607,7 +616,13 @@ class CleanupThroughTheLogTest {
     cluster.runFor(seconds(2));
     logOn(4).retain(-1, -1);
     cluster.await("two holes", () -> logOn(5).startOffset() + logOn(6).startOffset() == 2 * KEYS);
-    alter(set(RETENTION_MS, -1));
+    // The answer is "pending", and comes later than a copy of the holes would begin.
+    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
+    var lift = new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1)));
+    cluster.node(1).core().cluster().submit(Actor.KEELSON, lift, _ -> {});
+    cluster.await(
+        "the change",
+        () -> requireNonNull(cluster.metadata().topic(id)).settings().retentionMillis() < 0);
   }
 
   private void upgradeTheLeader() {
@@ -785,7 +800,7 @@ class CleanupThroughTheLogTest {
 
   private void runEarlierReleaseOn(int node) {
     Release present = Release.ofThisBuild("new");
-    var earlier = new Release("old", new Range(1, 1), present.featureLevels());
+    var earlier = new Release("old", new Range(1, 1), present.limitedTo(3).featureLevels());
     cluster = Simulation.setup(6).releases(id -> id == node ? earlier : present).start();
   }
 

@@ -11,6 +11,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -88,8 +89,7 @@ final class CleanupBarrier {
       Topic topic = cluster.metadata().topic(alter.topic());
       if (topic != null
           && result instanceof CommandResult.Decided decided
-          && decided.verdict() == Verdict.DONE
-          && canAskEveryNode()) {
+          && decided.verdict() == Verdict.DONE) {
         new Wait(topic, verdict -> done.accept(new CommandResult.Decided(List.of(verdict)))).ask();
       } else {
         done.accept(result);
@@ -105,10 +105,10 @@ final class CleanupBarrier {
         : metadata.placement(partitionId) != null;
   }
 
-  /** Any node may have to relay the call. */
-  private boolean canAskEveryNode() {
-    return cluster.metadata().nodes().stream()
-        .allMatch(node -> node.release().wireVersions().contains(WIRE_VERSION));
+  /** An earlier release cannot say what it has under way, so what it leads stays pending. */
+  private boolean canAsk(int id) {
+    Node node = cluster.metadata().node(id);
+    return cluster.isUp(id) && node != null && node.release().wireVersions().max() >= WIRE_VERSION;
   }
 
   /** Asks the nodes of one topic's partitions again and again, each with one call at a time. */
@@ -136,7 +136,7 @@ final class CleanupBarrier {
         // Gossip may be behind on which of them leads.
         for (ReplicaSlot slot :
             requireNonNull(cluster.metadata().placement(partitionId)).allSlots()) {
-          if (cluster.isUp(slot.node()) && !called.contains(slot.node())) {
+          if (canAsk(slot.node()) && !called.contains(slot.node())) {
             byNode.computeIfAbsent(slot.node(), _ -> new ArrayList<>()).add(partitionId);
           }
         }
