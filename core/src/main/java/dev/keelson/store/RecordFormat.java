@@ -13,6 +13,9 @@ public interface RecordFormat {
   interface Filter {
     /** The key is given as 128 bits of a cryptographic digest. */
     boolean keeps(long offset, long keyHigh, long keyLow, boolean isTombstone);
+
+    /** Is told the unpacked length of every record that is read. */
+    default void unpacked(int bytes) {}
   }
 
   /**

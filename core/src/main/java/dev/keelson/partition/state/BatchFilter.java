@@ -52,6 +52,7 @@ public final class BatchFilter implements RecordFormat {
     MessageDigest digest = sha256();
     try (var records = RecordReader.ofStored(Payload.batch(payload))) {
       for (; records.next(); count++) {
+        filter.unpacked(records.recordBytes());
         if (!records.hasKey() || isKept(records, digest, filter)) {
           kept.set(count);
           maxTimeMillis = Math.max(maxTimeMillis, records.timeMillis());

@@ -8,6 +8,7 @@ import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.compaction.CleaningPass.Bookmark;
 import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.CompactionTiming;
 import dev.keelson.store.log.DiskLog;
@@ -15,9 +16,10 @@ import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.segment.Segment;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compacts one shard's logs as far as they are allowed, one at a time, and begins rebuilds. The
  * shards take turns, since they share the {@link CleanerThread} and its map of keys.
+ *
+ * <p>A few small batches can unpack to hours of work. A log that turns out to have such batches is
+ * <i>heavy</i>. It is compacted in a side lane, with a small map of its own, and nobody waits for
+ * it.
  */
 public final class Cleaner {
   /** In flush intervals, of which one is 2 s on a real disk. */
@@ -34,6 +40,9 @@ public final class Cleaner {
 
   /** Each pass writes such a batch's segment again, and will most likely fare no better. */
   private static final int INTERVALS_AFTER_UNFILTERABLE_BATCH = 150;
+
+  /** Lets a log that waits for the lane have it first. */
+  private static final int INTERVALS_AFTER_SIDE_LANE = 2;
 
   /** The oldest segments of a log, and the offset up to which they are to be compacted. */
   private record Plan(List<Segment> inputs, long toOffset) {}
@@ -45,10 +54,14 @@ public final class Cleaner {
   private final Replacement.Context context;
   private final Consumer<Runnable> checkpoint;
   private final Queue<DiskLog> due = new ArrayDeque<>();
-  private final Set<Long> resting = new HashSet<>();
+
+  /** The logs that have a pass under way, or rest after one. */
+  private final Set<Long> busy = new HashSet<>();
+
+  private final Set<Long> heavy = new HashSet<>();
+  private final Map<Long, Bookmark> bookmarks = new HashMap<>();
   private final Set<Long> stuck = new HashSet<>();
   private volatile int stuckLogs;
-  private @Nullable CleaningPass pass;
 
   /** {@code checkpoint} takes one soon, and runs its argument once that is durable. */
   public Cleaner(
@@ -73,9 +86,12 @@ public final class Cleaner {
   }
 
   public void cleanDueLogs(Runnable whenOver) {
-    if (!stuck.isEmpty()) {
-      stuck.retainAll(
-          contents.compactedLogs().stream().map(DiskLog::id).collect(Collectors.toSet()));
+    if (!stuck.isEmpty() || !heavy.isEmpty()) {
+      Set<Long> ids =
+          contents.compactedLogs().stream().map(DiskLog::id).collect(Collectors.toSet());
+      stuck.retainAll(ids);
+      heavy.retainAll(ids);
+      bookmarks.keySet().retainAll(stuck);
       stuckLogs = stuck.size();
     }
     Slices.forEach(
@@ -95,31 +111,71 @@ public final class Cleaner {
       whenOver.run();
       return;
     }
+    Runnable next = () -> cleanNext(whenOver);
+    if (heavy.contains(log.id())) {
+      beginInSideLane(log);
+    } else if (begin(log, CleanerThread.MAIN_LANE, next)) {
+      return;
+    }
+    loop.schedule(0, next);
+  }
+
+  private void beginInSideLane(DiskLog log) {
+    Queue<Integer> lanes = context.thread().freeSideLanes;
+    Integer lane = lanes.poll();
+    if (lane != null && !begin(log, lane, () -> lanes.add(lane))) {
+      lanes.add(lane);
+    }
+  }
+
+  /** False if the log is no longer due. */
+  private boolean begin(DiskLog log, int lane, Runnable whenOver) {
     Plan plan = plan(log);
     StoredLog.Compaction compaction = log.compaction();
     if (plan == null || compaction == null) {
-      loop.schedule(0, () -> cleanNext(whenOver));
-      return;
+      return false;
     }
-    Consumer<Boolean> done =
-        finished -> {
-          boolean isStuck = Objects.requireNonNull(pass).metUnfilterableBatch();
-          if (finished) {
-            stuck.remove(log.id());
-          } else if (isStuck) {
-            stuck.add(log.id());
-          }
-          stuckLogs = stuck.size();
-          pass = null;
-          if (!finished && resting.add(log.id())) {
-            int intervals = isStuck ? INTERVALS_AFTER_UNFILTERABLE_BATCH : INTERVALS_AFTER_FAILURE;
-            long restNanos = intervals * settings.flushIntervalNanos();
-            loop.schedule(restNanos, () -> resting.remove(log.id()));
-          }
-          cleanNext(whenOver);
+    Consumer<CleaningPass> done =
+        pass -> {
+          noteEnd(log.id(), pass, lane);
+          whenOver.run();
         };
-    pass = new CleaningPass(context, log, compaction.format(), plan.inputs, plan.toOffset, done);
-    pass.start();
+    busy.add(log.id());
+    Bookmark bookmark = bookmarks.remove(log.id());
+    new CleaningPass(
+            context, log, compaction.format(), plan.inputs, plan.toOffset, bookmark, lane, done)
+        .start();
+    return true;
+  }
+
+  private void noteEnd(long logId, CleaningPass pass, int lane) {
+    if (pass.isComplete()) {
+      stuck.remove(logId);
+    } else if (pass.isHeldBack()) {
+      stuck.add(logId);
+    }
+    stuckLogs = stuck.size();
+    if (pass.isHeavy()) {
+      heavy.add(logId);
+    } else {
+      heavy.remove(logId);
+    }
+    Bookmark bookmark = pass.bookmark();
+    if (bookmark != null) {
+      bookmarks.put(logId, bookmark);
+    }
+    boolean isInMainLane = lane == CleanerThread.MAIN_LANE;
+    if (!pass.isComplete() && bookmark == null && !(isInMainLane && pass.isHeavy())) {
+      rest(logId, pass.isHeldBack() ? INTERVALS_AFTER_UNFILTERABLE_BATCH : INTERVALS_AFTER_FAILURE);
+    } else if (isInMainLane) {
+      busy.remove(logId);
+    } else {
+      rest(logId, INTERVALS_AFTER_SIDE_LANE);
+    }
+  }
+
+  private void rest(long logId, int intervals) {
+    loop.schedule(intervals * settings.flushIntervalNanos(), () -> busy.remove(logId));
   }
 
   /** Null unless the log is due. */
@@ -129,7 +185,7 @@ public final class Cleaner {
     if (compaction == null
         || log.lacksRetainedData()
         || state.isRebuilding()
-        || resting.contains(log.id())) {
+        || busy.contains(log.id())) {
       return null;
     }
     long toOffset = state.aimCleaningAt(log.allowed().compactBelow());

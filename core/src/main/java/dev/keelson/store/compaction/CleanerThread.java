@@ -13,7 +13,10 @@ import dev.keelson.store.segment.SegmentFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,20 @@ public final class CleanerThread {
    */
   private static final long LONGEST_REST_NANOS = Nanos.millis(200);
 
+  /** The lane in which the shards' logs take turns. It has most of the map's memory. */
+  static final int MAIN_LANE = -1;
+
+  private static final int SIDE_LANES = 4;
+
+  /** Each side lane has one of so many parts of the map's memory. */
+  private static final int MAP_PARTS = 32;
+
   final StoreSettings settings;
+
+  /** A shard takes one of these for a pass that runs beside the others, and puts it back after. */
+  final Queue<Integer> freeSideLanes =
+      new ConcurrentLinkedQueue<>(IntStream.range(0, SIDE_LANES).boxed().toList());
+
   final SegmentFiles files;
 
   private final Loops loops;
@@ -47,8 +63,8 @@ public final class CleanerThread {
   }
 
   /**
-   * Runs a step, and then rests for as long as that took. So compaction takes half of one core at
-   * most, and the slower the disk gets, the less is asked of it.
+   * Runs a step, and then rests for as long as that took. So a pass takes half of one core at most,
+   * and the slower the disk gets, the less is asked of it.
    */
   <T> void step(DiskWorkers.Task<T> task, Consumer<T> done) {
     Loop loop = loops.current();
@@ -60,12 +76,17 @@ public final class CleanerThread {
                 loop.schedule(Math.min(tookNanos, LONGEST_REST_NANOS), () -> done.accept(result)));
   }
 
-  /** Only inside a step. The map that was made before this one can no longer be used. */
-  OffsetMap newMap(long fromOffset, long toOffset) {
+  /** Only inside a step. The lane's earlier map can no longer be used. */
+  OffsetMap newMap(int lane, long fromOffset, long toOffset) {
     if (mapMemory == null) {
       mapMemory = disk.allocate(settings.cleanerMapBytes());
     }
-    return new OffsetMap(mapMemory, fromOffset, toOffset);
+    int partBytes = settings.cleanerMapBytes() / MAP_PARTS;
+    ByteBuffer memory =
+        lane == MAIN_LANE
+            ? mapMemory.slice(SIDE_LANES * partBytes, (MAP_PARTS - SIDE_LANES) * partBytes)
+            : mapMemory.slice(lane * partBytes, partBytes);
+    return new OffsetMap(memory, fromOffset, toOffset);
   }
 
   /** Only inside a step. */

@@ -12,6 +12,7 @@ import dev.keelson.store.segment.SegmentFiles.Checked;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -28,12 +29,42 @@ import org.slf4j.LoggerFactory;
  * tombstones that go are those below the cleaned offset with which the pass began.
  *
  * <p>A batch that cannot be filtered is kept whole, and the rest is compacted all the same. The
- * cleaned offset then stays, and with it the tombstones that hide the batch's replaced values.
+ * cleaned offset then stays, and with it the tombstones that hide the batch's replaced values. If
+ * the map was full, the next pass goes on from the {@link Bookmark} instead.
+ *
+ * <p>In the main lane, a pass gives up once it has unpacked far more than it has read.
  *
  * <p>The loop and the cleaner's thread take turns with its fields, and never use them together.
  */
 final class CleaningPass {
   private static final Logger LOG = LoggerFactory.getLogger(CleaningPass.class);
+
+  /** So much a pass may unpack in any case, and so many times what it has read besides. */
+  private static final long FREE_UNPACKED_BYTES = 32 << 20;
+
+  private static final int MAX_UNPACKED_PER_STORED_BYTE = 64;
+  private static final long MAX_UNPACKED_BYTES_PER_STEP = 8 << 20;
+
+  /** Bounds the heap for the replaced records of a batch that is kept whole. */
+  private static final int MAX_NOTED_OFFSETS = 1 << 20;
+
+  /**
+   * Where the mapping of a log ended short of its aim, if the cleaned offset could not follow.
+   *
+   * @param rebuilds see {@link LogState#rebuilds}
+   */
+  record Bookmark(LogState state, int rebuilds, long offset, Replaced replaced) {}
+
+  /**
+   * The records of one batch that may go. A batch that is kept whole goes once all of them may, and
+   * the records that replace them need not be in one map.
+   */
+  private record Replaced(long firstOffset, BitSet distances) {
+    boolean has(long offset) {
+      long distance = offset - firstOffset;
+      return distance >= 0 && distance < MAX_NOTED_OFFSETS && distances.get((int) distance);
+    }
+  }
 
   /** What one step read. {@code failure} is set if some batch could not be filtered. */
   private record Scanned(Checked checked, List<ByteBuffer> kept, @Nullable Throwable failure) {}
@@ -44,10 +75,13 @@ final class CleaningPass {
   private final RecordFormat format;
   private final List<Segment> inputs;
   private final long startOffset;
+  private final long cleanedOffset;
   private final long mapFromOffset;
+  private final long aimOffset;
   private final long purgeBelowOffset;
   private final int rebuildsAtStart;
-  private final Consumer<Boolean> done;
+  private final int lane;
+  private final Consumer<CleaningPass> done;
 
   private @Nullable OffsetMap map;
   private long mapToOffset;
@@ -59,11 +93,16 @@ final class CleaningPass {
 
   private @Nullable Replacement replacement;
   private boolean metUnfilterableBatch;
+  private Replaced replaced = new Replaced(0, new BitSet());
+  private boolean hasNotedReplaced;
+  private long storedBytes;
+  private long unpackedBytes;
+  private boolean reachedItsEnd;
 
   /**
    * @param inputs the log's oldest segments, none of which will grow
    * @param toOffset where mapping ends: in the last input, and not below the cleaned offset
-   * @param done is told whether the pass got to its end, and filtered every batch
+   * @param bookmark of the log's last pass, if that left one
    */
   CleaningPass(
       Replacement.Context context,
@@ -71,16 +110,30 @@ final class CleaningPass {
       RecordFormat format,
       List<Segment> inputs,
       long toOffset,
-      Consumer<Boolean> done) {
+      @Nullable Bookmark bookmark,
+      int lane,
+      Consumer<CleaningPass> done) {
     this.context = context;
     this.log = log;
     this.state = log.state();
     this.format = format;
     this.inputs = inputs;
-    this.mapFromOffset = state.marks().cleanedOffset();
+    this.cleanedOffset = state.marks().cleanedOffset();
+    if (bookmark != null
+        && bookmark.state == state
+        && bookmark.rebuilds == state.rebuilds()
+        && bookmark.offset > cleanedOffset
+        && bookmark.offset < toOffset) {
+      this.mapFromOffset = bookmark.offset;
+      this.replaced = bookmark.replaced;
+    } else {
+      this.mapFromOffset = cleanedOffset;
+    }
+    this.aimOffset = toOffset;
+    this.lane = lane;
     this.mapToOffset = toOffset;
     this.startOffset = log.allowed().startOffset();
-    this.purgeBelowOffset = Math.min(log.allowed().purgeBelow(), mapFromOffset);
+    this.purgeBelowOffset = Math.min(log.allowed().purgeBelow(), cleanedOffset);
     this.rebuildsAtStart = state.rebuilds();
     this.done = done;
   }
@@ -88,7 +141,7 @@ final class CleaningPass {
   void start() {
     CleanerThread thread = context.thread();
     thread.step(
-        () -> thread.newMap(mapFromOffset, mapToOffset),
+        () -> thread.newMap(lane, mapFromOffset, mapToOffset),
         made -> {
           map = made;
           int first = 0;
@@ -99,9 +152,25 @@ final class CleaningPass {
         });
   }
 
-  /** Whether a batch had to be kept whole. */
-  boolean metUnfilterableBatch() {
-    return metUnfilterableBatch;
+  /** Whether a batch had to be kept whole, in this pass or in one that it continues. */
+  boolean isHeldBack() {
+    return metUnfilterableBatch || mapFromOffset > cleanedOffset;
+  }
+
+  /** Whether the pass got to its end, and moved the cleaned offset there. */
+  boolean isComplete() {
+    return reachedItsEnd && !isHeldBack();
+  }
+
+  @Nullable Bookmark bookmark() {
+    return reachedItsEnd && isHeldBack() && mapToOffset < aimOffset
+        ? new Bookmark(state, rebuildsAtStart, mapToOffset, replaced)
+        : null;
+  }
+
+  /** Whether the pass has unpacked too much for the main lane. */
+  boolean isHeavy() {
+    return unpackedBytes > FREE_UNPACKED_BYTES + MAX_UNPACKED_PER_STORED_BYTE * storedBytes;
   }
 
   private void mapFrom(int input, Point from) {
@@ -126,7 +195,7 @@ final class CleaningPass {
   private boolean survives(long offset, long keyHigh, long keyLow, boolean isTombstone) {
     if (offset >= mapToOffset) {
       return true;
-    } else if (Objects.requireNonNull(map).get(keyHigh, keyLow) > offset) {
+    } else if (Objects.requireNonNull(map).get(keyHigh, keyLow) > offset || replaced.has(offset)) {
       return false;
     } else if (isTombstone && offset < purgeBelowOffset) {
       purgedOffset = Math.max(purgedOffset, offset + 1);
@@ -219,10 +288,10 @@ final class CleaningPass {
   private void replaceThrough(int input, Replacement output) {
     Retained before = state.retained();
     boolean isLast = isLast(input);
-    boolean isComplete = isLast && !metUnfilterableBatch;
+    boolean isComplete = isLast && !isHeldBack();
     var marks =
         new CleanerMarks(
-            isComplete ? mapToOffset : mapFromOffset,
+            isComplete ? mapToOffset : cleanedOffset,
             Math.max(before.marks().purgedOffset(), purgedOffset));
     // Tombstones age as one group. The next group begins once the last has gone.
     boolean beginsAging = isComplete && purgeBelowOffset >= before.agingOffset();
@@ -241,7 +310,8 @@ final class CleaningPass {
     replacement = null;
     if (isLast) {
       state.noteCleaningEndedAt(mapToOffset);
-      done.accept(isComplete);
+      reachedItsEnd = true;
+      done.accept(this);
     } else {
       beginAt(input + 1);
     }
@@ -254,7 +324,7 @@ final class CleaningPass {
         .step(
             () -> read(segment, from, filter),
             scanned -> {
-              if (isStale()) {
+              if (isStale() || (lane == CleanerThread.MAIN_LANE && isHeavy())) {
                 giveUp();
               } else if (scanned.checked.damaged()) {
                 log.foundDamage(segment, scanned.checked.upTo());
@@ -287,31 +357,60 @@ final class CleaningPass {
   }
 
   /** The payloads that one step keeps. They can be far longer than those that it read. */
-  private final class Chunk {
+  private final class Chunk implements RecordFormat.Filter {
     final RecordFormat.Filter filter;
     final List<ByteBuffer> kept = new ArrayList<>();
+    final long unpackedBytesBefore = unpackedBytes;
     long keptBytes;
+
+    /** Of the batch that is being filtered: its first record with a key, and those that go. */
+    long firstOffset;
+
+    final BitSet dropped = new BitSet();
     @Nullable Throwable failure;
 
     Chunk(RecordFormat.Filter filter) {
       this.filter = filter;
     }
 
+    @Override
+    public boolean keeps(long offset, long keyHigh, long keyLow, boolean isTombstone) {
+      firstOffset = Math.min(firstOffset, offset);
+      boolean keeps = filter.keeps(offset, keyHigh, keyLow, isTombstone);
+      if (!keeps && offset - firstOffset < MAX_NOTED_OFFSETS) {
+        dropped.set((int) (offset - firstOffset));
+      }
+      return keeps;
+    }
+
+    @Override
+    public void unpacked(int bytes) {
+      unpackedBytes += bytes;
+    }
+
     /** Returns whether the step should go on. */
     boolean add(Entry entry) {
+      storedBytes += entry.payload().remaining();
+      firstOffset = Long.MAX_VALUE;
+      dropped.clear();
       try {
         ByteBuffer payload =
-            entry.kind() == Entry.Kind.DATA ? format.filter(entry.payload(), filter) : null;
+            entry.kind() == Entry.Kind.DATA ? format.filter(entry.payload(), this) : null;
         if (payload != null) {
           kept.add(payload);
           keptBytes += payload.remaining();
         }
-        return keptBytes < context.thread().settings.chunkBytes();
+        return keptBytes < context.thread().settings.chunkBytes()
+            && unpackedBytes - unpackedBytesBefore < MAX_UNPACKED_BYTES_PER_STEP;
       } catch (IOException | RuntimeException | Error unfilterable) {
         // Every replica has this batch, and would meet it again after each restart. Filtering has
         // changed nothing outside this pass, so the node need not stop.
         kept.add(entry.payload());
         failure = unfilterable;
+        if (!hasNotedReplaced && !dropped.isEmpty()) {
+          hasNotedReplaced = true;
+          replaced = new Replaced(firstOffset, dropped);
+        }
         return false;
       }
     }
@@ -330,6 +429,6 @@ final class CleaningPass {
     if (replacement != null) {
       replacement.abandon();
     }
-    done.accept(false);
+    done.accept(this);
   }
 }

@@ -4,7 +4,6 @@ import static dev.keelson.store.engine.KeyedLog.FOR_EVER;
 import static dev.keelson.store.engine.KeyedLog.eager;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.store.CleanupOffsets;
@@ -16,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -86,9 +87,7 @@ class CleanerLimitsTest {
     assertThat(rig.store.uncompactableLogs()).isZero();
   }
 
-  /** Each pass begins at the cleaned offset, which stays, and ends where its map is full. */
   @Test
-  @KnownBug(id = "X14", failsWith = "the values of c")
   void batchThatCannotBeWrittenAgainLetsAnyNumberOfLaterKeysBeCompacted() {
     rig.allowWhatIsDue(odd.log())
         .compact(new StoredLog.Compaction(eager(0), new Bulky(), () -> Long.MAX_VALUE));
@@ -107,7 +106,55 @@ class CleanerLimitsTest {
   }
 
   @Test
-  @KnownBug(id = "N5", failsWith = "unpacked before the other log's turn")
+  void batchThatCannotBeWrittenAgainGoesThoughItsKeysAreReplacedFarApart() {
+    rig.allowWhatIsDue(odd.log())
+        .compact(new StoredLog.Compaction(eager(0), new Bulky(), () -> Long.MAX_VALUE));
+    odd.save("a=1", "b=1");
+    odd.save("a=");
+    for (int key = 0; key < rig.settings.cleanerMapBytes() / 16; key += 2) {
+      odd.save(key + "=1", (key + 1) + "=1");
+    }
+    rig.runMillis(60_000);
+    assertThat(odd.read().values()).startsWith("a=1", "b=1", "a=");
+
+    odd.save("b=2");
+    rig.runMillis(180_000);
+
+    assertThat(odd.read().values()).doesNotContain("a=1", "b=1", "a=").endsWith("b=2");
+    assertThat(rig.store.uncompactableLogs()).isZero();
+  }
+
+  /** There are more such logs than side lanes. */
+  @Test
+  void logsThatUnpackToMuchAreCompactedWhileTheOthersGoOn() {
+    var large = new SimpleRecord(0, new byte[1], new byte[4 << 20]);
+    ByteBuffer batch = MemoryRecords.withRecords(Compression.zstd().build(), large).buffer();
+    var heavy = LongStream.range(2, 7).mapToObj(id -> KeyedLog.create(rig, id)).toList();
+    var turns = new ArrayList<KeyedLog>();
+    for (KeyedLog log : heavy) {
+      IntStream.range(0, 30).forEach(_ -> log.save(batch.duplicate()));
+    }
+    for (KeyedLog log : heavy) {
+      var format = new Watched(() -> turns.add(log));
+      rig.allowWhatIsDue(log.log())
+          .compact(new StoredLog.Compaction(eager(FOR_EVER), format, () -> Long.MAX_VALUE));
+    }
+    odd.compact(eager(FOR_EVER));
+    odd.save("a=1", "a=2");
+
+    rig.runMillis(10_000);
+
+    assertThat(odd.read()).hasSize(1);
+    assertThat(heavy).allMatch(log -> log.read().size() == 1);
+    int longestRun = 0;
+    for (int at = 0, from = 0; at < turns.size(); at++) {
+      from = turns.get(at).equals(turns.get(from)) ? from : at;
+      longestRun = turns.size() - at > 2 * 30 ? Math.max(longestRun, at - from) : longestRun;
+    }
+    assertThat(4 * longestRun).as("MiB of one log on end, but for the last").isLessThan(64);
+  }
+
+  @Test
   void batchesThatUnpackToMuchDoNotKeepAnotherLogWaiting() {
     KeyedLog other = KeyedLog.create(rig, 2);
     var large = new SimpleRecord(0, new byte[1], new byte[4 << 20]);
