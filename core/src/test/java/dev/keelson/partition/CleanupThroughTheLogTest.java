@@ -15,7 +15,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
@@ -532,9 +531,60 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
-  @KnownBug(id = "L18", failsWith = "messages that only one replica had")
   void lastCopyOutlivesASnapshotFromALeaderWithAHole() {
-    create();
+    strandTheLastCopy();
+
+    assertThat(logOn(6).startOffset())
+        .as("the start of the messages that only one replica had")
+        .isZero();
+
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+    assertEveryReplicaHasTheFirstKeys();
+  }
+
+  @Test
+  void lastCopyFromBeforeAGapWaitsForTheFeatureLevel() {
+    var release = new AtomicReference<>(Release.ofThisBuild("new").limitedTo(1));
+    cluster = Simulation.setup(6).releases(_ -> release.get()).start();
+    strandTheLastCopy();
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+    save("later");
+    assertThat(logOn(4).startOffset()).isEqualTo(2 * KEYS);
+
+    release.set(Release.ofThisBuild("new"));
+    for (SimNode node : cluster.nodes()) {
+      node.restart();
+      cluster.runFor(seconds(3));
+    }
+    assertThat(cluster.submit(new Command.SetFeatureLevel(2))).isEqualTo(DONE);
+    cluster.runFor(seconds(10));
+
+    assertEveryReplicaHasTheFirstKeys();
+  }
+
+  @Test
+  void retentionGivesUpALastCopyFromBeforeAGap() {
+    strandTheLastCopy();
+
+    submit(set(RETENTION_MS, 3_600_000));
+
+    save("later");
+  }
+
+  private void assertEveryReplicaHasTheFirstKeys() {
+    save("the last");
+    cluster.runFor(seconds(1));
+    assertThat(List.of(4, 5, 6))
+        .allMatch(id -> logOn(id).startOffset() == 0 && logOn(id).endOffset() > 2 * KEYS);
+    replaceDiskOf(4);
+    assertThat(cluster.readAll("parcels")).filteredOn(text -> text.endsWith(padding)).hasSize(KEYS);
+  }
+
+  /** Node 6 alone has the first keys, nobody has the second, and node 5 is down. */
+  private void strandTheLastCopy() {
+    create(set(RETENTION_MS, -1));
     writeKeys();
     cluster.runFor(seconds(1));
     cluster.node(6).crash();
@@ -547,10 +597,6 @@ class CleanupThroughTheLogTest {
 
     cluster.node(6).start();
     cluster.runFor(seconds(10));
-
-    assertThat(logOn(6).startOffset())
-        .as("the start of the messages that only one replica had")
-        .isZero();
   }
 
   @Test
@@ -571,7 +617,6 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
-  @KnownBug(id = "L18", failsWith = "the answer for messages that an absent follower has")
   void norDoesItUnderARetention() {
     leaveHolesUnderAnEarlierRelease(new Range(1, 1));
     cluster.node(4).crash();
@@ -799,8 +844,8 @@ class CleanupThroughTheLogTest {
   }
 
   private void runEarlierReleaseOn(int node) {
-    Release present = Release.ofThisBuild("new");
-    var earlier = new Release("old", new Range(1, 1), present.limitedTo(3).featureLevels());
+    Release present = Release.ofThisBuild("new").limitedTo(3);
+    var earlier = new Release("old", new Range(1, 1), present.featureLevels());
     cluster = Simulation.setup(6).releases(id -> id == node ? earlier : present).start();
   }
 

@@ -22,6 +22,7 @@ import dev.keelson.raft.Message;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import dev.keelson.raft.StateMachine;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.StoredLog;
@@ -98,6 +99,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private Membership lastMembership;
   private int lastEntryBytes;
   private volatile long lowestHeldOffset;
+  private List<Long> mayTakeSnapshot = List.of();
   private boolean deleted;
   private boolean takesPart;
 
@@ -198,6 +200,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         .toList();
   }
 
+  public boolean isOn(Feature feature) {
+    return directory.isOn(feature);
+  }
+
   public boolean isController() {
     return partitionId == ReplicaManager.CONTROLLER_PARTITION;
   }
@@ -217,6 +223,18 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   public void setLowestHeldOffset(long offset) {
     lowestHeldOffset = offset;
+  }
+
+  /**
+   * The followers that were last found to hold nothing from before the start of this log. That
+   * matters only if this log has a hole.
+   */
+  public List<Long> mayTakeSnapshot() {
+    return mayTakeSnapshot;
+  }
+
+  public void setMayTakeSnapshot(List<Long> members) {
+    mayTakeSnapshot = List.copyOf(members);
   }
 
   public void assign(Assignment next) {

@@ -1,5 +1,7 @@
 package dev.keelson.partition.replication;
 
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
@@ -13,16 +15,20 @@ import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
+import dev.keelson.raft.Progress;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.Backfill;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +41,17 @@ import org.slf4j.LoggerFactory;
  * replica has said that it lacks is gone, and the leader then commits the new start. The copy is
  * made of Raft entries, which every release can give and read, unless one of the logs has been
  * compacted.
+ *
+ * <p>A follower may hold messages of the hole and yet end before the leader's log begins. A
+ * snapshot would replace them, so it waits until the leader has copied them, as retained data with
+ * a gap.
  */
 final class HoleRepair {
   private static final Logger LOG = LoggerFactory.getLogger(HoleRepair.class);
   private static final int WIRE_VERSION = 3;
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(1);
   private static final long PAUSE_NANOS = Nanos.seconds(1);
+  private static final long WARN_EVERY_NANOS = Nanos.seconds(60);
   private static final int MAX_COPIES = 2;
 
   /** A copy that fails, as for want of room, is followed by a pause so many times as long. */
@@ -53,7 +64,11 @@ final class HoleRepair {
   private static final long BEYOND_ANY_LOG = Long.MAX_VALUE / 2;
 
   /** Where a peer's log starts, and where its partition starts and ends as far as it knows. */
-  private record Range(long logStartOffset, long startOffset, long endOffset) {}
+  private record Range(long logStartOffset, long startOffset, long endOffset) {
+    long firstOffset() {
+      return Math.max(logStartOffset, startOffset);
+    }
+  }
 
   private final Loop loop;
   private final LoopLinks links;
@@ -65,6 +80,7 @@ final class HoleRepair {
   private final Set<Replica> closable = new HashSet<>();
 
   private int copies;
+  private long warnAtNanos = Long.MIN_VALUE;
 
   HoleRepair(
       Loop loop,
@@ -113,6 +129,30 @@ final class HoleRepair {
         && !hasNoRetention(replica);
   }
 
+  /**
+   * Whether a snapshot might replace the last copy of some messages. Under a retention, a follower
+   * that is so far behind has only what has expired while it was away. Under compaction, the
+   * tombstones of its values may have been in the gap.
+   */
+  static boolean withholdsSnapshot(Replica leader, Progress follower) {
+    return takesMessagesFromBeforeAGap(leader)
+        && !leader.mayTakeSnapshot().contains(follower.member());
+  }
+
+  private static boolean takesMessagesFromBeforeAGap(Replica replica) {
+    Assignment assignment = replica.assignment();
+    return hasHole(replica)
+        && replica.log().startOffset() == replica.log().base().offset()
+        && (assignment == null || (hasNoRetention(replica) && !assignment.policy().compacts()));
+  }
+
+  /** Whether the retention by size would delete at once whatever was put before this log. */
+  private static boolean isAtItsSizeLimit(Replica replica) {
+    Assignment assignment = replica.assignment();
+    long limitBytes = assignment == null ? -1 : assignment.policy().retentionBytes();
+    return limitBytes >= 0 && replica.log().sizeBytes() >= limitBytes;
+  }
+
   private static boolean hasNoRetention(Replica replica) {
     Assignment assignment = replica.assignment();
     return assignment != null
@@ -134,6 +174,17 @@ final class HoleRepair {
 
     /** An earlier release does not say how far its log reaches. */
     private boolean allAreUpgraded = true;
+
+    /** The followers that hold nothing of the hole. */
+    private final List<Long> mayTakeSnapshot = new ArrayList<>();
+
+    /** Of the followers whose logs end in the hole, the one that starts first. */
+    private int stranded = -1;
+
+    private Range strandedRange = new Range(Long.MAX_VALUE, 0, 0);
+
+    /** Where the messages of {@link #source} end, if that is in the hole. */
+    private long gapOffset = Long.MAX_VALUE;
 
     private long copyBeganNanos;
 
@@ -166,17 +217,21 @@ final class HoleRepair {
       unfinished++;
       if (links.wireVersionWith(peer) < WIRE_VERSION) {
         allAreUpgraded = false;
+        boolean needsSnapshot = followersOn(peer).anyMatch(this::needsSnapshot);
         DamageRepair.call(
             links,
             peer,
             replica,
-            BEYOND_ANY_LOG,
-            reply ->
-                heard(
-                    peer,
-                    reply instanceof PeerCopy copy
-                        ? new Range(copy.base().offset(), 0, holeEndOffset)
-                        : null));
+            needsSnapshot ? 0 : BEYOND_ANY_LOG,
+            reply -> {
+              if (reply instanceof PeerCopy copy) {
+                long startOffset = copy.base().offset();
+                boolean isEmpty = needsSnapshot && copy.entries().isEmpty();
+                heard(peer, new Range(startOffset, 0, isEmpty ? startOffset : holeEndOffset));
+              } else {
+                heardNothing(peer, reply != null);
+              }
+            });
         return;
       }
       links
@@ -187,14 +242,48 @@ final class HoleRepair {
               ByteBuffer.allocate(Long.BYTES).putLong(replica.partitionId()).flip(),
               REPLY_WITHIN_NANOS,
               HoleRepair::decode,
-              reply -> heard(peer, reply == null ? null : reply.orElse(null)));
+              reply -> {
+                if (reply != null && reply.isPresent()) {
+                  heard(peer, reply.get());
+                } else {
+                  heardNothing(peer, reply != null);
+                }
+              });
     }
 
-    private void heard(int peer, @Nullable Range range) {
-      if (range == null || range.endOffset < holeEndOffset) {
-        allHaveAnswered = false;
-      } else if (Math.max(range.logStartOffset, range.startOffset) < lowestOffset) {
-        lowestOffset = Math.max(range.logStartOffset, range.startOffset);
+    private Stream<Progress> followersOn(int peer) {
+      return replica.raft().followers().stream().filter(each -> nodeOf(each.member()) == peer);
+    }
+
+    private boolean needsSnapshot(Progress follower) {
+      return follower.nextIndex() <= replica.log().baseIndex();
+    }
+
+    private void heardNothing(int peer, boolean hasNothingToGive) {
+      allHaveAnswered = false;
+      if (hasNothingToGive) {
+        followersOn(peer)
+            .filter(this::needsSnapshot)
+            .forEach(each -> mayTakeSnapshot.add(each.member()));
+      }
+      onFinished();
+    }
+
+    private void heard(int peer, Range range) {
+      boolean holdsSome = range.firstOffset() < Math.min(range.endOffset, holeEndOffset);
+      if (!holdsSome) {
+        followersOn(peer).forEach(each -> mayTakeSnapshot.add(each.member()));
+      }
+      if (range.endOffset < holeEndOffset) {
+        if (!takesMessagesFromBeforeAGap(replica)
+            || followersOn(peer).noneMatch(this::needsSnapshot)) {
+          allHaveAnswered = false; // It may have more than it knows to be committed.
+        } else if (holdsSome && range.firstOffset() < strandedRange.firstOffset()) {
+          stranded = peer;
+          strandedRange = range;
+        }
+      } else if (range.firstOffset() < lowestOffset) {
+        lowestOffset = range.firstOffset();
         copyFromOffset = range.logStartOffset; // A copy begins with a whole batch.
         source = peer;
       }
@@ -209,10 +298,13 @@ final class HoleRepair {
         end(PAUSE_NANOS);
         return;
       }
+      replica.setMayTakeSnapshot(mayTakeSnapshot);
+      lowestOffset = Math.min(lowestOffset, strandedRange.firstOffset());
+      if (stranded >= 0 && source < 0) {
+        chooseStrandedFollower();
+      }
       if (replica.raft().isAccepting()) {
-        // Under a retention, holes are the usual state of an upgrade, and readers cannot wait for
-        // every peer.
-        if (allHaveAnswered || !hasNoRetention(replica)) {
+        if (allHaveAnswered || isAtItsSizeLimit(replica)) {
           replica.setLowestHeldOffset(lowestOffset);
         }
         if (allHaveAnswered
@@ -239,6 +331,21 @@ final class HoleRepair {
       }
     }
 
+    /** An absent peer may have what would be left out, and 0.2.0 cannot read retained data. */
+    private void chooseStrandedFollower() {
+      if (allHaveAnswered && allAreUpgraded && replica.isOn(Feature.COMPACTION)) {
+        source = stranded;
+        copyFromOffset = strandedRange.logStartOffset;
+        gapOffset = strandedRange.endOffset;
+      } else if (loop.nanos() >= warnAtNanos) {
+        warnAtNanos = loop.nanos() + WARN_EVERY_NANOS;
+        LOG.warn(
+            "partition {} keeps node {} from catching up, since only that node has some of its oldest messages. Start and upgrade every node, and raise the feature level. Or set a retention to give those messages up.",
+            replica.partitionId(),
+            stranded);
+      }
+    }
+
     /** After a recovery the peers may have another history. */
     private boolean isWanted() {
       return hasHole(replica) && replica.member() == member;
@@ -251,8 +358,14 @@ final class HoleRepair {
       }
       StoredLog log = replica.log();
       log.allow(replica.state().cleanup());
-      if (reply instanceof Compacted || log.startOffset() < log.base().offset()) {
-        copier.refill(replica, copyFromOffset, source, from -> endCopy(from >= 0));
+      if (gapOffset < Long.MAX_VALUE && log.base().offset() != holeEndOffset) {
+        endCopy(false);
+        return;
+      }
+      if (reply instanceof Compacted
+          || log.startOffset() < log.base().offset()
+          || gapOffset < Long.MAX_VALUE) {
+        copier.refill(replica, copyFromOffset, gapOffset, source, from -> endCopy(from >= 0));
         return;
       }
       Backfill backfill =

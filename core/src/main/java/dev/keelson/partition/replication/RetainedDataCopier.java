@@ -50,6 +50,10 @@ final class RetainedDataCopier {
     final Rebuild rebuild;
     final IntConsumer done;
     int source;
+
+    /** No replica has the messages from this offset up to the start of the log. */
+    long gapOffset = Long.MAX_VALUE;
+
     int failures;
     long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
@@ -99,14 +103,18 @@ final class RetainedDataCopier {
     }
   }
 
-  /** As {@link #copy}, for the messages from {@code offset} up to the start of the log. */
-  void refill(Replica replica, long offset, int source, IntConsumer done) {
+  /**
+   * As {@link #copy}, for the messages from {@code offset} up to the start of the log. Those from
+   * {@code gapOffset} on are gone everywhere, and readers are to pass over them.
+   */
+  void refill(Replica replica, long offset, long gapOffset, int source, IntConsumer done) {
     Rebuild rebuild = store.refill(replica.partitionId(), offset, BatchFilter.INSTANCE);
     if (rebuild == null) {
       done.accept(-1);
     } else {
       var copy = new Copy(replica, rebuild, done);
       copy.source = source;
+      copy.gapOffset = gapOffset;
       enqueue(copy);
     }
   }
@@ -144,6 +152,10 @@ final class RetainedDataCopier {
     } else if (copy.rebuild.isStale()) {
       copy.rebuild.abandon();
       copy.done.accept(-1);
+    } else if (copy.rebuild.nextOffset() >= copy.gapOffset) {
+      ByteBuffer gap = BatchFilter.INSTANCE.placeholder(replica.log().startOffset());
+      underWay++;
+      onReply(copy, copy.rebuild.nextOffset(), new Piece(0, CleanerMarks.EMPTY, List.of(gap)));
     } else if (history == UNKNOWN_HISTORY
         || !replica.reachableCopies().contains(copy.source)
         || hasBetterSource(copy)) {

@@ -147,11 +147,11 @@ class CleanerLimitsTest {
     assertThat(odd.read()).hasSize(1);
     assertThat(heavy).allMatch(log -> log.read().size() == 1);
     int longestRun = 0;
-    for (int at = 0, from = 0; at < turns.size(); at++) {
+    for (int at = 0, from = 0; at < turns.size() / 2; at++) {
       from = turns.get(at).equals(turns.get(from)) ? from : at;
-      longestRun = turns.size() - at > 2 * 30 ? Math.max(longestRun, at - from) : longestRun;
+      longestRun = Math.max(longestRun, at - from);
     }
-    assertThat(4 * longestRun).as("MiB of one log on end, but for the last").isLessThan(64);
+    assertThat(4 * longestRun).as("MiB of one log on end, while others had work").isLessThan(64);
   }
 
   @Test
