@@ -428,7 +428,7 @@ final class Shard {
     /** A follower that only appends has no use for ticks, so a routine message does not wake it. */
     void receive(int from, RaftCodec.Envelope envelope) {
       if (linkChangeSeen == latestLinkChange && replica.isRoutine(from, envelope)) {
-        replica.receive(from, envelope);
+        replication.deliver(replica, from, envelope);
       } else if (replica.accepts(envelope)) {
         active.wake(this);
         catchUpOnLinks();
@@ -436,7 +436,7 @@ final class Shard {
         if (envelope.message() instanceof Message.PreVoteResponse vote && !vote.granted()) {
           elections.onRefused(this);
         }
-        replica.receive(from, envelope);
+        replication.deliver(replica, from, envelope);
       }
     }
 
