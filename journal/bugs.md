@@ -103,7 +103,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F22 | [Group requests do not go round a cut link](bug-f22-groups-round-a-cut.md) | fixed |
 | F23 | [A node passes its memory limit under ordinary faults](bug-f23-compilers-memory.md) | fixed |
 | N1 | [An offset goes sooner than its commit asked](bug-n1-offsets-expire-early.md) | fixed |
-| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | **open** |
+| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | in part |
 | N3 | [A repair stops a node whose disk is full](bug-n3-repair-on-a-full-disk.md) | fixed |
 | N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
 | N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | **open** |

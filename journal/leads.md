@@ -8,7 +8,7 @@ An outside audit of f0c347c left suspicions besides its numbered bugs: limits th
 | suspicion | bug | state |
 |---|---|---|
 | A commit's `retention_time_ms` is ignored. | [N1](bug-n1-offsets-expire-early.md) | fixed |
-| The audit log loses records while its stream is stuck, or when a node dies with no controller. | [N2](bug-n2-audit-records-lost.md) | **open** |
+| The audit log loses records while its stream is stuck, or when a node dies with no controller. | [N2](bug-n2-audit-records-lost.md) | in part |
 | Mending a missing segment on a full disk stops the node. | [N3](bug-n3-repair-on-a-full-disk.md) | fixed |
 | A stuck shard's mailbox grows without bound. | [N4](bug-n4-stuck-shards-mailbox.md) | fixed |
 | Small batches that unpack to much starve the cleaner. | [N5](bug-n5-one-log-holds-the-cleaner.md) | **open** |

@@ -16,12 +16,13 @@ public interface AuditLog {
   void report(Actor actor, String action, List<AuditRecord.Item> items);
 
   /**
-   * Records a change that needs no command, and then runs {@code change}. Partitions must work with
-   * no controller, so it runs after a few seconds even if the record is still waiting for one.
+   * Records a change that needs no command, before it is made. Partitions must work with no
+   * controller, so after a few seconds it is enough that this node's disk has the record.
    *
-   * @return false if the user has no room for the record. {@code change} is then never run.
+   * @param isRecorded hears whether the change may be made, within those few seconds
    */
-  boolean reportFirst(Actor actor, String action, List<AuditRecord.Item> items, Runnable change);
+  void reportFirst(
+      Actor actor, String action, List<AuditRecord.Item> items, Consumer<Boolean> isRecorded);
 
   /** Up to {@code limit} of the newest records, oldest first, from this node's metadata. */
   List<AuditRecord> newest(int limit);

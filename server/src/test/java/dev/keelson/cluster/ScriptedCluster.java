@@ -169,12 +169,9 @@ public final class ScriptedCluster implements Cluster {
       }
 
       @Override
-      public boolean reportFirst(
-          Actor actor, String action, List<AuditRecord.Item> items, Runnable change) {
-        if (auditHasRoom) {
-          change.run();
-        }
-        return auditHasRoom;
+      public void reportFirst(
+          Actor actor, String action, List<AuditRecord.Item> items, Consumer<Boolean> isRecorded) {
+        isRecorded.accept(auditHasRoom);
       }
 
       @Override

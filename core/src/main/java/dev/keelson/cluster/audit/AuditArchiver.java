@@ -3,9 +3,11 @@ package dev.keelson.cluster.audit;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Loop;
@@ -16,7 +18,6 @@ import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
@@ -42,12 +43,6 @@ public final class AuditArchiver {
   /** Beyond this, commands wait for the topic. */
   private static final int MAX_BYTES = 512 << 10;
 
-  /**
-   * Once the topic has saved nothing for this long, records are given up instead. The commands that
-   * wait may be the very ones that would repair it, by making room or recovering it.
-   */
-  private static final long PATIENCE_NANOS = Nanos.seconds(15);
-
   private static final long RETRY_NANOS = Nanos.millis(200);
   private static final Duration RETENTION = Duration.ofDays(400);
 
@@ -63,7 +58,7 @@ public final class AuditArchiver {
   private final Runnable onProgress;
   private long savedId;
   private long unsavedBytes;
-  private long progressNanos;
+  private boolean isStuck;
   private boolean publishing;
 
   /** {@code onProgress} asks for another call of {@link #contribute}. */
@@ -71,16 +66,30 @@ public final class AuditArchiver {
     this.loop = loop;
     this.partitions = partitions;
     this.onProgress = onProgress;
-    progressNanos = loop.nanos();
   }
 
-  /** Whether commands that add records should wait, as of the last {@link #contribute}. */
-  public boolean isBehind() {
-    return unsavedBytes > MAX_BYTES;
+  /**
+   * Whether a command's records have room, as of the last {@link #contribute}. No record is ever
+   * given up, so commands wait while the topic is behind. What an administrator does to existing
+   * things may be the topic's repair, or a revocation, so that goes on for as long as the metadata
+   * fits in a snapshot.
+   */
+  public boolean hasRoomFor(Actor actor, Command command, MetadataDelta delta) {
+    if (unsavedBytes <= MAX_BYTES) {
+      return true;
+    }
+    boolean fits = delta.sizeBytes() <= Room.MAX_METADATA_BYTES + MAX_BYTES;
+    return switch (command) {
+      case Command.Report _ -> false;
+      case Command.Recover _ -> true;
+      case Command _ when actor.equals(Actor.KEELSON) -> true;
+      case Command.CreateTopics _, Command.AddPartitions _ -> false;
+      case Command _ -> !actor.ordinary() && fits;
+    };
   }
 
   /** Takes saved records out of the metadata, and sends the next ones to the topic. */
-  public void contribute(MetadataDelta delta, AuditRecorder recorder, Consumer<NewTopic> create) {
+  public void contribute(MetadataDelta delta, Consumer<NewTopic> create) {
     RecentRecords.all(delta.committed())
         .headMap(RecentRecords.keyOf(savedId + 1))
         .keySet()
@@ -89,10 +98,9 @@ public final class AuditArchiver {
     unsavedBytes = unsaved.values().stream().mapToLong(ByteBuffer::remaining).sum();
     Topic topic = delta.committed().topic(AuditLog.TOPIC);
     if (unsavedBytes <= KEPT_BYTES) {
-      progressNanos = loop.nanos();
-    } else if (isBehind() && loop.nanos() - progressNanos > PATIENCE_NANOS) {
-      giveUpOldest(unsaved, delta, recorder);
-    } else if (topic == null) {
+      return;
+    }
+    if (topic == null) {
       create.accept(TOPIC);
     } else if (!publishing) {
       publishOldest(unsaved, topic.partitionId(0));
@@ -129,26 +137,10 @@ public final class AuditArchiver {
     publishing = false;
     if (saved) {
       savedId = lastId;
-      progressNanos = loop.nanos();
+    } else if (!isStuck && unsavedBytes > MAX_BYTES) {
+      LOG.warn("{} saves nothing, so changes wait until it is repaired", AuditLog.TOPIC);
     }
+    isStuck = !saved && unsavedBytes > MAX_BYTES;
     onProgress.run();
-  }
-
-  private void giveUpOldest(
-      NavigableMap<String, ByteBuffer> unsaved, MetadataDelta delta, AuditRecorder recorder) {
-    int count = 0;
-    for (Map.Entry<String, ByteBuffer> record : unsaved.entrySet()) {
-      if (unsavedBytes <= MAX_BYTES - KEPT_BYTES) {
-        break;
-      }
-      delta.add(new Change.ValueDeleted(record.getKey()));
-      unsavedBytes -= record.getValue().remaining();
-      count++;
-    }
-    String details = count + " of the oldest records were given up, as this stream saved nothing";
-    LOG.error("{}: {}", AuditLog.TOPIC, details);
-    var item = new AuditRecord.Item(AuditLog.TOPIC, details, AuditRecord.Result.DONE);
-    recorder.add(
-        new AuditRecord(0, loop.wallMillis(), Actor.KEELSON, "LoseRecords", List.of(item)));
   }
 }

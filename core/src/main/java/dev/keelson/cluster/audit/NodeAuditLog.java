@@ -11,6 +11,7 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.RecordReader;
+import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The audit log, as one node writes to it and reads it. */
 public final class NodeAuditLog implements AuditLog {
-  /** Longer than the election of a controller, so that one dead node costs no record. */
+  /** Longer than the election of a controller, so that the record usually outlives this disk. */
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
 
   /** About the most that one read decodes. */
@@ -32,11 +33,11 @@ public final class NodeAuditLog implements AuditLog {
   private final Partitions partitions;
   private final ReportQueue reports;
 
-  public NodeAuditLog(Loop loop, Cluster cluster, Partitions partitions) {
+  public NodeAuditLog(Loop loop, Cluster cluster, Partitions partitions, Store store) {
     this.loop = loop;
     this.cluster = cluster;
     this.partitions = partitions;
-    reports = new ReportQueue(loop, cluster);
+    reports = new ReportQueue(loop, cluster, store);
   }
 
   @Override
@@ -45,27 +46,22 @@ public final class NodeAuditLog implements AuditLog {
   }
 
   @Override
-  public boolean reportFirst(
-      Actor actor, String action, List<AuditRecord.Item> items, Runnable change) {
-    var hasRun = new AtomicBoolean();
-    Runnable once =
-        () -> {
-          if (!hasRun.getAndSet(true)) {
-            change.run();
+  public void reportFirst(
+      Actor actor, String action, List<AuditRecord.Item> items, Consumer<Boolean> isRecorded) {
+    var isAnswered = new AtomicBoolean();
+    Consumer<Boolean> once =
+        answer -> {
+          if (!isAnswered.getAndSet(true)) {
+            isRecorded.accept(answer);
           }
         };
-    Loop.Timer deadline = loop.schedule(PATIENCE_NANOS, once);
-    boolean isQueued =
-        reports.add(
-            new AuditRecord(0, loop.wallMillis(), actor, action, items),
-            () -> {
-              deadline.cancel();
-              once.run();
-            });
-    if (!isQueued) {
-      deadline.cancel();
+    var record = new AuditRecord(0, loop.wallMillis(), actor, action, items);
+    ReportQueue.Report report = reports.add(record, () -> once.accept(true));
+    if (report == null) {
+      once.accept(false);
+    } else {
+      loop.schedule(PATIENCE_NANOS, () -> once.accept(report.isOnDisk()));
     }
-    return isQueued;
   }
 
   @Override

@@ -9,14 +9,20 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries this node's reports to the controller, in order, and keeps them until it has them.
+ * Records of changes that have to wait are kept in a note too, and sent again after a restart.
  *
  * <p>A user needs no permission to be refused, so refusals must not be a way to fill the disks, or
  * to crowd others out of the log. Each user has an allowance for them, and those beyond it are only
@@ -24,6 +30,8 @@ import java.util.TreeMap;
  * first can still be refused, so those have an allowance too, and none is made without its record.
  */
 final class ReportQueue {
+  private static final String NOTE = "audit.reports";
+  private static final long NOTE_AFTER_NANOS = Nanos.seconds(1);
   private static final int MAX_QUEUED_BYTES = 1 << 20;
   private static final int BATCH_BYTES = 32 << 10;
   private static final long GAP_NANOS = Nanos.millis(50);
@@ -35,7 +43,21 @@ final class ReportQueue {
   /** For each user and period: some thousands of changes that are recorded first. */
   private static final int CHANGE_ALLOWANCE_BYTES = 1 << 20;
 
-  private record Report(AuditRecord record, Runnable onSaved) {}
+  /** A record that waits for the controller. */
+  static final class Report {
+    private final AuditRecord record;
+    private final Runnable onSaved;
+    private boolean isOnDisk;
+
+    private Report(AuditRecord record, Runnable onSaved) {
+      this.record = record;
+      this.onSaved = onSaved;
+    }
+
+    boolean isOnDisk() {
+      return isOnDisk;
+    }
+  }
 
   /** What one user has done in this period. */
   private static final class Usage {
@@ -47,6 +69,7 @@ final class ReportQueue {
 
   private final Loop loop;
   private final Cluster cluster;
+  private final Store store;
   private final CoalescedTask send;
   private final ArrayDeque<Report> queue = new ArrayDeque<>();
 
@@ -56,34 +79,74 @@ final class ReportQueue {
   private final Map<String, Integer> queuedBytesByUser = new TreeMap<>();
   private int queuedBytes;
   private boolean sending;
+  private boolean isNoteDue;
+  private List<Report> noted = List.of();
 
-  ReportQueue(Loop loop, Cluster cluster) {
+  ReportQueue(Loop loop, Cluster cluster, Store store) {
     this.loop = loop;
     this.cluster = cluster;
+    this.store = store;
     send = new CoalescedTask(loop, GAP_NANOS, this::send);
+    byte[] note = store.note(NOTE);
+    if (note != null) {
+      var in = new Decoder(ByteBuffer.wrap(note));
+      in.end(in.list(() -> AuditRecord.read(in))).forEach(record -> enqueue(record, () -> {}));
+      noted = List.copyOf(queue);
+    }
   }
 
-  /** Returns false, and never runs {@code onSaved}, if the record is only counted. */
-  boolean add(AuditRecord record, Runnable onSaved) {
+  /** Returns null, and never runs {@code onSaved}, if the record is only counted. */
+  @Nullable Report add(AuditRecord record, Runnable onSaved) {
     if (usageByUser.isEmpty()) {
       loop.schedule(PERIOD_NANOS, this::endPeriod);
     }
     Usage usage = usageByUser.computeIfAbsent(record.actor().user(), _ -> new Usage());
-    boolean isRefusal =
-        record.items().stream()
-            .noneMatch(item -> item.result() == Result.DONE || item.result() == Result.STARTED);
+    boolean isRefusal = isRefusal(record);
     boolean isChange = record.items().stream().anyMatch(item -> item.result() == Result.STARTED);
     if ((isRefusal && usage.refusalBytes >= ALLOWANCE_BYTES)
         || (isChange && usage.changeBytes >= CHANGE_ALLOWANCE_BYTES)
         || !hasRoomFor(record.actor().user())) {
       usage.unrecorded++;
       usage.lastUnrecorded = record.actor();
-      return false;
+      return null;
     }
     usage.refusalBytes += isRefusal ? record.sizeBytes() : 0;
     usage.changeBytes += isChange ? record.sizeBytes() : 0;
-    enqueue(record, onSaved);
-    return true;
+    if (!isRefusal) {
+      writeNoteSoon();
+    }
+    return enqueue(record, onSaved);
+  }
+
+  private static boolean isRefusal(AuditRecord record) {
+    return record.items().stream()
+        .noneMatch(item -> item.result() == Result.DONE || item.result() == Result.STARTED);
+  }
+
+  private void writeNoteSoon() {
+    if (!isNoteDue) {
+      isNoteDue = true;
+      loop.schedule(NOTE_AFTER_NANOS, this::writeNote);
+    }
+  }
+
+  /** One note is written at a time, so that a frozen disk's buffer does not fill with them. */
+  private void writeNote() {
+    List<Report> changes = queue.stream().filter(report -> !isRefusal(report.record)).toList();
+    if (changes.equals(noted)) {
+      isNoteDue = false;
+      return;
+    }
+    noted = changes;
+    var out = new Encoder();
+    out.list(changes, report -> report.record.write(out));
+    store.putNote(
+        NOTE,
+        out.end().toArray(),
+        () -> {
+          changes.forEach(report -> report.isOnDisk = true);
+          loop.schedule(NOTE_AFTER_NANOS, this::writeNote);
+        });
   }
 
   /** No user holds more of the queue than it leaves free. */
@@ -102,10 +165,12 @@ final class ReportQueue {
     return queuedBytes >= MAX_QUEUED_BYTES;
   }
 
-  private void enqueue(AuditRecord record, Runnable onSaved) {
-    queue.add(new Report(record, onSaved));
+  private Report enqueue(AuditRecord record, Runnable onSaved) {
+    var report = new Report(record, onSaved);
+    queue.add(report);
     charge(record, record.sizeBytes());
     send.ask();
+    return report;
   }
 
   /** A count that finds the queue full is carried into the next period. */
@@ -140,8 +205,8 @@ final class ReportQueue {
       if (bytes >= BATCH_BYTES) {
         break;
       }
-      batch.add(report.record());
-      bytes += report.record().sizeBytes();
+      batch.add(report.record);
+      bytes += report.record.sizeBytes();
     }
     sending = true;
     cluster.submit(Actor.KEELSON, new Command.Report(batch), result -> sent(batch.size(), result));
@@ -152,8 +217,11 @@ final class ReportQueue {
     sending = false;
     for (int i = 0; i < count && result instanceof CommandResult.Decided; i++) {
       Report report = queue.remove();
-      charge(report.record(), -report.record().sizeBytes());
-      report.onSaved().run();
+      charge(report.record, -report.record.sizeBytes());
+      report.onSaved.run();
+    }
+    if (!noted.isEmpty()) {
+      writeNoteSoon();
     }
     send.ask();
   }

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.audit.AuditArchiver;
 import dev.keelson.cluster.audit.AuditRecorder;
@@ -155,7 +154,7 @@ public final class Controller {
     var audit = new AuditRecorder(delta, loop.wallMillis());
     var logic = new ControllerLogic(delta, placer, health::isUp, loop.random(), audit);
     logic.begin();
-    archiver.contribute(delta, audit, topic -> logic.create(topic, false));
+    archiver.contribute(delta, topic -> logic.create(topic, false));
     var answers = new ArrayList<Answer>();
     boolean throttled = creations.isClosed();
     while (!waiting.isEmpty() && !delta.isLarge()) {
@@ -164,7 +163,7 @@ public final class Controller {
           && next.request() instanceof ControllerRequest.Register(var nodes)
           && nodes.stream().anyMatch(node -> IdClaims.isTakeover(node, delta))) {
         idClaims.check(nodes, delta, verdicts -> registerChecked(nodes, verdicts, next.reply()));
-      } else if ((archiver.isBehind() && addsAuditRecords(next.request()))
+      } else if (lacksAuditRoom(next.request(), delta)
           || (throttled && addsPartitions(next.request()))) {
         next.reply().accept(new ControllerReply.NotNow());
       } else if (next.request() instanceof ControllerRequest.Submit submit
@@ -208,9 +207,9 @@ public final class Controller {
             || submit.command() instanceof Command.AddPartitions);
   }
 
-  private static boolean addsAuditRecords(ControllerRequest request) {
+  private boolean lacksAuditRoom(ControllerRequest request, MetadataDelta delta) {
     return request instanceof ControllerRequest.Submit submit
-        && (!submit.actor().equals(Actor.KEELSON) || submit.command() instanceof Command.Report);
+        && !archiver.hasRoomFor(submit.actor(), submit.command(), delta);
   }
 
   private void registerChecked(

@@ -143,7 +143,7 @@ public final class ClusterMember implements Cluster {
     recoveries =
         new RecoveryCoordinator(
             peers, store, history, this, replicaManager.recovery(), controllerRecovery);
-    audit = new NodeAuditLog(loop, this, partitions);
+    audit = new NodeAuditLog(loop, this, partitions, store);
     addresses = new AddressFinder(loop, peers, this, settings.peer());
     cleanupBarrier = new CleanupBarrier(loop, peers, partitions, this);
     partitions.onLeadership(this::leadershipBegan);

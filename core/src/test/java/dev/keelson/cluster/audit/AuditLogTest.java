@@ -22,10 +22,13 @@ import dev.keelson.cluster.Stories;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.disk.SimDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -37,7 +40,9 @@ class AuditLogTest {
   private static final Actor ANN = new Actor("ann", "10.0.0.7", "kafka", 1);
   private static final List<Item> DENIED = List.of(new Item("payroll", "", Result.DENIED));
 
-  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private static final List<Item> STARTED = List.of(new Item("payroll", "", Result.STARTED));
+
+  private Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private SimNode via = cluster.node(1);
 
   @Test
@@ -106,68 +111,119 @@ class AuditLogTest {
   }
 
   @Test
-  void changesGoOnWhenTheTopicIsLostAndTheLogSaysWhatIsMissing() {
-    // With one replica, the topic can be lost while the controller keeps its majority.
-    var single = new NewTopic(AuditLog.TOPIC, 1, 1, AuditArchiver.TOPIC.settings());
-    SimNode holder = cluster.withTopics(List.of(single)).leaderOf(AuditLog.TOPIC);
-    via = cluster.node(holder.id() % 3 + 1);
-    holder.crash();
-
+  void everyChangeKeepsItsRecordWhileTheTopicIsDown() {
+    SimNode holder = loseTheTopic();
     for (int i = 0; i < 2_000; i++) {
       assertThat(submit(put(i))).isEqualTo(Stories.DONE);
-    }
-    assertThat(recentBytes()).isLessThan(600 << 10);
-
-    holder.start();
-    cluster.awaitReady();
-    cluster.runFor(seconds(35));
-    List<AuditRecord> log = readAll(cluster.node(1));
-    int admitted =
-        log.stream()
-            .filter(record -> record.action().equals("LoseRecords"))
-            .mapToInt(r -> Integer.parseInt(r.items().getFirst().details().split(" ", 2)[0]))
-            .sum();
-    long kept = log.stream().filter(record -> record.action().equals("PutValue")).count();
-    assertThat(admitted).isPositive();
-    assertThat(kept + admitted).isGreaterThanOrEqualTo(2_000);
-  }
-
-  @Test
-  @KnownBug(id = "N2", failsWith = "changes with no record")
-  void everyChangeKeepsItsRecordWhileTheTopicIsDown() {
-    var single = new NewTopic(AuditLog.TOPIC, 1, 1, AuditArchiver.TOPIC.settings());
-    SimNode holder = cluster.withTopics(List.of(single)).leaderOf(AuditLog.TOPIC);
-    via = cluster.node(holder.id() % 3 + 1);
-    holder.crash();
-    for (int i = 0; i < 2_000; i++) {
-      submit(put(i));
     }
     holder.start();
     cluster.runFor(seconds(35));
 
     var unrecorded = new HashSet<>(via.metadata().values("key/").keySet());
-    targets(readAll(via)).forEach(unrecorded::remove);
+    targets(readAll(holder)).forEach(unrecorded::remove);
     assertThat(unrecorded.size()).as("changes with no record").isZero();
+    assertThat(recentBytes()).isLessThanOrEqualTo(128 << 10);
   }
 
   @Test
-  @KnownBug(id = "N2", failsWith = "deleted with no record")
+  void usersWaitForTheTopicAndLeaveRoomForItsRepair() {
+    var bob = new Actor("bob", "10.0.0.8", "kafka", 1, true);
+    SimNode holder = loseTheTopic();
+    int made = 0;
+    while (made < 2_000 && submit(bob, put(made)).equals(Stories.DONE)) {
+      made++;
+    }
+
+    assertThat(made).isBetween(1_000, 1_999);
+    assertThat(recentBytes()).isLessThan(600 << 10);
+    assertThat(submit(createTopic("orders"))).isNotInstanceOf(CommandResult.Decided.class);
+    assertThat(via.metadata().topic("orders")).isNull();
+    via.loop().execute(() -> auditOf(via).report(bob, "X", DENIED));
+    var scans = requireNonNull(via.metadata().topic("scans")).id();
+    assertThat(submit(new Command.DeleteTopics(List.of(scans))))
+        .isInstanceOf(CommandResult.Decided.class);
+    assertThat(via.metadata().topic("scans")).isNull();
+
+    holder.start();
+    cluster.runFor(seconds(35));
+    assertThat(submit(bob, put(made))).isEqualTo(Stories.DONE);
+    assertThat(readAll(via)).filteredOn(record -> record.actor().equals(bob)).hasSize(made + 2);
+  }
+
+  @Test
+  void anAdministratorsRecordsNeverOutgrowASnapshot() {
+    loseTheTopic();
+    var keys = List.of(put(0), new Command.DeleteValue("key/0" + "x".repeat(300)));
+    int made = 0;
+    while (made < 30_000 && submit(keys.get(made % 2)).equals(Stories.DONE)) {
+      made++;
+    }
+
+    assertThat(via.metadata().sizeBytes()).isBetween(6L << 20, 7L << 20);
+  }
+
+  /** With one replica, the topic can be lost while the controller keeps its majority. */
+  private SimNode loseTheTopic() {
+    // A checkpoint of the metadata, with the records that wait, must fit in the store's memory.
+    cluster = Simulation.setup(3).store(node -> SimDisk.settings(node, 16 << 20)).start();
+    cluster.withStream("scans");
+    var single = new NewTopic(AuditLog.TOPIC, 1, 1, AuditArchiver.TOPIC.settings());
+    SimNode holder = cluster.withTopics(List.of(single)).leaderOf(AuditLog.TOPIC);
+    via = cluster.node(holder.id() % 3 + 1);
+    holder.crash();
+    return holder;
+  }
+
+  @Test
   void aDeletionKeepsItsRecordIfItsNodeDiesWhileThereIsNoController() {
-    via = cluster.node(controllerOf(cluster).id() % 3 + 1);
-    cluster.nodes().stream().filter(node -> !node.equals(via)).forEach(SimNode::crash);
-    var started = List.of(new Item("payroll", "", Result.STARTED));
-    var deleted = new ArrayList<String>();
-    via.loop()
-        .execute(
-            () -> auditOf(via).reportFirst(ANN, "Trim", started, () -> deleted.add("payroll")));
+    loseTheController();
+    List<Boolean> mayDelete = reportFirst(ANN);
     cluster.runFor(seconds(10));
+    assertThat(mayDelete).containsExactly(true);
+
+    for (int restarts = 0; restarts < 2; restarts++) {
+      via.crash();
+      cluster.nodes().stream().filter(node -> !node.isRunning()).forEach(SimNode::start);
+      cluster.runFor(seconds(10));
+
+      assertThat(targets(readAll(via))).containsExactly("payroll");
+    }
+  }
+
+  @Test
+  void aDeletionWhoseRecordNobodyCanSaveIsRefused() {
+    loseTheController();
+    via.disk().freeze();
+    List<Boolean> mayDelete = reportFirst(ANN);
+    cluster.runFor(seconds(6));
+
+    assertThat(mayDelete).containsExactly(false);
+  }
+
+  @Test
+  @KnownBug(id = "N2", failsWith = "done with no record")
+  void aChangeThatIsReportedAfterItsAnswerKeepsItsRecordIfItsNodeDiesAtOnce() {
+    loseTheController();
+    var done = List.of(new Item("billing", "", Result.DONE));
+    via.loop().execute(() -> auditOf(via).report(ANN, "DeleteGroups", done));
+    cluster.runFor(millis(100));
 
     via.crash();
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(10));
 
-    deleted.removeAll(targets(readAll(via)));
-    assertThat(deleted).as("deleted with no record").isEmpty();
+    assertThat(targets(readAll(via))).as("done with no record").containsExactly("billing");
+  }
+
+  private void loseTheController() {
+    via = cluster.node(controllerOf(cluster).id() % 3 + 1);
+    cluster.nodes().stream().filter(node -> !node.equals(via)).forEach(SimNode::crash);
+  }
+
+  private List<Boolean> reportFirst(Actor actor) {
+    var answers = new ArrayList<Boolean>();
+    via.loop().execute(() -> auditOf(via).reportFirst(actor, "Trim", STARTED, answers::add));
+    return answers;
   }
 
   @Test
@@ -202,16 +258,13 @@ class AuditLogTest {
 
   @Test
   void aReportWaitsForAControllerButItsChangeDoesNotWaitForLong() {
-    SimNode node = cluster.node(1);
     cluster.node(2).crash();
     cluster.node(3).crash();
-    var ran = new ArrayList<String>();
-    node.loop()
-        .execute(() -> auditOf(node).reportFirst(ANN, "Trim", DENIED, () -> ran.add("once")));
+    List<Boolean> ran = reportFirst(ANN);
     cluster.runFor(seconds(4));
     assertThat(ran).isEmpty();
     cluster.runFor(seconds(60));
-    assertThat(ran).hasSize(1);
+    assertThat(ran).containsExactly(true);
 
     cluster.node(2).start();
     cluster.runFor(seconds(40));
@@ -256,15 +309,23 @@ class AuditLogTest {
   }
 
   private CommandResult submit(Command command) {
-    List<CommandResult> results = submitAndCarryOn(via, command);
+    return submit(ANN, command);
+  }
+
+  private CommandResult submit(Actor actor, Command command) {
+    List<CommandResult> results = submitAndCarryOn(via, actor, command);
     cluster.await("an answer", () -> !results.isEmpty());
     return results.getFirst();
   }
 
   private static List<CommandResult> submitAndCarryOn(SimNode via, Command command) {
+    return submitAndCarryOn(via, ANN, command);
+  }
+
+  private static List<CommandResult> submitAndCarryOn(SimNode via, Actor actor, Command command) {
     var results = new ArrayList<CommandResult>();
     via.<CommandResult>request(
-        (core, reply) -> core.cluster().submit(ANN, command, reply),
+        (core, reply) -> core.cluster().submit(actor, command, reply),
         new CommandResult.Unknown(),
         results::add);
     return results;
@@ -316,18 +377,17 @@ class AuditLogTest {
     SimNode node = cluster.node(1);
     var mallory = new Actor("mallory", "10.0.0.66", "kafka", 1);
     var done = List.of(new Item("x".repeat(250), "", Result.DONE));
-    var started = List.of(new Item("payroll", "", Result.STARTED));
-    var ran = new ArrayList<Actor>();
+    var ran = new HashMap<Actor, Boolean>();
     node.loop()
         .execute(
             () -> {
               IntStream.range(0, 10_000).forEach(_ -> auditOf(node).report(mallory, "X", done));
-              auditOf(node).reportFirst(mallory, "Trim", started, () -> ran.add(mallory));
-              auditOf(node).reportFirst(ANN, "Trim", started, () -> ran.add(ANN));
+              auditOf(node).reportFirst(mallory, "Trim", STARTED, may -> ran.put(mallory, may));
+              auditOf(node).reportFirst(ANN, "Trim", STARTED, may -> ran.put(ANN, may));
             });
     cluster.runFor(seconds(20));
 
-    assertThat(ran).containsExactly(ANN);
+    assertThat(ran).isEqualTo(Map.of(mallory, false, ANN, true));
     assertThat(readAll(node).getLast().actor()).isEqualTo(ANN);
   }
 }

@@ -10,12 +10,15 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
@@ -51,28 +54,30 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     // No command is involved, so the audit record is made first: this node may not outlive the
     // trim.
     boolean isRecent = call.requester().isRecent(call.loop().nanos());
-    var recorded = new HashSet<String>();
+    // By identity, since a request may name a topic twice.
+    Set<DeleteRecordsTopic> recorded = Collections.newSetFromMap(new IdentityHashMap<>());
     var records = new Countdown(() -> trimAll(call, request, isRecent, recorded));
     request.topics().stream()
         .filter(topic -> !topic.partitions().isEmpty() && routing.topic(topic.name()) != null)
         .filter(topic -> call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name()))
-        .map(DeleteRecordsApi::describe)
         .gather(Gatherers.windowFixed(TOPICS_PER_AUDIT_RECORD))
         .forEach(
-            items -> {
+            topics -> {
+              var items = topics.stream().map(DeleteRecordsApi::describe).toList();
               records.begin();
-              if (cluster
-                  .audit()
-                  .reportFirst(call.actor(), signature().key().name, items, records::end)) {
-                items.forEach(item -> recorded.add(item.target()));
-              } else {
-                records.end();
-              }
+              Consumer<Boolean> then =
+                  isRecorded -> {
+                    if (isRecorded) {
+                      recorded.addAll(topics);
+                    }
+                    records.end();
+                  };
+              cluster.audit().reportFirst(call.actor(), signature().key().name, items, then);
             });
     records.seal();
   }
 
-  private static AuditRecord.Item describe(DeleteRecordsRequestData.DeleteRecordsTopic topic) {
+  private static AuditRecord.Item describe(DeleteRecordsTopic topic) {
     String offsets =
         topic.partitions().stream()
             .limit(MAX_AUDITED_PARTITIONS)
@@ -83,7 +88,10 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
 
   /** The end has no meaning in a request that lay unread for long. */
   private void trimAll(
-      Call call, DeleteRecordsRequestData request, boolean isRecent, Set<String> recorded) {
+      Call call,
+      DeleteRecordsRequestData request,
+      boolean isRecent,
+      Set<DeleteRecordsTopic> recorded) {
     var response = new DeleteRecordsResponseData();
     var parts = new Countdown(() -> call.reply(response));
     for (var topic : request.topics()) {
@@ -103,7 +111,7 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
             call,
             new Routing.Question(AclOperation.DELETE, topic.name(), index, -1),
             leadership -> {
-              if (recorded.contains(topic.name())) {
+              if (recorded.contains(topic)) {
                 trim(
                     call,
                     routing.topic(topic.name()),
@@ -112,7 +120,8 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
                     answer,
                     parts);
               } else {
-                // The record had no room, or the topic or the right to it has only just arrived.
+                // The record had no room or could not be saved, or the topic or the right to it has
+                // only just arrived.
                 end(answer, Errors.THROTTLING_QUOTA_EXCEEDED, parts);
               }
             },
