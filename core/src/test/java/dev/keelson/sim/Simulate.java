@@ -42,9 +42,15 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--max-failures", paramLabel = "N", description = "Stop after so many.")
   long maxFailures = 20;
 
+  // This reaches the code for recoveries. It is off since such runs may lose saved messages, which
+  // ordinary runs must never do. Turn it on after changing a recovery. The gain was not measured.
+  // See journal/recover.md.
   @Option(names = "--recoveries", description = "Lose majorities instead, and recover from that.")
   boolean recoveries;
 
+  // This reaches the code that forgets and refuses producers. It is off since it takes the place of
+  // the ordinary runs. Turn it on after changing how producers are remembered. The gain was not
+  // measured. See journal/bug-w1-forgotten-producers.md.
   @Option(names = "--crowds", description = "Have more producers than there is room for instead.")
   boolean crowds;
 

@@ -15,6 +15,9 @@ public final class InMemoryMain {
 
   public static void main(String[] args) throws IOException, ReflectiveOperationException {
     var classPath = new InMemoryClassPath();
+    // Training records the classes for a cache, with which a node listens after 0.91 s instead of
+    // 1.75 s. It is off since the node then reads jars on its loop, where a slow disk would stall
+    // it. Only `keelson train` should turn it on. See journal/node-quick-start.md.
     // The JVM records only classes that come from a jar.
     if (!Boolean.getBoolean("keelson.training")) {
       classPath.replaceJars();

@@ -95,6 +95,10 @@ public final class ServerCommand implements Callable<Integer> {
   @Option(names = "--advertise-http", paramLabel = "HOST:PORT", description = "Likewise for HTTP.")
   @Nullable Address advertisedHttp;
 
+  // With racks, a stream outlives the loss of one. They are off since a node cannot know its rack,
+  // and a small or misspelt rack is overloaded: 2,460 replicas on one node where the mean was 180.
+  // Name them when the nodes are in three or more racks of about equal size. See
+  // journal/cluster-racks.md.
   @Option(
       names = "--rack",
       paramLabel = "NAME",
@@ -123,6 +127,10 @@ public final class ServerCommand implements Callable<Integer> {
           "How long a node may be down before its replicas are rebuilt elsewhere (default: ${DEFAULT-VALUE}).")
   long rebuildAfterSeconds = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS / Nanos.seconds(1);
 
+  // A limit lets a partition serve again by itself when one machine reboots while another is away.
+  // It is off since a volume that was rolled back can then lose saved messages. Set it only if no
+  // volume is ever restored, and an outage costs more than that risk. The gain was not measured.
+  // See journal/bug-l2-old-disk-votes.md.
   @Option(
       names = "--restart-wait",
       paramLabel = "SECONDS",
@@ -159,6 +167,10 @@ public final class ServerCommand implements Callable<Integer> {
           "How long a consumer with group.protocol=consumer may be silent before its partitions go to others. Classic consumers choose their own. Default: ${DEFAULT-VALUE}.")
   int consumerSessionSeconds = ConsumerSettings.DEFAULT_SESSION_MILLIS / 1000;
 
+  // This keeps strangers out. It is off since it needs certificates and users, which a first run on
+  // loopback does not. It costs 21% more CPU a message at 100,000 a second, and 45% at 200,000 (one
+  // run each). Turn it on whenever others can reach the node. The gain is not one that was
+  // measured. See journal/tls-in-lanes.md and journal/security-sign-in.md.
   @Option(
       names = "--security",
       paramLabel = "DIR",
@@ -166,14 +178,24 @@ public final class ServerCommand implements Callable<Integer> {
           "This node's folder from `keelson secure`. Turns on TLS, sign-in and access rules.")
   @Nullable Path security;
 
+  // This lets other machines connect with no certificates, and so saves the CPU that --security
+  // costs, as measured in journal/tls-in-lanes.md. It is off since anyone who reaches a port can
+  // then read and delete everything, under any host name (journal/bug-x5-any-host.md). Turn it on
+  // only in a network where everyone is trusted.
   @Option(names = "--insecure", description = "Listen beyond loopback without --security.")
   boolean insecure;
 
+  // This lets a benchmark or a drill inject faults with no root. It is off since a request can then
+  // cripple the node. Turn it on only in clusters for tests. The gain was not measured. See
+  // journal/sick-machine-faults.md.
   @Option(
       names = "--faults",
       description = "Let `keelson fault` slow this node's disk, network or CPU.")
   boolean faults;
 
+  // A delay gives a folder in memory the timing of a disk, so that local nodes do not share one
+  // real disk. It is off since it only slows a real disk. Set it for benchmarks in memory: those in
+  // journal/earlier-runs.md used 2 ms. The gain was not measured.
   @Option(
       names = "--fsync-delay-ms",
       paramLabel = "MS",

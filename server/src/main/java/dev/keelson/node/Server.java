@@ -240,6 +240,9 @@ public final class Server {
             shards,
             Integer.getInteger("keelson.minThreads", 1),
             Integer.getInteger("keelson.maxThreads", shards),
+            // Shuffling lets a light load meet data races, which the simulator cannot. It is off
+            // since it ignores how many threads the load needs. Turn it on only in tests. The gain
+            // was not measured. The threads are described in journal/shards.md.
             Boolean.getBoolean("keelson.shuffleThreads"));
     return new EventLoop(Server::crash, threads);
   }

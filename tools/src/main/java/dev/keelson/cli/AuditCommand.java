@@ -38,6 +38,8 @@ final class AuditCommand implements Callable<Integer> {
       description = "Show all since a time like 2027-01-05T09:30:00Z instead, or since 'start'.")
   @Nullable String from;
 
+  // This feeds a log collector. It is off since the command then never ends. Turn it on to ship the
+  // records elsewhere. The gain was not measured. See journal/ops-audit-log.md.
   @Option(
       names = {"-f", "--follow"},
       description = "Go on printing records as they are made.")

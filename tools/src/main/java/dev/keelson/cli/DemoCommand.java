@@ -21,6 +21,8 @@ final class DemoCommand implements Callable<Integer> {
   @Option(names = "--rate", paramLabel = "N", description = "Messages a second (default: 2000).")
   double rate = 2000;
 
+  // This ends the demo after 15 s. It is off since the return of leadership is then not shown. Turn
+  // it on for a quick check. The gain was not measured, and there is no journal entry.
   @Option(names = "--brief", description = "Take 15 s, and end before leadership returns.")
   boolean brief;
 

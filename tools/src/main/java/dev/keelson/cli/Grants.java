@@ -33,6 +33,8 @@ final class Grants {
   @Option(names = "--group", paramLabel = "GROUP", description = "Consume in a group.")
   List<String> groups = List.of();
 
+  // This lets the user watch the cluster. It is off since a new user has no rights. Turn it on for
+  // Prometheus and for people on call. The gain was not measured, and there is no journal entry.
   @Option(names = "--monitor", description = "See the status, the metrics and the console.")
   boolean monitors;
 

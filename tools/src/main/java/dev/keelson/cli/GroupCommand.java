@@ -109,6 +109,9 @@ final class GroupCommand {
               split = ",",
               description = "Default: all of the stream's.")
           @Nullable List<Integer> partitions,
+      // This shows a reset before it skips or repeats messages. It is off since the command is
+      // there to reset. Turn it on when unsure where a time leads. The gain was not measured. See
+      // journal/groups-for-operators.md.
       @Option(names = "--dry-run", description = "Show the new offsets, and change nothing.")
           boolean dryRun)
       throws IOException {

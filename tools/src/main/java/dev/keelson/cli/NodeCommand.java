@@ -61,6 +61,9 @@ final class NodeCommand {
   void drain(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NODE", description = "Its id.") int node,
+      // This returns at once. It is off since the node must not be stopped before its replicas have
+      // moved. Turn it on in a script that watches the status itself. The gain was not measured,
+      // and there is no journal entry.
       @Option(names = "--no-wait", description = "Start the move, and do not wait for its end.")
           boolean noWait)
       throws Exception {

@@ -70,6 +70,9 @@ final class RecoverCommand implements Callable<Integer> {
           "Your word that these nodes are stopped and may be given up. A plan needs it for each node that it does without.")
   List<Integer> lost = new ArrayList<>();
 
+  // This joins a cluster again after rival recoveries. It is off since one side's saved messages
+  // are set aside, which only an operator may choose. Turn it on when the status reports rivals, at
+  // a node of the side to keep. The gain was not measured. See journal/bug-l19-rival-recoveries.md.
   @Option(
       names = "--overrule",
       description =

@@ -75,6 +75,8 @@ final class TailCommand implements Callable<Integer> {
       description = "Begin this long ago, such as 10m.")
   @Nullable Long sinceMillis;
 
+  // This shows messages as they come. It is off since the command then never ends. Turn it on to
+  // watch a stream. The gain was not measured, and there is no journal entry.
   @Option(
       names = {"-f", "--follow"},
       description = "Go on printing messages as they are saved.")

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * cluster's values, as {@code q/USER/ORDINAL}. The ordinal is also sent.
  */
 public enum Quota {
+  // A quota keeps one user from taking a whole node. There is none at first, since the right figure
+  // depends on the users, and a low one delays them. Set quotas when users share a cluster and do
+  // not trust each other. Under 5 MiB/s, four producers got 1.27 to 1.29 MiB/s each. The gain for
+  // other users was not measured. See journal/quotas.md.
   /** Bytes of publishes a second. */
   PRODUCER_BYTE_RATE,
   /** Bytes of fetches a second. */

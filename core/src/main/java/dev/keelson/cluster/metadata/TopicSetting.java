@@ -30,8 +30,15 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ImmutableEnumChecker") // Validators and defaults never change.
 public enum TopicSetting {
   // What is kept.
+  // Compaction keeps each key's last value for good, in room that depends on the keys and not on
+  // their history. It is off since it removes the earlier values. Turn it on for a stream that
+  // holds state, as those of Kafka Streams and Connect do. What it saves depends on the keys, and
+  // was not measured. See journal/store-compaction.md.
   CLEANUP_POLICY(LIST, List.of("delete"), ConfigDef.ValidList.in("compact", "delete")),
   RETENTION_MS(LONG, Duration.ofDays(7).toMillis(), atLeast(-1)),
+  // A limit keeps one stream from filling the disks. It is off since it deletes messages before
+  // their time. Set it where old messages matter less than new ones. With a limit of 20M, a stream
+  // kept 24 to 26 MB. See journal/stream-full-disk.md.
   RETENTION_BYTES(LONG, -1L, atLeast(-1)),
   DELETE_RETENTION_MS(LONG, Duration.ofDays(1).toMillis(), atLeast(0)),
   MIN_COMPACTION_LAG_MS(LONG, 0L, atLeast(0)),
@@ -48,7 +55,9 @@ public enum TopicSetting {
       STRING, "CreateTime", ConfigDef.ValidString.in("CreateTime", "LogAppendTime")),
   MESSAGE_TIMESTAMP_BEFORE_MAX_MS(LONG, Long.MAX_VALUE, atLeast(0)),
   /**
-   * Kafka's default is an hour. Here a device with a wrong clock can publish unless this is set.
+   * Kafka's default is an hour. A limit keeps a wrong clock from misleading searches by time. It is
+   * off so that a device with a wrong clock can still publish. Set it where readers depend on the
+   * times. The gain was not measured. See journal/kafka-topic-settings.md.
    */
   MESSAGE_TIMESTAMP_AFTER_MAX_MS(LONG, Long.MAX_VALUE, atLeast(0)),
   COMPRESSION_TYPE(
@@ -69,17 +78,23 @@ public enum TopicSetting {
   MIN_INSYNC_REPLICAS(INT, 1, atLeast(1)),
   FLUSH_MESSAGES(LONG, Long.MAX_VALUE, atLeast(1)),
   FLUSH_MS(LONG, Long.MAX_VALUE, atLeast(0)),
+  // In Kafka this lets a partition go on without its majority. Here it is never turned on, since
+  // such a leader could lose saved messages: use `keelson recover`. The gain was not measured. See
+  // journal/kafka-topic-settings.md and journal/recover.md.
   UNCLEAN_LEADER_ELECTION_ENABLE(BOOLEAN, false),
 
   // These tune Kafka's own files, and no client can tell their values.
   FILE_DELETE_DELAY_MS(LONG, 60_000L, atLeast(0)),
   INDEX_INTERVAL_BYTES(INT, 4_096, atLeast(0)),
+  // Turning this on gains nothing here, so it stays off as in Kafka, and there is never a reason to
+  // set it. Nothing was measured. See journal/kafka-topic-settings.md.
   PREALLOCATE(BOOLEAN, false),
   SEGMENT_INDEX_BYTES(INT, 10 << 20, atLeast(4)),
   SEGMENT_JITTER_MS(LONG, 0L, atLeast(0)),
 
   // These matter only with tiered storage, a throttled rate or share groups, none of which can be
-  // turned on.
+  // turned on. So those that are off gain nothing, and there is never a reason to set them. Nothing
+  // was measured. See journal/kafka-topic-settings.md.
   REMOTE_STORAGE_ENABLE(BOOLEAN, false),
   REMOTE_LOG_COPY_DISABLE(BOOLEAN, false),
   REMOTE_LOG_DELETE_ON_DISABLE(BOOLEAN, false),

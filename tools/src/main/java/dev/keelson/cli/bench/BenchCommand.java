@@ -47,6 +47,9 @@ import picocli.CommandLine.Parameters;
 public final class BenchCommand implements Callable<Integer> {
   @Mixin BenchStreams streams = new BenchStreams();
 
+  // This saves making the streams by hand. It is off so that a mistyped name makes no streams in a
+  // real cluster. Turn it on for a first run. The gain was not measured, and there is no journal
+  // entry.
   @Option(names = "--create", description = "First create the streams that do not exist.")
   boolean create;
 
@@ -56,6 +59,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Each has its own connection (default: 1000).")
   int producers = 1000;
 
+  // This measures what devices see. It is off since the usual load, over Kafka's protocol, also
+  // runs against Kafka. Turn it on if the real publishers use HTTP. It gains no speed, so no gain
+  // was measured. See journal/http-on-shards.md.
   @Option(names = "--http", description = "Publish over HTTP, each producer through a random node.")
   boolean http;
 
@@ -94,6 +100,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--stall-at", paramLabel = "SECOND", description = "Add one that hangs.")
   @Nullable Integer stallAtSecond;
 
+  // This also finds messages that were lost after the consumers had read them. It is off since it
+  // lengthens the run. Turn it on for runs that kill nodes or wipe disks. The gain was not
+  // measured, and there is no journal entry.
   @Option(names = "--reread", description = "Read and check everything again at the end.")
   boolean reread;
 

@@ -19,6 +19,8 @@ final class BenchOutput {
   @Option(names = "--out", paramLabel = "FILE", description = "Save the result, to merge or plot.")
   @Nullable Path file;
 
+  // Programs can read JSON. It is off since a table is easier for people. Turn it on to compare
+  // runs in a script. The gain was not measured, and there is no journal entry.
   @Option(names = "--json", description = "Print the report as JSON.")
   boolean json;
 

@@ -19,6 +19,9 @@ final class BenchPlotCommand implements Callable<Integer> {
   @Parameters(paramLabel = "[NAME=]FILE", arity = "1..*", description = "Results and their names.")
   List<String> inputs = List.of();
 
+  // This compares runs at several rates. It is off since it hides what happened within each run.
+  // Turn it on to see at which rate latency rises. The gain was not measured, and there is no
+  // journal entry.
   @Option(names = "--by-rate", description = "A point for each file, and a line for each name.")
   boolean byRate;
 

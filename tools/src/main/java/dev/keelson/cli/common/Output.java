@@ -13,6 +13,8 @@ public abstract class Output {
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   CommandSpec command;
 
+  // Programs can read JSON. It is off since tables are easier for people. Turn it on in scripts.
+  // The gain was not measured, and there is no journal entry.
   @Option(names = "--json", description = "Print JSON, for programs.")
   public boolean json;
 
