@@ -110,4 +110,4 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
 | N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | **open** |
 | N8 | [Displaced connections use up the files](bug-n8-displaced-connections-keep-files.md) | fixed |
-| N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | **open** |
+| N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | fixed |

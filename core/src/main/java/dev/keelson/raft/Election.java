@@ -134,7 +134,7 @@ final class Election {
       leader.onLinkChanged(from);
     } else if (raft.role() instanceof Follower follower && follower.leader() != NOBODY) {
       follower.onPreVoteRefused(from, request);
-    } else if (free && prefersItself) {
+    } else if (free && prefersItself && !(raft.isVoter() && raft.host.campaignsLast())) {
       // The sender has no leader and cannot win, so this replica campaigns at once, without its
       // back-off. Even a learner campaigns: the sender takes it for a voter, and perhaps no other
       // log can win (thesis 4.2.2).

@@ -32,6 +32,14 @@ public interface Host {
   long electionDelayNanos();
 
   /**
+   * Whether this replica would probably commit nothing as leader, where another would. It then
+   * always waits for its election delay, which must be the longest.
+   */
+  default boolean campaignsLast() {
+    return false;
+  }
+
+  /**
    * Asked just before any campaign that is not a leadership transfer. If refused, the replica asks
    * again later.
    */

@@ -14,6 +14,8 @@ import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A partition with a healthy, connected majority takes writes, whatever is wrong elsewhere. */
 class HealthyMajorityTest {
@@ -143,6 +145,35 @@ class HealthyMajorityTest {
         .forEach(node -> node.disk().freeze());
 
     assertThatWritesGoOn(producer);
+  }
+
+  /**
+   * Two of the healthy three need entries that a leader must read from its disk. The third has
+   * them, but has lately been sick, so no leader hands off to it.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 2, 3, 4, 5", "1, 2, 5, 3, 4", "4, 2, 3, 1, 5", "5, 4, 3, 2, 1", "3, 4, 5, 1, 2"})
+  void twoFrozenDisksOfFiveDoNotTakeTurnsToLead(
+      int leader, int frozen, int complete, int behind, int alsoBehind) {
+    var order = List.of(leader, frozen, complete, behind, alsoBehind);
+    var scans = new NewTopic("scans", 1, 5, TopicSettings.DEFAULT, List.of(order));
+    cluster = Simulation.setup(5).start().withTopics(List.of(scans));
+    cluster.runFor(seconds(16));
+    cluster.node(complete).host().setLagNanos(millis(15));
+    cluster.await("the verdict", cluster.node(complete).core().partitions()::isSick);
+    cluster.node(complete).host().setLagNanos(0);
+    List<SimNode> laggards = List.of(cluster.node(behind), cluster.node(alsoBehind));
+    laggards.forEach(SimNode::pause);
+    for (int i = 0; i < 200; i++) {
+      var publish = cluster.publish(cluster.node(leader), "scans", "x".repeat(10_000));
+      cluster.await("the publish", publish::isSaved);
+    }
+
+    cluster.node(leader).disk().freeze();
+    cluster.node(frozen).disk().freeze();
+    laggards.forEach(SimNode::resume);
+
+    assertThatWritesGoOn(writeThrough(cluster.node(behind), 10));
   }
 
   @Test

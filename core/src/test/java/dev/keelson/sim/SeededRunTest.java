@@ -3,7 +3,6 @@ package dev.keelson.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.keelson.KnownBug;
 import java.util.ArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,6 @@ class SeededRunTest {
   }
 
   @Test
-  @KnownBug(id = "N9", failsWith = "PROGRESS: s3 has saved nothing")
   void twoFrozenDisksOfFiveDoNotStallTheHealthyThree() {
     SeededRun.run(9_002_995, null);
   }

@@ -12,6 +12,7 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
@@ -236,7 +237,7 @@ public final class LeaderBalancer {
     return stuckNanos > STUCK_NANOS / 2
         && (stuckNanos > STUCK_NANOS || hasSlowDisk(replica))
         && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
-        && replica.raft().membership().isMajority(m -> m != replica.raft().self() && mayBeWell(m));
+        && new QuorumHealth(links).mayBeWellWithout(replica);
   }
 
   /**
@@ -316,11 +317,6 @@ public final class LeaderBalancer {
             follower ->
                 follower.isStreaming()
                     && (isDiskWell || follower.nextIndex() > replica.log().commitIndex()));
-  }
-
-  private boolean mayBeWell(long member) {
-    DiskReport disk = links.diskOf(nodeOf(member));
-    return disk == null || isWell(disk);
   }
 
   private boolean tryTransfer(Replica replica, Fitness own) {

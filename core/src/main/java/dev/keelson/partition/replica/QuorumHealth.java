@@ -26,7 +26,24 @@ public final class QuorumHealth {
   }
 
   public static boolean isWell(DiskReport disk) {
-    return disk.fitness() != Fitness.FULL && disk.latencyNanos() < STUCK_NANOS / 4;
+    return disk.fitness() != Fitness.FULL && !hasStalled(disk);
+  }
+
+  static boolean hasStalled(DiskReport disk) {
+    return disk.latencyNanos() >= STUCK_NANOS / 4;
+  }
+
+  /** Whether the other voters may be a majority with sound disks. Those out of reach may be. */
+  public boolean mayBeWellWithout(Replica replica) {
+    return replica
+        .raft()
+        .membership()
+        .isMajority(voter -> voter != replica.raft().self() && mayBeWell(nodeOf(voter)));
+  }
+
+  private boolean mayBeWell(int node) {
+    DiskReport disk = links.diskOf(node);
+    return disk == null || isWell(disk);
   }
 
   /**

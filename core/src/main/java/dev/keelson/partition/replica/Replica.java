@@ -86,6 +86,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** A replica that lacks its retained data could not serve it, so the others campaign first. */
   private static final long INCOMPLETE_DELAY_NANOS = Nanos.millis(300);
 
+  /** Longer than the turn of a replica whose node is unfit, but whose disk works. */
+  private static final long STALLED_DISK_DELAY_NANOS = Nanos.millis(400);
+
   private final Loop loop;
   private final LoopLinks links;
   private final Directory directory;
@@ -524,7 +527,16 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public long electionDelayNanos() {
-    return listener.electionDelayNanos() + (log.lacksRetainedData() ? INCOMPLETE_DELAY_NANOS : 0);
+    return listener.electionDelayNanos()
+        + (log.lacksRetainedData() ? INCOMPLETE_DELAY_NANOS : 0)
+        + (campaignsLast() ? STALLED_DISK_DELAY_NANOS : 0);
+  }
+
+  /** A leader whose disk has stalled cannot send a follower what it no longer has in memory. */
+  @Override
+  public boolean campaignsLast() {
+    return QuorumHealth.hasStalled(links.health().report())
+        && new QuorumHealth(links).mayBeWellWithout(this);
   }
 
   @Override
