@@ -47,8 +47,12 @@ class UpgradeTest {
 
   /** A cluster that began on the old release, and has been upgraded but not raised. */
   private Simulation upgraded() {
+    return upgradedTo(NEW);
+  }
+
+  private Simulation upgradedTo(Release release) {
     Simulation cluster = setup(OLD, OLD, OLD).start().withStream("scans");
-    cluster.nodes().forEach(node -> restartOn(NEW, node));
+    cluster.nodes().forEach(node -> restartOn(release, node));
     return cluster;
   }
 
@@ -129,7 +133,7 @@ class UpgradeTest {
 
   @Test
   void noTopicIsCompactedUntilTheLevelIsRaised() {
-    Simulation cluster = upgraded();
+    Simulation cluster = upgradedTo(Release.ofThisBuild("new").limitedTo(2));
     var compact = List.of(SettingEdit.set(TopicSetting.CLEANUP_POLICY, "compact"));
     var create =
         new Command.CreateTopics(

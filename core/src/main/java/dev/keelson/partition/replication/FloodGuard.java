@@ -3,7 +3,6 @@ package dev.keelson.partition.replication;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.replica.QuorumHealth;
-import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.RaftCodec.Envelope;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
@@ -77,7 +76,7 @@ final class FloodGuard {
     int count = 0;
     for (Entry entry : append.entries()) {
       if (entry.kind() == Entry.Kind.DATA) {
-        roomBytes -= RaftCodec.encodedBytes(entry);
+        roomBytes -= entry.payload().remaining();
         if (roomBytes < 0) {
           break;
         }

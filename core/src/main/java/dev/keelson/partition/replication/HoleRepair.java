@@ -63,6 +63,23 @@ final class HoleRepair {
   /** No log has this entry, so a peer that is asked for it gives only its base. */
   private static final long BEYOND_ANY_LOG = Long.MAX_VALUE / 2;
 
+  /** A leader adds its term and its log's base for a follower that needs a snapshot; else 0. */
+  private record Question(long partitionId, long term, long baseIndex, long baseTerm) {
+    static final int BASE_WIRE_VERSION = 4;
+
+    ByteBuffer encode() {
+      var out = ByteBuffer.allocate(4 * Long.BYTES).putLong(partitionId);
+      return (baseIndex > 0 ? out.putLong(term).putLong(baseIndex).putLong(baseTerm) : out).flip();
+    }
+
+    static Question decode(ByteBuffer in) {
+      long partitionId = in.getLong();
+      return in.hasRemaining()
+          ? new Question(partitionId, in.getLong(), RaftCodec.natural(in), in.getLong())
+          : new Question(partitionId, 0, 0, 0);
+    }
+  }
+
   /** Where a peer's log starts, and where its partition starts and ends as far as it knows. */
   private record Range(long logStartOffset, long startOffset, long endOffset) {
     long firstOffset() {
@@ -94,10 +111,23 @@ final class HoleRepair {
     this.copier = copier;
     links
         .rpc()
-        .<Long>respond(
+        .respond(
             Service.LOG_RANGE,
-            ByteBuffer::getLong,
-            (_, partitionId, reply) -> reply.accept(encode(replicas.apply(partitionId))));
+            Question::decode,
+            (from, question, reply) ->
+                reply.accept(answer(replicas.apply(question.partitionId), from, question)));
+  }
+
+  /** A follower that has crashed does not know that its last entries were committed. */
+  private static ByteBuffer answer(@Nullable Replica replica, int from, Question question) {
+    if (replica != null
+        && question.baseIndex > 0
+        && !replica.isFenced()
+        && replica.leaderNode() == from
+        && replica.raft().term() == question.term) {
+      replica.raft().onCommittedAtLeader(question.baseIndex, question.baseTerm);
+    }
+    return encode(replica);
   }
 
   /** How many replicas are copying a hole, or wait to. */
@@ -108,7 +138,7 @@ final class HoleRepair {
   void review(Replica replica) {
     if (hasHole(replica)
         && replica.leaderNode() >= 0
-        && !replica.raft().isElecting()
+        && (!replica.raft().isElecting() || keepsAFollowerWaiting(replica))
         && !expiresByItself(replica)
         && underWay.add(replica.partitionId())) {
       new Survey(replica).begin();
@@ -137,6 +167,16 @@ final class HoleRepair {
   static boolean withholdsSnapshot(Replica leader, Progress follower) {
     return takesMessagesFromBeforeAGap(leader)
         && !leader.mayTakeSnapshot().contains(follower.member());
+  }
+
+  /** A new leader may need that very follower for its first commit. */
+  private static boolean keepsAFollowerWaiting(Replica replica) {
+    return replica.raft().followers().stream()
+        .anyMatch(each -> needsSnapshot(replica, each) && withholdsSnapshot(replica, each));
+  }
+
+  private static boolean needsSnapshot(Replica leader, Progress follower) {
+    return follower.nextIndex() <= leader.log().baseIndex();
   }
 
   private static boolean takesMessagesFromBeforeAGap(Replica replica) {
@@ -215,9 +255,9 @@ final class HoleRepair {
         return;
       }
       unfinished++;
+      boolean needsSnapshot = followersOn(peer).anyMatch(this::needsSnapshot);
       if (links.wireVersionWith(peer) < WIRE_VERSION) {
         allAreUpgraded = false;
-        boolean needsSnapshot = followersOn(peer).anyMatch(this::needsSnapshot);
         DamageRepair.call(
             links,
             peer,
@@ -234,12 +274,18 @@ final class HoleRepair {
             });
         return;
       }
+      StoredLog.Base base = replica.log().base();
+      boolean tellsBase =
+          needsSnapshot
+              && takesMessagesFromBeforeAGap(replica)
+              && links.wireVersionWith(peer) >= Question.BASE_WIRE_VERSION;
       links
           .rpc()
           .call(
               peer,
               Service.LOG_RANGE,
-              ByteBuffer.allocate(Long.BYTES).putLong(replica.partitionId()).flip(),
+              new Question(replica.partitionId(), term, tellsBase ? base.index() : 0, base.term())
+                  .encode(),
               REPLY_WITHIN_NANOS,
               HoleRepair::decode,
               reply -> {
@@ -256,7 +302,11 @@ final class HoleRepair {
     }
 
     private boolean needsSnapshot(Progress follower) {
-      return follower.nextIndex() <= replica.log().baseIndex();
+      return HoleRepair.needsSnapshot(replica, follower);
+    }
+
+    private boolean mayCatchUpByEntries(Progress follower) {
+      return !needsSnapshot(follower) && !replica.hasLostItsDisk(follower.member());
     }
 
     private void heardNothing(int peer, boolean hasNothingToGive) {
@@ -276,7 +326,7 @@ final class HoleRepair {
       }
       if (range.endOffset < holeEndOffset) {
         if (!takesMessagesFromBeforeAGap(replica)
-            || followersOn(peer).noneMatch(this::needsSnapshot)) {
+            || followersOn(peer).anyMatch(this::mayCatchUpByEntries)) {
           allHaveAnswered = false; // It may have more than it knows to be committed.
         } else if (holdsSome && range.firstOffset() < strandedRange.firstOffset()) {
           stranded = peer;
@@ -310,6 +360,7 @@ final class HoleRepair {
         if (allHaveAnswered
             && allAreUpgraded
             && lowestOffset > replica.state().startOffset()
+            && replica.raft().isEstablished()
             && !replica.raft().isStalled()) {
           var trim = new PartitionCommand.Trim(lowestOffset);
           replica.raft().propose(Entry.Kind.COMMAND, 0, 0, trim.encode());

@@ -156,6 +156,11 @@ public final class SimDisk implements Disk {
     capacityBytes = bytes;
   }
 
+  /** Makes the task that a disk thread is running take so much longer. */
+  public void spendInTask(long nanos) {
+    queues.spend(nanos);
+  }
+
   /** Creating a file beyond this number fails, as on a file system that is out of inodes. */
   public void setCapacityFiles(long files) {
     capacityFiles = files;

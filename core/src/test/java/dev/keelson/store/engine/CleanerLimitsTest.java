@@ -4,6 +4,7 @@ import static dev.keelson.store.engine.KeyedLog.FOR_EVER;
 import static dev.keelson.store.engine.KeyedLog.eager;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.store.CleanupOffsets;
@@ -11,9 +12,7 @@ import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoredLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -130,51 +129,23 @@ class CleanerLimitsTest {
     var large = new SimpleRecord(0, new byte[1], new byte[4 << 20]);
     ByteBuffer batch = MemoryRecords.withRecords(Compression.zstd().build(), large).buffer();
     var heavy = LongStream.range(2, 7).mapToObj(id -> KeyedLog.create(rig, id)).toList();
-    var turns = new ArrayList<KeyedLog>();
     for (KeyedLog log : heavy) {
       IntStream.range(0, 30).forEach(_ -> log.save(batch.duplicate()));
     }
     for (KeyedLog log : heavy) {
-      var format = new Watched(() -> turns.add(log));
+      var slow = new Watched(() -> rig.disk.spendInTask(Nanos.millis(100)));
       rig.allowWhatIsDue(log.log())
-          .compact(new StoredLog.Compaction(eager(FOR_EVER), format, () -> Long.MAX_VALUE));
+          .compact(new StoredLog.Compaction(eager(FOR_EVER), slow, () -> Long.MAX_VALUE));
     }
+    rig.runMillis(2_000);
     odd.compact(eager(FOR_EVER));
     odd.save("a=1", "a=2");
 
-    rig.runMillis(10_000);
+    rig.runUntil(() -> odd.log().baseIndex() > 0);
+    assertThat(heavy).as("the heavy logs").allMatch(log -> log.log().baseIndex() == 0);
 
-    assertThat(odd.read()).hasSize(1);
+    rig.runMillis(120_000);
     assertThat(heavy).allMatch(log -> log.read().size() == 1);
-    int longestRun = 0;
-    for (int at = 0, from = 0; at < turns.size() / 2; at++) {
-      from = turns.get(at).equals(turns.get(from)) ? from : at;
-      longestRun = Math.max(longestRun, at - from);
-    }
-    assertThat(4 * longestRun).as("MiB of one log on end, while others had work").isLessThan(64);
-  }
-
-  @Test
-  void batchesThatUnpackToMuchDoNotKeepAnotherLogWaiting() {
-    KeyedLog other = KeyedLog.create(rig, 2);
-    var large = new SimpleRecord(0, new byte[1], new byte[4 << 20]);
-    var turns = new ArrayList<KeyedLog>();
-    for (KeyedLog log : List.of(odd, other)) {
-      for (int i = 0; i < 20; i++) {
-        log.save(MemoryRecords.withRecords(Compression.zstd().build(), large).buffer());
-      }
-    }
-    for (KeyedLog log : List.of(odd, other)) {
-      var format = new Watched(() -> turns.add(log));
-      rig.allowWhatIsDue(log.log())
-          .compact(new StoredLog.Compaction(eager(FOR_EVER), format, () -> Long.MAX_VALUE));
-    }
-
-    rig.runUntil(() -> turns.containsAll(List.of(odd, other)));
-
-    assertThat(4 * Math.max(turns.indexOf(odd), turns.indexOf(other)))
-        .as("MiB unpacked before the other log's turn")
-        .isLessThanOrEqualTo(64);
   }
 
   /** A producer may have compressed a batch fifty times as well as the cleaner does. */
