@@ -22,7 +22,7 @@ enum Promise {
   END_OFFSET_IS_TRUE,
   /** A group's offset is one that it committed, and never older than one that was confirmed. */
   COMMIT_STAYS,
-  /** A stream that was created exists, and one that was deleted does not. */
+  /** A stream that was created exists, one that was deleted does not, and no change is undone. */
   METADATA_STAYS,
   /** While no majority of disks works, no new message is acknowledged or read. */
   NO_MAJORITY_NO_ANSWER,

@@ -133,6 +133,7 @@ final class Chaos implements Callable<Integer> {
                 AssignedConsumer.wandering("wandering-reader", cluster, history),
                 new HttpReader("http-reader", cluster, history),
                 new BulkPublisher(cluster, history),
+                new SettingsOperator(cluster, history),
                 new GroupConsumer("member-1", cluster, history),
                 new GroupConsumer("member-2", cluster, history),
                 new OffsetMonitor("end-inspector-1", Question.END_OFFSET, cluster, history),

@@ -48,7 +48,12 @@ final class ChaosNemesis {
     WIPE,
     ROLL_BACK,
     DAMAGE,
-    DRAIN
+    DRAIN,
+    DOZE,
+    FLAP,
+    RESTARTS,
+    ZERO_SECTOR,
+    PUT_BACK
   }
 
   /** These leave a healthy, connected majority. */
@@ -180,7 +185,51 @@ final class ChaosNemesis {
       case DAMAGE ->
           forget(node, () -> say("damaged" + FolderDamage.damage(node.dataDirectory(), random)));
       case DRAIN -> drain(node);
+      case DOZE -> repeat(8, () -> inflict(Fault.PAUSE, anyOf(cluster.members())));
+      case FLAP -> repeat(8, () -> separate(List.of(node), others));
+      case RESTARTS -> repeat(5, () -> cluster.kill(node));
+      case ZERO_SECTOR -> forget(node, () -> zeroSector(node));
+      case PUT_BACK -> putBack(node, others.getFirst());
     }
+  }
+
+  /** Each lasts about as long as an election, so that a leader may wake up just replaced. */
+  private void repeat(int times, Runnable fault) {
+    for (int i = 0; i < times; i++) {
+      fault.run();
+      sleepUpTo(1_200);
+      mend();
+      sleepUpTo(1_200);
+    }
+  }
+
+  private void zeroSector(LocalNode node) {
+    say("zeroed " + FolderDamage.zeroSector(node.dataDirectory(), random));
+    if (random.nextBoolean()) {
+      FolderDamage.loseMark(node.dataDirectory());
+    }
+  }
+
+  /**
+   * A machine reboots with a volume that has gone back, and nothing in its folder shows that. The
+   * peers that could tell are away at first, but for one whose own disk missed the latest messages.
+   */
+  private void putBack(LocalNode node, LocalNode laggard) {
+    Path backup = cluster.directory().resolve("backup");
+    node.pause();
+    FolderDamage.copy(node.dataDirectory(), backup);
+    inflict(Fault.KILL, laggard);
+    node.resume();
+    sleepUpTo(4_000);
+    cluster.members().forEach(cluster::kill);
+    FolderDamage.putBack(backup, node.dataDirectory());
+    FolderDamage.loseMark(node.dataDirectory());
+    FolderDamage.delete(backup);
+    List<LocalNode> witnesses = shuffled(cluster.members());
+    witnesses.removeAll(List.of(node, laggard));
+    separate(witnesses.subList(0, 2), cluster.members());
+    cluster.startAll();
+    sleepUpTo(10_000);
   }
 
   private void freeze(List<LocalNode> nodes) {

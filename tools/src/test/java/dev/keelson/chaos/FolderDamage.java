@@ -7,11 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** Does to a stopped node's folder what a bad disk or a careless operator would. */
 final class FolderDamage {
   private static final List<String> KINDS = List.of(".wal", ".segment", ".index", ".checkpoint");
+  private static final int SECTOR_BYTES = 512;
 
   private FolderDamage() {}
 
@@ -63,6 +65,54 @@ final class FolderDamage {
       length--;
     }
     return length;
+  }
+
+  /** Zeroes one of the last sectors that the write-ahead log has used, and says which. */
+  static String zeroSector(Path folder, RandomGenerator random) {
+    Path file =
+        list(folder).stream()
+            .filter(any -> any.toString().endsWith(".wal"))
+            .max(Comparator.comparingLong(any -> any.toFile().lastModified()))
+            .orElseThrow();
+    try (var open = new RandomAccessFile(file.toFile(), "rw")) {
+      long sector = Math.max(0, usedBytes(file) / SECTOR_BYTES - random.nextInt(16));
+      open.seek(sector * SECTOR_BYTES);
+      open.write(new byte[SECTOR_BYTES]);
+      return "sector " + sector + " of " + file.getFileName();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Deletes the high-water mark that the machine's memory has of a folder, as a reboot would. */
+  static void loseMark(Path folder) {
+    try {
+      Map<String, Object> id = Files.readAttributes(folder, "unix:uid,dev,ino");
+      Path marks = Path.of("/dev/shm/keelson-" + id.get("uid"));
+      if (Files.isDirectory(marks)) {
+        try (var own = Files.newDirectoryStream(marks, id.get("dev") + "-*-" + id.get("ino"))) {
+          own.forEach(FolderDamage::delete);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Gives {@code to} the contents of {@code from}, in the files that it has already. */
+  static void putBack(Path from, Path to) {
+    try {
+      for (Path file : list(to)) {
+        if (!Files.exists(from.resolve(file.getFileName()))) {
+          delete(file);
+        }
+      }
+      for (Path file : list(from)) {
+        Files.write(to.resolve(file.getFileName()), Files.readAllBytes(file));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Makes {@code to} a copy of {@code from}. */

@@ -27,6 +27,11 @@ final class HttpReader extends ChaosClient {
     if (reply.status() != 200 && reply.status() != 503 && reply.status() != 0) {
       history.breach(Promise.NO_FATAL_ERROR, name + " is told " + reply + " of " + path);
     }
+    if (reply.status() == 200) {
+      long endOffset = reply.body().path("endOffset").asLong();
+      history.endOffsets.add(
+          new ClientHistory.Query(stream, askedNanos, history.nanos(), endOffset));
+    }
     for (JsonNode message : reply.body().path("messages")) {
       long offset = message.path("offset").asLong();
       // A message starts with zeros, so it is never given as text.
