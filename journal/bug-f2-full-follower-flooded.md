@@ -12,6 +12,8 @@ And those last messages had no limit at first, so a peer that came and went push
 
 Stopping the link's credit at a floor was not chosen. The controller, consumer groups and `Trim` entries share that credit, and are the way out of a full disk.
 
-**Test.** `FullDiskTest.fullFollowerKeepsItsRoomToStart...` and `newLeaderTakesNoneOfThePublishesThatWaitedForIt`; `FillingDisksTest`.
+A leader of an earlier release skips those numbers. So its follower applies them itself (`FloodGuard`): it treats messages that do not fit as lost, and answers no probe for a second, or they would be sent again at once.
 
-**Cost.** With one disk full and far behind, a partition waits for a slow disk, and is unavailable while another node is down. The heartbeat has two new fields, which earlier releases skip: during an upgrade, their leaders can still flood a follower.
+**Test.** `FullDiskTest.fullFollowerKeepsItsRoomToStart...`, `soItDoesUnderALeaderOfAnEarlierRelease` and `newLeaderTakesNoneOfThePublishesThatWaitedForIt`; `FillingDisksTest`.
+
+**Cost.** With one disk full and far behind, a partition waits for a slow disk, and is unavailable while another node is down. The heartbeat has two new fields, which earlier releases skip. Such a leader sends a full follower some entries in vain each second, while a commit waits for it.

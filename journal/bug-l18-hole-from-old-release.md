@@ -11,12 +11,18 @@ since is filled with retained data. A first fix always used retained data, and s
 
 A copy outlasts a short absence of its source, and the status counts the replica as awaiting repair between attempts too.
 
-A leader answers "try again" for what only a follower has, where it said "out of range". If the stream has no retention, it does so too until every follower has answered.
+A leader answers "try again" for what only a follower has, where it said "out of range". It does so too until every follower has answered, unless its log is at the stream's limit on size.
 If every replica says that it lacks the messages, the leader commits the new start.
 
-**Still open.** If the only replica that kept the messages has fallen behind the start of every other log, the leader's snapshot replaces them. What lies between is gone everywhere,
-and no format that 0.2.0 reads can hold a log with a gap. Under a retention, a leader does not wait for a peer that is down, since every such stream has holes in an upgrade.
+The only replica that kept the messages may have fallen behind the start of every other log, and a snapshot would replace them. The leader withholds the snapshot until it has copied them, as retained data with a gap.
+0.2.0 cannot read that, so the copy waits for feature level 2. Entries made up to fill the gap would be readable, but a follower that took them would miss the real ones' changes to members and producers.
+The follower may not know that its last entries were committed. The leader tells it the term at its own base, which settles those of that term.
 
-**Test.** `CleanupThroughTheLogTest`: the tests of holes, of which `lastCopyOutlivesASnapshotFromALeaderWithAHole` and `norDoesItUnderARetention` are expected to fail.
+**Still open.** Such a replica still gives its messages up if the stream has a retention, or is compacted. Under a retention it is nearly always one that was away while they rightly expired. It looks the same as one whose peers went by
+a retention that has since been raised: the metadata keeps no earlier settings, a log's ages leave out the time that it was down, and timestamps are the producers'. To keep them would bring expired messages back in ordinary upgrades,
+and hold replicas behind. Under compaction, their tombstones may have been in the gap. Last entries of an earlier term cannot be told from ones that never committed, and go too. So do those of a second such replica.
 
-**Cost.** A new call, `LOG_RANGE`, at wire version 3. In an upgrade, replicas copy the few segments by which their starts differ. A reader of the missing offsets waits for the copy.
+**Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which `lastCopyFromBeforeAGapIsKeptUnderALongerRetention` is expected to fail.
+
+**Cost.** A new call, `LOG_RANGE`, at wire version 3. In an upgrade, replicas copy the few segments by which their starts differ. A reader of the missing offsets waits for the copy, and for any replica that is down.
+A follower whose snapshot is withheld does not count towards a majority, so its partition can be unavailable until the level is raised or a retention is set.

@@ -10,11 +10,14 @@ A leader proposes an expiry only just after a commit, so none waits in a partiti
 is done only once a leader of each partition has said, and confirmed with a ReadIndex, that it has no deletion under way (`CleanupBarrier`). After five seconds the answer is "Pending".
 A first fix took a leader's silence for that word, and asked only if the change seemed to keep more. Both could call a change done before messages went.
 
-**Still open.** While a node runs an earlier release, no leader is asked: that node could neither answer the call nor relay it.
+The second fix asked every partition, so a raise was "Pending" whenever one was out of reach, though nothing was due. That was a regression. From level 4, a leader has the controller commit a grant
+before it proposes a deletion, and a leader ends the grant once it has settled (`CleanupGrants`). Only partitions with a grant are asked. A grant that is committed after a change brings the change with it.
+Where grants may be missing, after a raise of the level or a recovery of the controller, every partition gets one.
 
-**Test.** `DeletingCommandsTest`; `CleanupThroughTheLogTest`: `messagesThatFallDueWhileNothingCommits…`, `longerRetentionIsNotCalledDone…` and the tests named `norWhile…`, of which `norWhileANodeRunsAnEarlierRelease` is expected to fail.
+The second fix also asked nobody while any node ran an earlier release. Now every upgraded leader is asked, never through an earlier release, and a partition that an earlier release leads stays pending.
+A follower on 0.2.0 is not waited for: what it expires is a [hole](bug-l18-hole-from-old-release.md), which its leader can fill. A request that an earlier release takes is answered by that release's rules.
 
-**Cost.** An expiry comes 0.2 s later, and takes one more entry in an idle partition. Such a change of settings takes two round trips more, by a new call, `CLEANUP_BARRIER`.
-It is carried out, but answered as pending, while any of the stream's partitions has no majority within reach.
-That is a loss of availability: f0c347c answered at once, and rightly whenever nothing was due. If leaders recorded each expiry at the controller before they proposed it,
-only those partitions would have to be asked. That has not been tried.
+**Test.** `DeletingCommandsTest`; `CleanupThroughTheLogTest`: `messagesThatFallDueWhileNothingCommits…`, `longerRetentionIs…`, `leaderThatKeepsItsMajorityButMissesTheChange…`, the tests of grants, and those named `norWhile…`.
+
+**Cost.** An expiry comes 0.2 s later, and takes one more entry in an idle partition. Each expiry or compaction adds to two updates of the metadata, which a node's partitions share, and so needs a majority of the controller's disks.
+A change is carried out, but answered as pending, while a partition with a grant has no majority within reach, or an earlier release leads a partition. A grant lasts for under a second.

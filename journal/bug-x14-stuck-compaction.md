@@ -10,6 +10,10 @@ Zstandard with the longest window, which suffices for the audit's. A partition w
 A batch that was stored before its topic was compacted, or by an earlier release, may fit in neither codec. It is kept whole, and the rest of the partition is compacted round it, so publishing its keys again gets rid of it.
 Until then the cleaned offset stays where it is. That keeps the later tombstones, without which the batch would bring deleted keys back. Splitting the batch would not help a single long record, and would give replicas different boundaries.
 
-**Test.** `RecompressionTest`, `BatchFilterTest`, `CleanerLimitsTest`, `CleanerCrashTest`, `NoticeTest`.
+Each pass began at the cleaned offset, so compaction then ended for good where the map was full. Now a pass that is held back leaves a bookmark, and the next goes on from there. The bookmark also says which
+of the batch's records have been replaced, so the batch goes however far apart its keys were published again.
 
-**Cost.** The new limit on compacted topics. A batch may change its codec in compaction. A partition with a batch that is kept whole keeps its tombstones, is compacted every five minutes at most, and only for as many keys as the map holds (`CleanerLimitsTest.batchThatCannotBeWrittenAgainLets...`). Keys that are published again beyond those do not get rid of it.
+**Test.** `RecompressionTest`, `BatchFilterTest`, `CleanerLimitsTest` (`batchThatCannotBeWrittenAgain…`), `CleanerCrashTest`, `NoticeTest`.
+
+**Cost.** The new limit on compacted topics. A batch may change its codec in compaction. A partition with a batch that is kept whole keeps its tombstones, and is compacted every five minutes at most,
+each time from the cleaned offset on. Replaced records are noted for one batch at a time, and for its first million offsets.

@@ -49,7 +49,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | L17 | [A jump of one monotonic clock expires messages everywhere](bug-l17-clock-jump-expires.md) | fixed |
 | L18 | [A hole that 0.2.0 made outlives the upgrade](bug-l18-hole-from-old-release.md) | **in part** |
 | L19 | [A rival recovery's log is taken for the survivor's](bug-l19-rival-recoveries.md) | fixed |
-| L20 | [Retention deletes what the operator meant to keep](bug-l20-retention-deletes-too-much.md) | **in part** |
+| L20 | [Retention deletes what the operator meant to keep](bug-l20-retention-deletes-too-much.md) | fixed |
 | X1 | [A member's subscription stops every coordinator](bug-x1-subscription-stops-nodes.md) | fixed |
 | X2 | [Refused JSON fills the heap](bug-x2-json-names.md) | fixed |
 | X3 | [Unfinished requests pin the allocator's chunks](bug-x3-pinned-chunks.md) | fixed |
@@ -64,7 +64,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | X11 | [One user fills the room for groups](bug-x11-group-room.md) | fixed |
 | X12 | [Forged records crowd the audit log](bug-x12-forged-audit.md) | fixed |
 | X13 | [A tenant takes a node beyond its memory limit](bug-x13-compressor-memory.md) | fixed |
-| X14 | [One batch ends its partition's compaction](bug-x14-stuck-compaction.md) | **in part** |
+| X14 | [One batch ends its partition's compaction](bug-x14-stuck-compaction.md) | fixed |
 | W1 | [A replica that a recovery cut back forgets producers](bug-w1-forgotten-after-recovery.md) | **in part** |
 | W1 | [A retry is stored twice once its producer is forgotten](bug-w1-forgotten-producers.md) | **in part** |
 | W2 | [A majority that was given up confirms stale offsets](bug-w2-read-index-after-recovery.md) | fixed |
@@ -80,7 +80,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | W12 | [A group is deleted without asking](bug-w12-unasked-group-delete.md) | fixed |
 | W13 | [After a recovery, readers skip saved messages](bug-w13-readers-skip.md) | **in part** |
 | F1 | [A crash while the disks fill leaves no room to start](bug-f1-no-room-to-start.md) | fixed |
-| F2 | [A full follower is flooded with its backlog](bug-f2-full-follower-flooded.md) | **in part** |
+| F2 | [A full follower is flooded with its backlog](bug-f2-full-follower-flooded.md) | fixed |
 | F3 | [A full follower never frees what has been deleted](bug-f3-full-follower-frees-nothing.md) | fixed |
 | F4 | [With full disks no consumer can join a group](bug-f4-full-disks-stop-groups.md) | fixed |
 | F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | **in part** |
@@ -106,7 +106,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | in part |
 | N3 | [A repair stops a node whose disk is full](bug-n3-repair-on-a-full-disk.md) | fixed |
 | N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
-| N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | **open** |
+| N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | fixed |
 | N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
 | N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | **open** |
 | N8 | [Displaced connections use up the files](bug-n8-displaced-connections-keep-files.md) | fixed |

@@ -11,7 +11,7 @@ An outside audit of f0c347c left suspicions besides its numbered bugs: limits th
 | The audit log loses records while its stream is stuck, or when a node dies with no controller. | [N2](bug-n2-audit-records-lost.md) | in part |
 | Mending a missing segment on a full disk stops the node. | [N3](bug-n3-repair-on-a-full-disk.md) | fixed |
 | A stuck shard's mailbox grows without bound. | [N4](bug-n4-stuck-shards-mailbox.md) | fixed |
-| Small batches that unpack to much starve the cleaner. | [N5](bug-n5-one-log-holds-the-cleaner.md) | **open** |
+| Small batches that unpack to much starve the cleaner. | [N5](bug-n5-one-log-holds-the-cleaner.md) | fixed |
 | A repair waits for a new node whose disk is slow. | [N6](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
 | A leader that loses a fifth to a third of its packets stalls a majority for over 2 s. | [N7](bug-n7-lossy-leader-stalls.md) | **open** |
 | Displaced connections keep their files. | [N8](bug-n8-displaced-connections-keep-files.md) | fixed |

@@ -14,7 +14,9 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
@@ -22,7 +24,6 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.schema.Release;
@@ -32,7 +33,6 @@ import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.disk.SimDisk;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -534,7 +534,7 @@ class CleanupThroughTheLogTest {
 
   @Test
   void lastCopyOutlivesASnapshotFromALeaderWithAHole() {
-    strandTheLastCopy();
+    strandTheLastCopy(-1);
 
     assertThat(logOn(6).startOffset())
         .as("the start of the messages that only one replica had")
@@ -549,7 +549,7 @@ class CleanupThroughTheLogTest {
   void lastCopyFromBeforeAGapWaitsForTheFeatureLevel() {
     var release = new AtomicReference<>(Release.ofThisBuild("new").limitedTo(1));
     cluster = Simulation.setup(6).releases(_ -> release.get()).start();
-    strandTheLastCopy();
+    strandTheLastCopy(-1);
     cluster.node(5).start();
     cluster.runFor(seconds(10));
     assertThat(logOn(4).startOffset()).isEqualTo(2 * KEYS);
@@ -567,8 +567,18 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  @KnownBug(id = "L18", failsWith = "messages that only one replica had")
+  void lastCopyFromBeforeAGapIsKeptUnderALongerRetention() {
+    strandTheLastCopy(3_600_000);
+
+    assertThat(logOn(6).startOffset())
+        .as("the start of the messages that only one replica had")
+        .isZero();
+  }
+
+  @Test
   void retentionGivesUpALastCopyFromBeforeAGap() {
-    strandTheLastCopy();
+    strandTheLastCopy(-1);
 
     submit(set(RETENTION_MS, 3_600_000));
 
@@ -581,24 +591,14 @@ class CleanupThroughTheLogTest {
     assertThat(List.of(4, 5, 6))
         .allMatch(id -> logOn(id).startOffset() == 0 && logOn(id).endOffset() > 2 * KEYS);
     replaceDiskOf(4);
-    // The simulator's own reader would report the messages in the gap as lost, which they are.
-    Partitions partitions = cluster.node(4).core().partitions();
-    var texts = new ArrayList<String>();
-    for (long offset = 0; offset <= 2 * KEYS; ) {
-      var answers = new ArrayList<ReadResult>();
-      partitions.read(cluster.partitionOf("parcels"), offset, 1, 0, answers::add);
-      cluster.await("the answer", () -> !answers.isEmpty());
-      for (ByteBuffer batch : ((ReadResult.Batches) answers.getFirst()).batches()) {
-        texts.addAll(SimBatches.texts(batch));
-        offset = RecordBatches.offsetAfter(batch);
-      }
-    }
-    assertThat(texts).hasSize(KEYS + 1).startsWith(keyed(0) + padding).endsWith("the last");
+    assertThatThrownBy(() -> cluster.readAll("parcels"))
+        .as("the first message that the simulator's reader misses, which was gone everywhere")
+        .hasMessageMatching("LATEST_VALUE_SURVIVES: .* at offset " + KEYS);
   }
 
   /** Node 6 alone has the first keys, nobody has the second, and node 5 is down. */
-  private void strandTheLastCopy() {
-    create(set(RETENTION_MS, -1));
+  private void strandTheLastCopy(long retentionMillis) {
+    create(set(RETENTION_MS, retentionMillis));
     writeKeys();
     cluster.runFor(seconds(1));
     cluster.node(6).crash();
