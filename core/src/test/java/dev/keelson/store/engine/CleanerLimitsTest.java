@@ -12,7 +12,9 @@ import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoredLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -121,6 +123,29 @@ class CleanerLimitsTest {
 
     assertThat(odd.read().values()).doesNotContain("a=1", "b=1", "a=").endsWith("b=2");
     assertThat(rig.store.uncompactableLogs()).isZero();
+  }
+
+  @Test
+  void batchesThatUnpackToMuchDoNotKeepAnotherLogWaiting() {
+    KeyedLog other = KeyedLog.create(rig, 2);
+    var large = new SimpleRecord(0, new byte[1], new byte[4 << 20]);
+    var turns = new ArrayList<KeyedLog>();
+    for (KeyedLog log : List.of(odd, other)) {
+      for (int i = 0; i < 20; i++) {
+        log.save(MemoryRecords.withRecords(Compression.zstd().build(), large).buffer());
+      }
+    }
+    for (KeyedLog log : List.of(odd, other)) {
+      var format = new Watched(() -> turns.add(log));
+      rig.allowWhatIsDue(log.log())
+          .compact(new StoredLog.Compaction(eager(FOR_EVER), format, () -> Long.MAX_VALUE));
+    }
+
+    rig.runUntil(() -> turns.containsAll(List.of(odd, other)));
+
+    assertThat(4 * Math.max(turns.indexOf(odd), turns.indexOf(other)))
+        .as("MiB unpacked before the other log's turn")
+        .isLessThanOrEqualTo(64);
   }
 
   /** There are more such logs than side lanes. */
