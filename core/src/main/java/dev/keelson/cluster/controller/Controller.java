@@ -59,6 +59,7 @@ public final class Controller {
   private final CreationThrottle creations;
   private final CoalescedTask step;
   private final AuditArchiver archiver;
+  private final PartitionIds partitionIds = new PartitionIds();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private boolean busy;
 
@@ -155,10 +156,23 @@ public final class Controller {
     var audit = new AuditRecorder(delta, loop.wallMillis());
     var logic = new ControllerLogic(delta, placer, health::isUp, loop.random(), audit);
     logic.begin();
-    archiver.contribute(delta, audit, topic -> logic.create(topic, false));
+    boolean mayCreate = partitionIds.begin(delta);
+    long firstNewId = delta.nextPartitionId();
+    archiver.contribute(
+        delta,
+        audit,
+        topic -> {
+          if (mayCreate) {
+            logic.create(topic, false);
+          } else {
+            partitionIds.claim(delta);
+          }
+        });
     var answers = new ArrayList<Answer>();
     boolean throttled = creations.isClosed();
-    while (!waiting.isEmpty() && !delta.isLarge()) {
+    while (!waiting.isEmpty()
+        && !delta.isLarge()
+        && (mayCreate || !addsPartitions(waiting.element().request()))) {
       Waiting next = waiting.remove();
       if (!next.checked()
           && next.request() instanceof ControllerRequest.Register(var nodes)
@@ -177,7 +191,10 @@ public final class Controller {
     }
     mover.contribute(delta);
     balancer.contribute(delta);
-    creations.creating(delta.committed().nextPartitionId(), delta.nextPartitionId());
+    creations.creating(firstNewId, delta.nextPartitionId());
+    if (!delta.changes().isEmpty() || !waiting.isEmpty()) {
+      partitionIds.claim(delta);
+    }
     if (!delta.changes().isEmpty()) {
       log.append(delta.changes(), saved -> answer(answers, saved, delta));
     } else if (!answers.isEmpty()) {

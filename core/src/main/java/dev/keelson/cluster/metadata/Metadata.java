@@ -256,7 +256,7 @@ public final class Metadata {
     return partitionId < nextPartitionId && !placements.containsKey(partitionId);
   }
 
-  /** How many partitions have ever been deleted. */
+  /** How many partitions have ever been deleted, with the ids that were skipped. */
   public long deletedPartitions() {
     return deletedPartitions;
   }

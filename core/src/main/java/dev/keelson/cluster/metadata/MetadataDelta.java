@@ -38,6 +38,7 @@ public final class MetadataDelta {
   private final Int2IntCounterMap addedPartitionsByNode = new Int2IntCounterMap(0);
   private FeatureLevel featureLevel;
   private long nextPartitionId;
+  private long skippedPartitionIds;
   private long addedBytes;
   private boolean changesNodes;
   private boolean deletesTopics;
@@ -167,6 +168,16 @@ public final class MetadataDelta {
 
   public long nextPartitionId() {
     return nextPartitionId;
+  }
+
+  public void skipPartitionIdsBelow(long id) {
+    skippedPartitionIds += Math.max(0, id - nextPartitionId);
+    nextPartitionId = Math.max(nextPartitionId, id);
+  }
+
+  /** With the controller's, and those of the topics that this delta deletes. */
+  public long partitionCount() {
+    return nextPartitionId - skippedPartitionIds - committed.deletedPartitions();
   }
 
   public void add(Change change) {

@@ -64,7 +64,7 @@ public final class Capacity {
     for (Placement placement : delta.committed().placements()) {
       wanted += placement.slots().size();
     }
-    long partitions = delta.nextPartitionId() - delta.committed().deletedPartitions();
+    long partitions = delta.partitionCount();
     long room = 0;
     for (Node node : nodes()) {
       wanted += delta.partitionsOn(node.id()) - delta.committed().partitionsOn(node.id());

@@ -22,6 +22,8 @@ import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.schema.Feature;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
@@ -42,6 +44,10 @@ class HistoryTest {
   private static final String EVE_MAY = "a/eve/2/3/3/3/scans";
   private static final String EVE_MAY_NOT = "a/eve/2/3/3/2/payroll";
 
+  /** Up to this feature level, two controllers can give one partition id to different streams. */
+  private static final int IDS_MAY_BE_SHARED = 3;
+
+  private int level = Feature.LEVELS.max();
   private Simulation cluster = Simulation.ofNodes(5);
   private Operator operator = new Operator(cluster);
 
@@ -105,6 +111,7 @@ class HistoryTest {
   /** The two logs look just like those of a majority that lost power before it knew of a commit. */
   @Test
   void norDoesItIfAnOldCopyOfAnotherVotersLogVouchesForIt() {
+    level = IDS_MAY_BE_SHARED;
     recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayroll, true);
     startTheRest();
 
@@ -114,6 +121,7 @@ class HistoryTest {
 
   @Test
   void aStreamThatAnOldCopyVouchedForTakesInNoOtherStreamsMessages() {
+    level = IDS_MAY_BE_SHARED;
     recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
     recover(1);
     save("public", "notice", 3);
@@ -142,16 +150,65 @@ class HistoryTest {
   }
 
   @Test
-  @KnownBug(id = "L10", failsWith = "the stream that had committed")
   void aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes() {
     recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayroll, true);
     startTheRest();
 
     assertThat(cluster.metadata().topic("payroll")).as("the stream that had committed").isNotNull();
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+    assertThat(cluster.metadata().topic("public")).isNull();
+  }
+
+  @Test
+  void soItDoesIfTheStreamThatNeverCommittedHasSavedMessagesSince() {
+    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
+    recover(1);
+    save("public", "notice", 3);
+    startTheRest();
+
+    assertThat(cluster.readAll("public")).isEqualTo(texts("notice", 3));
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+  }
+
+  /** No checkpoint on those nodes says whose logs they have. */
+  @Test
+  void nodesThatLostPowerRightAfterACreationGiveItsMessagesToNoOtherStream() {
+    Runnable saveAndLosePower =
+        () -> {
+          var via = cluster.node(4);
+          cluster.submit(via, new Command.PutValue("any", ByteBuffer.allocate(1), false));
+          cluster.submit(via, creation("payroll", List.of(4, 5, 6)));
+          operator.save("payroll", "salary");
+          nodes(4, 5, 6).forEach(SimNode::cutPower);
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), saveAndLosePower, true);
+    start(4, 5, 6);
+    assertThat(nodes(4, 5, 6)).allMatch(node -> node.metadata().topic("payroll") == null);
+    cluster.runFor(seconds(10));
+
+    if (cluster.metadata().topic("public") != null) {
+      assertThat(cluster.readAll("public")).isEmpty();
+    }
+    assertThat(nodes(4, 5, 6)).anyMatch(node -> setAsideOn(node).contains("salary"));
+  }
+
+  /** Most of its nodes were present, so the merge cannot delete it, and it was never recovered. */
+  @Test
+  void anAbsentNodesLogOfAnotherStreamIsNotTakenForAReplica() {
+    level = IDS_MAY_BE_SHARED;
+    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
+    start(3, 4, 5, 6);
+    cluster.runFor(seconds(10));
+    recover(1);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("public")).isEmpty();
+    assertThat(setAsideOn(cluster.node(4))).isEqualTo(texts("salary", 2));
   }
 
   @Test
   void aNodeThatMissedTheDeletionOfAContestedStreamUndoesNoLaterChange() {
+    level = IDS_MAY_BE_SHARED;
     Runnable changes =
         () -> {
           savePayroll();
@@ -177,6 +234,7 @@ class HistoryTest {
 
   @Test
   void aStreamThatAnOldCopyVouchedForDoesNotServeAPartitionThatWasAddedToAnother() {
+    level = IDS_MAY_BE_SHARED;
     Runnable addAndSave =
         () -> {
           SimNode via = cluster.node(4);
@@ -570,7 +628,10 @@ class HistoryTest {
   }
 
   private void ofNodes(int count) {
-    cluster = Simulation.ofNodes(count);
+    cluster =
+        Simulation.setup(count)
+            .releases(_ -> Release.ofThisBuild("simulated").limitedTo(level))
+            .start();
     operator = new Operator(cluster);
     cluster.runFor(seconds(5));
   }

@@ -1,0 +1,56 @@
+package dev.keelson.cluster.controller;
+
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.schema.Feature;
+import java.nio.ByteBuffer;
+
+/**
+ * The partition ids of one leadership of the controller. A deposed controller may have a creation
+ * in its log that never committed, and a recovery may still apply it. Its ids must not be another
+ * stream's by then. So each controller first commits a claim to ids beyond any that an earlier one
+ * can have used, and only then gives them out.
+ */
+final class PartitionIds {
+  private static final String CLAIM = "ids/partitions";
+
+  /** More partitions than the metadata has room for, and so than one delta can create. */
+  private static final long GAP = 1_000_000;
+
+  /** The lowest id of the claim that this controller last proposed, or 0. */
+  private long proposed;
+
+  /**
+   * Whether the delta may create partitions. If so, it takes their ids from the claim. Call this
+   * before anything is decided.
+   */
+  boolean begin(MetadataDelta delta) {
+    if (!isClaimed(delta.committed())) {
+      return false;
+    }
+    delta.skipPartitionIdsBelow(proposed);
+    return true;
+  }
+
+  /** Adds this controller's claim, unless that has committed. */
+  void claim(MetadataDelta delta) {
+    Metadata metadata = delta.committed();
+    if (!isClaimed(metadata)) {
+      boolean isFirst = claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
+      proposed = Math.max(claimIn(metadata), metadata.nextPartitionId()) + (isFirst ? 0 : GAP);
+      delta.add(new Change.ValuePut(CLAIM, ByteBuffer.allocate(Long.BYTES).putLong(0, proposed)));
+    }
+  }
+
+  /** A controller of an earlier release would ignore a claim. */
+  private boolean isClaimed(Metadata metadata) {
+    return !metadata.isOn(Feature.MORE_SAFEGUARDS)
+        || (proposed > 0 && proposed == claimIn(metadata));
+  }
+
+  private static long claimIn(Metadata metadata) {
+    ByteBuffer value = metadata.value(CLAIM);
+    return value == null ? 0 : value.getLong();
+  }
+}
