@@ -41,6 +41,12 @@ public record RecoveryPoint(
 
   public static final long NOTHING = -1;
 
+  /**
+   * How far the leader epoch jumps. Unreachable nodes may have elected further leaders, whose
+   * epochs clients and gossip may still carry.
+   */
+  public static final int EPOCH_GAP = 1_000;
+
   /** The fewest voters of which every majority is also a majority of so many replicas. */
   public static int minVotersOf(int replicas) {
     return Math.max(1, replicas - replicas % 2);

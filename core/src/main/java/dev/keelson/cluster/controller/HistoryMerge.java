@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class HistoryMerge {
   private final Metadata theirs;
   private final boolean isOfRival;
   private final History.Fork fork;
+  private final Set<Long> stalled;
   private final Predicate<String> isDecidedHere;
   private final Map<String, Long> ourFacts;
   private final Map<String, Long> theirFacts;
@@ -60,8 +62,9 @@ final class HistoryMerge {
     fork =
         isOfRival
             ? requireNonNullElse(
-                History.forkOfRival(theirs, ours), History.Fork.at(theirs, List.of()))
+                History.forkOfRival(theirs, ours), History.Fork.at(theirs, List.of(), List.of()))
             : stored;
+    stalled = Set.copyOf(fork.stalled());
     isDecidedHere = isOfRival ? _ -> true : new CommandOrder(delta).targetsAfter(fork.version());
     ourFacts = History.factsOf(ours);
     theirFacts = History.factsOf(theirs);
@@ -103,7 +106,7 @@ final class HistoryMerge {
         delta.add(new Change.NodePut(node));
       }
     }
-    var nextFork = History.Fork.at(theirs, fork.present());
+    var nextFork = History.Fork.at(theirs, fork.present(), fork.stalled());
     for (Topic topic : ours.topics()) {
       if (theirs.topic(topic.id()) == null && isTheirChange(History.topicFact(topic))) {
         if (hasSavedNothingSinceItsDeletion(topic)) {
@@ -155,7 +158,8 @@ final class HistoryMerge {
 
   private boolean hadMajority(Placement placement) {
     List<Integer> replicas = placement.replicas();
-    return 2 * replicas.stream().filter(fork.present()::contains).count() > replicas.size();
+    return !stalled.contains(placement.partitionId())
+        && 2 * replicas.stream().filter(fork.present()::contains).count() > replicas.size();
   }
 
   private void mergePartitions(Topic their) {

@@ -33,20 +33,22 @@ public final class History {
    *
    * @param version the last version of the earlier history that this one includes
    * @param present the nodes that took part in the recovery
+   * @param stalled the partitions in which those nodes had no majority of the voters
    * @param hashes of each fact's name, and of the fact, as of {@code version}
    */
-  public record Fork(long version, List<Integer> present, Map<Long, Long> hashes) {
-    public static Fork at(Metadata metadata, List<Integer> present) {
+  public record Fork(
+      long version, List<Integer> present, List<Long> stalled, Map<Long, Long> hashes) {
+    public static Fork at(Metadata metadata, List<Integer> present, List<Long> stalled) {
       var hashes = new HashMap<Long, Long>();
       factsOf(metadata).forEach((name, hash) -> hashes.put(Hash.of(name), hash));
-      return new Fork(metadata.version(), present, hashes);
+      return new Fork(metadata.version(), present, stalled, hashes);
     }
 
     /**
      * For a rival that was overruled. What it has changed is told by a fork in its own metadata.
      */
     public static Fork ofRival(long version) {
-      return new Fork(version, List.of(), Map.of());
+      return new Fork(version, List.of(), List.of(), Map.of());
     }
 
     public boolean isOfRival() {
@@ -73,6 +75,7 @@ public final class History {
       out.list(present, out::number);
       out.list(
           new TreeMap<>(hashes).entrySet(), fact -> out.bits(fact.getKey()).bits(fact.getValue()));
+      out.ignorable(1, stalled, List.<Long>of(), ids -> out.list(ids, out::number));
       return new Change.ValuePut(PREFIX + historyId, ByteBuffer.wrap(out.end().toArray()));
     }
   }
@@ -106,10 +109,13 @@ public final class History {
       return null;
     }
     var in = new Decoder(value);
-    var fork = new Fork(in.number(), in.list(in::integer), new HashMap<>());
+    long version = in.number();
+    List<Integer> present = in.list(in::integer);
+    var hashes = new HashMap<Long, Long>();
     in.list(() -> Map.entry(in.bits(), in.bits()))
-        .forEach(fact -> fork.hashes.put(fact.getKey(), fact.getValue()));
-    return in.end(fork);
+        .forEach(fact -> hashes.put(fact.getKey(), fact.getValue()));
+    List<Long> stalled = in.tagged(1, () -> in.list(in::number), List.of());
+    return in.end(new Fork(version, present, stalled, hashes));
   }
 
   /** Where an overruled rival left the histories that it shares with ours. Null if not known. */
@@ -160,7 +166,7 @@ public final class History {
 
   /** The changes that begin the history {@code id}, after {@code parent} and overruled rivals. */
   public static List<Change> begin(
-      long id, Metadata parent, List<Integer> present, List<Long> overruled) {
+      long id, Metadata parent, List<Integer> present, List<Long> stalled, List<Long> overruled) {
     var changes = new ArrayList<Change>();
     List<Long> known = storedIds(parent);
     for (long rival : overruled) {
@@ -171,8 +177,10 @@ public final class History {
                 : withoutFork(rival));
       }
     }
-    Fork fork = Fork.at(parent, present);
-    boolean fits = parent.sizeBytes() + 16L * fork.hashes.size() <= Room.MAX_METADATA_BYTES;
+    Fork fork = Fork.at(parent, present, stalled);
+    boolean fits =
+        parent.sizeBytes() + 16L * fork.hashes.size() + 8L * stalled.size()
+            <= Room.MAX_METADATA_BYTES;
     known.reversed().stream()
         .filter(ancestor -> hasOwnFork(ancestor, parent))
         .skip(MAX_FORKS - 1)

@@ -57,13 +57,15 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
    * @param overruled the rival histories that the new one succeeds
    * @param aboveVersion of the highest recovery that those nodes have heard of, or that is
    *     overruled. They would take a lower version for an older recovery, and go on waiting.
+   * @param stalled the partitions in which those nodes have no majority of the voters
    */
   record Start(
       long plannedVersion,
       long certainOffset,
       List<Integer> present,
       List<Long> overruled,
-      long aboveVersion) {}
+      long aboveVersion,
+      List<Long> stalled) {}
 
   /**
    * Does nothing, and answers false, unless this node's metadata is at the planned version and
@@ -134,7 +136,8 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
             Math.max(newest.nextPartitionId() + jump, version),
             newest.receiptsForgottenUpTo());
     metadata.apply(version, newest.asChanges());
-    metadata.apply(version, History.begin(version, newest, start.present, start.overruled));
+    metadata.apply(
+        version, History.begin(version, newest, start.present, start.stalled, start.overruled));
 
     Change.FeatureLevel level = newest.featureLevel();
     if (level.isRising()) {

@@ -223,6 +223,7 @@ public final class RecoveryCoordinator implements Recoveries {
     request.ignorable(2, start.present(), null, nodes -> request.list(nodes, request::number));
     request.ignorable(3, start.overruled(), null, ids -> request.list(ids, request::number));
     request.ignorable(4, start.aboveVersion(), 0L, request::number);
+    request.ignorable(5, start.stalled(), null, ids -> request.list(ids, request::number));
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
@@ -289,7 +290,8 @@ public final class RecoveryCoordinator implements Recoveries {
             in.tagged(1, in::number, Long.MAX_VALUE),
             in.tagged(2, () -> in.list(in::integer), List.of()),
             in.tagged(3, () -> in.list(in::number), List.of()),
-            in.tagged(4, in::number, 0L));
+            in.tagged(4, in::number, 0L),
+            in.tagged(5, () -> in.list(in::number), List.of()));
     return new RecoverController(start, order, actor);
   }
 

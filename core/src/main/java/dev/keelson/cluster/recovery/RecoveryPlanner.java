@@ -39,12 +39,6 @@ import org.jspecify.annotations.Nullable;
 /** Works out from the nodes' answers which partitions need a recovery, and what each keeps. */
 final class RecoveryPlanner {
   /**
-   * How far the leader epoch jumps. Unreachable nodes may have elected further leaders, whose
-   * epochs clients and gossip may still carry.
-   */
-  private static final int EPOCH_GAP = 1_000;
-
-  /**
    * How far the term jumps, for the same reason. Terms already jump by about 2^20 at each restart.
    * As much again is added at random, so that rival recoveries do not give one term to different
    * entries.
@@ -151,7 +145,30 @@ final class RecoveryPlanner {
             overruled,
             Stream.concat(
                     overruled.stream(), answers.values().stream().map(NodeLogs::recoveryVersion))
-                .reduce(0L, Math::max)));
+                .reduce(0L, Math::max),
+            metadata.placements().stream()
+                .filter(this::isStalled)
+                .map(Placement::partitionId)
+                .toList()));
+  }
+
+  /**
+   * Whether the nodes that answered can never elect a leader by themselves. One that has lost its
+   * folder is another member, and only a leader could make it a voter.
+   */
+  private boolean isStalled(Placement placement) {
+    var present = new LongHashSet();
+    for (ReplicaSlot slot : placement.allSlots()) {
+      NodeLogs answer = answers.get(slot.node());
+      if (answer != null) {
+        present.add(slot.member(answer.incarnation()));
+      }
+    }
+    return !led.contains(placement.partitionId())
+        && Stream.concat(
+                Stream.of(Membership.initial(placement.initialVoters())),
+                logsInSlots(placement).stream().map(LogSummary::membership))
+            .noneMatch(membership -> membership.isMajority(present::contains));
   }
 
   private void consider(long partitionId, @Nullable String topic, int partition) {
@@ -347,7 +364,7 @@ final class RecoveryPlanner {
     long term =
         TERM_GAP + random.nextLong(TERM_GAP) + Math.max(highestTerm, placement.recovery().term());
     int epoch =
-        EPOCH_GAP
+        RecoveryPoint.EPOCH_GAP
             + logs.stream()
                 .mapToInt(LogSummary::epoch)
                 .reduce(

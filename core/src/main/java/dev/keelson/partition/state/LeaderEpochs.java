@@ -1,6 +1,7 @@
 package dev.keelson.partition.state;
 
 import dev.keelson.partition.LeaderHandle.EpochEnd;
+import dev.keelson.partition.RecoveryPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,26 +55,36 @@ public final class LeaderEpochs {
   void add(Epoch epoch) {
     if (epoch.startOffset == last().startOffset) {
       epochs.removeLast();
-    } else if (epochs.size() == REMEMBERED) {
-      epochs.removeFirst();
     }
     epochs.add(epoch);
   }
 
   /**
    * Keeps to an equal share of what a node remembers for all its {@code replicas}. An epoch that
-   * has been forgotten seems to end where the next that is remembered begins. So the first since
-   * the last recovery stays, since it says where that cut the log.
+   * has been forgotten seems to end where the next that is remembered begins. That misleads no
+   * consumer, since none has read beyond an epoch's end, unless a recovery cut the log there. So
+   * the first epoch after each recovery stays.
    *
    * @param recoveryEpoch the lowest leader epoch since the last recovery, or 0
    */
   public void keepShareAmong(int replicas, int recoveryEpoch) {
-    int excess = epochs.size() - Math.max(ALWAYS_REMEMBERED, REMEMBERED_BY_A_NODE / replicas);
-    if (excess > 0) {
-      List<Epoch> oldest = epochs.subList(0, excess);
-      oldest.retainAll(
-          oldest.stream().filter(old -> old.number >= recoveryEpoch).limit(1).toList());
+    int share = Math.clamp(REMEMBERED_BY_A_NODE / replicas, ALWAYS_REMEMBERED, REMEMBERED);
+    if (epochs.size() <= share) {
+      return;
     }
+    List<Epoch> oldest = epochs.subList(0, epochs.size() - share);
+    var cuts = new ArrayList<Epoch>();
+    int before = 0;
+    for (Epoch epoch : oldest) {
+      // The plan may not have known of the survivor's last few epochs, so half the gap is enough.
+      if (epoch.number - before >= RecoveryPoint.EPOCH_GAP / 2
+          || (before < recoveryEpoch && recoveryEpoch <= epoch.number)) {
+        cuts.add(epoch);
+      }
+      before = epoch.number;
+    }
+    oldest.clear();
+    epochs.addAll(0, cuts);
   }
 
   /** Forgets the epochs that have no message below {@code offset}. */

@@ -8,7 +8,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -48,6 +47,7 @@ class HistoryTest {
   private static final int IDS_MAY_BE_SHARED = 3;
 
   private int level = Feature.LEVELS.max();
+  private Runnable beforeTheCut = () -> {};
   private Simulation cluster = Simulation.ofNodes(5);
   private Operator operator = new Operator(cluster);
 
@@ -170,17 +170,18 @@ class HistoryTest {
     assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
   }
 
-  /** No checkpoint on those nodes says whose logs they have. */
+  /** A large checkpoint puts the next off, so none says whose logs those nodes have. */
   @Test
   void nodesThatLostPowerRightAfterACreationGiveItsMessagesToNoOtherStream() {
     Runnable saveAndLosePower =
         () -> {
-          var via = cluster.node(4);
-          cluster.submit(via, new Command.PutValue("any", ByteBuffer.allocate(1), false));
-          cluster.submit(via, creation("payroll", List.of(4, 5, 6)));
+          nodes(4, 5, 6).forEach(node -> node.disk().thaw());
+          cluster.runFor(seconds(1));
+          cluster.submit(cluster.node(4), creation("payroll", List.of(4, 5, 6)));
           operator.save("payroll", "salary");
           nodes(4, 5, 6).forEach(SimNode::cutPower);
         };
+    beforeTheCut = this::enlargeTheMetadataWhileThreeDisksAreFrozen;
     recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), saveAndLosePower, true);
     start(4, 5, 6);
     assertThat(nodes(4, 5, 6)).allMatch(node -> node.metadata().topic("payroll") == null);
@@ -257,7 +258,6 @@ class HistoryTest {
 
   /** Nodes 1 and 2 take part in the recovery with empty folders, and so have saved nothing. */
   @Test
-  @KnownBug(id = "L11", failsWith = "the deleted stream")
   void aStreamThatWasDeletedStaysSoIfMostOfItsNodesWereEmptied() {
     ofNodes(7);
     create("scans", List.of(7, 4, 5));
@@ -275,6 +275,32 @@ class HistoryTest {
     cluster.runFor(seconds(40));
 
     assertThat(cluster.metadata().topic("other")).as("the deleted stream").isNull();
+  }
+
+  @Test
+  void aStreamWhoseVotersTookPartInTheRecoveryKeepsWhatItHasSavedSince() {
+    ofNodes(7);
+    create("other", List.of(7, 6, 4));
+    cluster.runFor(seconds(2));
+    crash(6, 7);
+    cluster.submit(new Command.DeleteTopics(List.of(topic("other").id())));
+    cluster.runFor(seconds(30));
+    nodes(1, 2, 3).forEach(SimNode::wipe);
+    crash(4, 5);
+    start(6, 7);
+    recover(7);
+    save("other", "parcel", 3);
+    startTheRest();
+
+    assertThat(cluster.readAll("other")).isEqualTo(texts("parcel", 3));
+  }
+
+  private void enlargeTheMetadataWhileThreeDisksAreFrozen() {
+    nodes(4, 5, 6).forEach(node -> node.disk().freeze());
+    for (int i = 0; i < 25; i++) {
+      cluster.submit(new Command.PutValue("large/" + i, ByteBuffer.allocate(16_000), false));
+    }
+    cluster.runFor(seconds(1));
   }
 
   private void savePayroll() {
@@ -296,6 +322,7 @@ class HistoryTest {
       create("first", List.of(4, 5, 6));
       cluster.runFor(seconds(60));
     }
+    beforeTheCut.run();
     SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     List<SimNode> rest = cluster.nodes().stream().filter(node -> !node.equals(cutOff)).toList();
     WatchedLog log = requireNonNull(cutOff.log(Cluster.CONTROLLER_PARTITION));

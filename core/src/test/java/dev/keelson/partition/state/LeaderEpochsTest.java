@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.partition.LeaderHandle.EpochEnd;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderEpochsTest {
   private final LeaderEpochs epochs = new LeaderEpochs();
@@ -43,7 +47,6 @@ class LeaderEpochsTest {
   }
 
   @Test
-  @KnownBug(id = "F19", failsWith = "the place of the cut")
   void soItDoesAfterAThousandElections() {
     elect(1_100);
 
@@ -52,7 +55,31 @@ class LeaderEpochsTest {
     assertThat(epochs.endOf(6, 12_000).endOffset()).as("the place of the cut").isEqualTo(70);
   }
 
-  /** So a consumer that has been away since before an earlier recovery is not told of its cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10_000})
+  void andWhereEachEarlierRecoveryDid(int replicas) {
+    var cuts = new TreeMap<Integer, Long>();
+    int recoveryEpoch = 0;
+    for (long offset = 1; offset <= 6_000; offset++) {
+      if (offset % 1_500 == 20) {
+        cuts.put(epochs.last().number(), offset);
+        recoveryEpoch = epochs.last().number() + RecoveryPoint.EPOCH_GAP;
+      }
+      epochs.add(epochs.last().followedBy((int) offset % 3, offset, recoveryEpoch));
+      epochs.keepShareAmong(replicas, recoveryEpoch);
+    }
+
+    cuts.forEach(
+        (survivors, cut) -> {
+          assertThat(epochs.endOf(survivors, 9_000).endOffset()).isEqualTo(cut);
+          assertThat(epochs.endOf(survivors + 5, 9_000).endOffset())
+              .as("a lost epoch")
+              .isEqualTo(cut);
+        });
+    assertThat(epochs.encodedBytes()).isLessThan(replicas == 3 ? 16_500 : 700);
+  }
+
+  /** No consumer can have read beyond the true end, so only a tool that asks can tell. */
   @Test
   @KnownBug(id = "F19", failsWith = "the end of a forgotten epoch")
   void forgottenEpochEndsWhereItDid() {
