@@ -23,6 +23,8 @@ import java.util.List;
  * @param resumeOffset new messages get offsets from here on, beyond any that was given up
  * @param generations those of the slots that the recovery replaced. A log of any other is of
  *     another history, though it may be newer. Empty if an earlier release has dropped the list.
+ * @param savedOffset how far the survivor knew the partition to be committed. 0 below feature level
+ *     4.
  */
 public record RecoveryPoint(
     long version,
@@ -34,10 +36,12 @@ public record RecoveryPoint(
     int epoch,
     int minVoters,
     long resumeOffset,
-    List<Long> generations) {
+    List<Long> generations,
+    long savedOffset) {
 
   /** Of a partition that has never been recovered. */
-  public static final RecoveryPoint NONE = new RecoveryPoint(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+  public static final RecoveryPoint NONE =
+      new RecoveryPoint(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0);
 
   public static final long NOTHING = -1;
 
@@ -63,7 +67,8 @@ public record RecoveryPoint(
         epoch,
         minVoters,
         resumeOffset,
-        replaced);
+        replaced,
+        savedOffset);
   }
 
   /**
@@ -73,9 +78,7 @@ public record RecoveryPoint(
    * @param stateIndex the last entry that the replica has applied
    */
   public long keptIndex(StoredLog log, long stateIndex, boolean isSurvivor) {
-    if (log.generation() < previousVersion
-        || !(generations.isEmpty() || generations.contains(log.generation()))
-        || log.lacksRetainedData()) {
+    if (!isOfTheSurvivorsHistory(log) || log.lacksRetainedData()) {
       return NOTHING;
     } else if (isSurvivor && stateIndex <= log.lastIndex()) {
       return log.lastIndex();
@@ -85,6 +88,26 @@ public record RecoveryPoint(
     boolean matches = end >= log.baseIndex() && log.termAt(end) == lastTerm;
     long kept = matches ? end : Math.min(log.commitIndex(), commitIndex);
     return kept < log.baseIndex() || (kept == 0 && stateIndex > 0) ? NOTHING : kept;
+  }
+
+  private boolean isOfTheSurvivorsHistory(StoredLog log) {
+    return log.generation() >= previousVersion
+        && (generations.isEmpty() || generations.contains(log.generation()));
+  }
+
+  /**
+   * The version under which a log is set aside. Files under this recovery's own version have the
+   * survivor's messages below {@link #savedOffset}, and may repair it with no terms to compare. So
+   * a log that may have others at those offsets goes under the version before.
+   */
+  public long versionToSetAside(StoredLog log, long stateIndex, long stateOffset) {
+    boolean agrees =
+        !generations.isEmpty()
+            && isOfTheSurvivorsHistory(log)
+            && !log.lacksRetainedData()
+            && stateIndex <= log.commitIndex()
+            && stateOffset >= savedOffset;
+    return agrees || savedOffset == 0 ? version : version - 1;
   }
 
   /**

@@ -69,6 +69,10 @@ public interface Store {
    */
   void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done);
 
+  /** As {@link #readSetAside}, from the entry that holds {@code offset}, under one version. */
+  void readSetAsideAt(
+      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<List<Entry>> done);
+
   /** The newest value put under {@code key}, durable or not. */
   byte @Nullable [] note(String key);
 

@@ -114,7 +114,8 @@ public final class ChangeFormat {
     out.number(point.commitIndex()).number(point.lastIndex()).number(point.lastTerm());
     out.number(point.term()).number(point.epoch()).number(point.minVoters());
     out.tagged(1, point.resumeOffset(), 0L, out::number);
-    out.ignorable(2, point.generations(), List.<Long>of(), all -> out.list(all, out::number)).end();
+    out.ignorable(2, point.generations(), List.<Long>of(), all -> out.list(all, out::number));
+    out.ignorable(3, point.savedOffset(), 0L, out::number).end();
   }
 
   static Change readChange(Decoder in) {
@@ -195,7 +196,8 @@ public final class ChangeFormat {
             in.integer(),
             in.integer(),
             in.tagged(1, in::number, 0L),
-            in.tagged(2, () -> in.list(in::number), List.of())));
+            in.tagged(2, () -> in.list(in::number), List.of()),
+            in.tagged(3, in::number, 0L)));
   }
 
   private static Placement readPlacement(Decoder in) {

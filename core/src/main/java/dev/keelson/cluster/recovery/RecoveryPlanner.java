@@ -391,7 +391,7 @@ final class RecoveryPlanner {
                         .member(requireNonNull(answers.get(node)).incarnation()))
             .toList(),
         isController
-            ? new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, minVoters, 0, List.of())
+            ? new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, minVoters, 0, List.of(), 0)
             : new RecoveryPoint(
                 0,
                 0,
@@ -402,7 +402,8 @@ final class RecoveryPlanner {
                 epoch,
                 minVoters,
                 resumeOffsetOf(placement, logs),
-                List.of()));
+                List.of(),
+                metadata.isOn(Feature.MORE_SAFEGUARDS) ? survivor.savedOffset() : 0));
   }
 
   /** Keelson's own topics have no readers that keep an offset through a recovery. */

@@ -54,7 +54,7 @@ final class GivenUpEntries {
         };
     log.setAsideAfter(
         keptIndex,
-        point.version(),
+        point.versionToSetAside(log, replica.stateIndex(), replica.state().endOffset()),
         cut -> {
           if (keptIndex == RecoveryPoint.NOTHING) {
             wholeLogIsSetAside = !cut.isStale();

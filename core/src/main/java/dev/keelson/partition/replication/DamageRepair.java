@@ -265,11 +265,32 @@ public final class DamageRepair {
         index,
         CHUNK_BYTES,
         found -> {
-          List<Entry> entries = found.stream().filter(each -> each.index() <= lastIndex).toList();
-          if (entries.isEmpty()) {
-            otherwise.run();
-          } else {
+          List<Entry> entries =
+              found.stream().filter(each -> each.term() > 0 && each.index() <= lastIndex).toList();
+          if (!entries.isEmpty()) {
             reply.accept(encode(new Base(0, 0, 0), index, entries));
+          } else if (index <= assignment.recovery().commitIndex()
+              && assignment.recovery().savedOffset() > 0) {
+            offerCompacted(assignment, reply, otherwise);
+          } else {
+            otherwise.run();
+          }
+        });
+  }
+
+  /** Retained data has no terms. If the survivor's last saved message is there, so are the rest. */
+  private void offerCompacted(
+      Assignment assignment, Consumer<ByteBuffer> reply, Runnable otherwise) {
+    store.readSetAsideAt(
+        assignment.partitionId(),
+        assignment.recovery().version(),
+        assignment.recovery().savedOffset() - 1,
+        1,
+        found -> {
+          if (!found.isEmpty() && found.getFirst().term() == 0) {
+            reply.accept(ByteBuffer.allocate(COMPACTED_BYTES));
+          } else {
+            otherwise.run();
           }
         });
   }

@@ -3,6 +3,7 @@ package dev.keelson.partition.replication;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.BatchFilter;
@@ -10,6 +11,7 @@ import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.raft.Entry;
 import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.Rebuild.Piece;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Fetches the retained data of compacted partitions from their other replicas, for a replica that
  * has been given a snapshot or has found damage. It needs no leader. A shard's copies take turns, a
  * piece at a time, at the pace of a {@link CatchUpThrottle}.
+ *
+ * <p>The survivor of a recovery may find that no replica has what it needs. It then salvages: it
+ * copies what is sound in its own log, and asks for the rest out of the files that peers set aside.
  */
 final class RetainedDataCopier {
   private static final int PIECE_BYTES = 128 << 10;
@@ -42,7 +47,7 @@ final class RetainedDataCopier {
   private static final long ADJUST_EVERY_NANOS = Nanos.millis(25);
   private static final long UNKNOWN_HISTORY = -1;
 
-  private record Request(long partitionId, long history, long offset) {}
+  private record Request(long partitionId, long history, long offset, boolean isForSetAside) {}
 
   /** One rebuild. It stays with a peer for as long as that peer brings it further. */
   private static final class Copy {
@@ -51,6 +56,7 @@ final class RetainedDataCopier {
     final IntConsumer done;
     int source;
     int failures;
+    boolean salvages;
     long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
     Copy(Replica replica, Rebuild rebuild, IntConsumer done) {
@@ -82,7 +88,12 @@ final class RetainedDataCopier {
         .rpc()
         .respond(
             Service.RETAINED_DATA,
-            in -> new Request(in.getLong(), in.getLong(), RaftCodec.natural(in)),
+            in ->
+                new Request(
+                    in.getLong(),
+                    in.getLong(),
+                    RaftCodec.natural(in),
+                    in.hasRemaining() && in.get() != 0),
             (_, request, reply) -> serve(request, reply));
   }
 
@@ -149,19 +160,49 @@ final class RetainedDataCopier {
         || hasBetterSource(copy)) {
       tryAnotherPeer(copy);
     } else {
-      long offset = copy.rebuild.nextOffset();
-      var request = ByteBuffer.allocate(24).putLong(replica.partitionId()).putLong(history);
       underWay++;
-      links
-          .rpc()
-          .call(
-              copy.source,
-              Service.RETAINED_DATA,
-              request.putLong(offset).flip(),
-              copy.timeoutNanos,
-              RetainedDataCopier::decode,
-              reply -> onReply(copy, offset, reply == null ? null : reply.orElse(null)));
+      if (copy.salvages) {
+        salvage(copy, history);
+      } else {
+        call(copy, history, false);
+      }
     }
+  }
+
+  private void salvage(Copy copy, long history) {
+    long offset = copy.rebuild.nextOffset();
+    copy.replica
+        .log()
+        .readPiece(
+            offset,
+            PIECE_BYTES,
+            own -> {
+              if (!own.payloads().isEmpty()) {
+                onReply(copy, offset, own);
+              } else if (own.marks().purgedOffset() > offset) {
+                onReply(copy, offset, null); // The files may have a value whose tombstone is gone.
+              } else {
+                call(copy, history, true);
+              }
+            });
+  }
+
+  private void call(Copy copy, long history, boolean isForSetAside) {
+    long offset = copy.rebuild.nextOffset();
+    var request = ByteBuffer.allocate(25).putLong(copy.replica.partitionId());
+    request.putLong(history).putLong(offset);
+    if (isForSetAside) {
+      request.put((byte) 1);
+    }
+    links
+        .rpc()
+        .call(
+            copy.source,
+            Service.RETAINED_DATA,
+            request.flip(),
+            copy.timeoutNanos,
+            RetainedDataCopier::decode,
+            reply -> onReply(copy, offset, reply == null ? null : reply.orElse(null)));
   }
 
   private void onReply(Copy copy, long offset, @Nullable Piece piece) {
@@ -190,11 +231,23 @@ final class RetainedDataCopier {
       copy.source = peers.get((peers.indexOf(copy.source) + 1) % peers.size());
     }
     boolean allHaveFailed = ++copy.failures >= peers.size();
+    // The peers' replicas and their files take turns, a round of the peers each.
+    copy.salvages = maySalvage(copy.replica) && copy.failures / Math.max(1, peers.size()) % 2 == 1;
     if (allHaveFailed) {
       // They may all be slow.
       copy.timeoutNanos = Math.min(copy.timeoutNanos + FIRST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS);
     }
     loop.schedule(allHaveFailed ? RETRY_NANOS : 0, () -> enqueue(copy));
+  }
+
+  /** A recovery has a saved offset only if every node understands a request for the files. */
+  private static boolean maySalvage(Replica replica) {
+    return recoveryOf(replica).savedOffset() > 0 && !replica.log().lacksRetainedData();
+  }
+
+  private static RecoveryPoint recoveryOf(Replica replica) {
+    Assignment assignment = replica.assignment();
+    return assignment == null ? RecoveryPoint.NONE : assignment.recovery();
   }
 
   /** Whether the source's disk has stalled, while another peer's has not. */
@@ -227,9 +280,40 @@ final class RetainedDataCopier {
     Replica replica = replicas.apply(request.partitionId);
     if (replica == null || historyOf(replica) != request.history) {
       reply.accept(ByteBuffer.allocate(0));
+    } else if (request.isForSetAside) {
+      RecoveryPoint point = recoveryOf(replica);
+      store.readSetAsideAt(
+          request.partitionId,
+          point.version(),
+          request.offset,
+          PIECE_BYTES,
+          found -> reply.accept(encode(wholePiece(found, request.offset, point.savedOffset()))));
     } else {
       replica.log().readPiece(request.offset, PIECE_BYTES, piece -> reply.accept(encode(piece)));
     }
+  }
+
+  /**
+   * The batches from {@code offset} on, as far as compaction has taken nothing from them. A record
+   * that is missing may have been replaced only by one that the recovery gave up. Without it, an
+   * older value of its key would pass for the latest.
+   */
+  private static Piece wholePiece(List<Entry> entries, long offset, long savedOffset) {
+    var payloads = new ArrayList<ByteBuffer>();
+    long next = offset;
+    for (Entry entry : entries) {
+      if (entry.records() > 0) {
+        ByteBuffer payload = entry.payload();
+        if (Payload.baseOffset(payload) != next
+            || !BatchFilter.isWhole(payload)
+            || next + Payload.records(payload) > savedOffset) {
+          break;
+        }
+        payloads.add(payload);
+        next += Payload.records(payload);
+      }
+    }
+    return new Piece(offset, new CleanerMarks(offset, 0), payloads);
   }
 
   private static int encodedBytes(Piece piece) {

@@ -164,6 +164,11 @@ public final class BatchFilter implements RecordFormat {
     return payload.getInt(payload.position() + COUNT) == 0;
   }
 
+  /** Whether the batch has a record at each of its offsets. */
+  public static boolean isWhole(ByteBuffer payload) {
+    return payload.getInt(payload.position() + COUNT) == Payload.records(payload);
+  }
+
   @Override
   public long endOffset(ByteBuffer payload) {
     return Payload.baseOffset(payload) + Payload.records(payload);

@@ -249,6 +249,12 @@ public final class DiskStore implements Store {
   }
 
   @Override
+  public void readSetAsideAt(
+      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<List<Entry>> done) {
+    shardOf(logId).cutter.readSetAsideAt(logId, recoveryVersion, offset, maxBytes, done);
+  }
+
+  @Override
   public @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format) {
     ShardStore shard = shardOf(logId);
     DiskLog log = shard.contents.log(logId);

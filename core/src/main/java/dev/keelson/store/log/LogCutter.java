@@ -91,6 +91,13 @@ public final class LogCutter {
     worker.call(() -> SetAsideFile.find(disk, logId, index, maxBytes), done);
   }
 
+  /** See {@link dev.keelson.store.Store#readSetAsideAt}. */
+  public void readSetAsideAt(
+      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<List<Entry>> done) {
+    worker.call(
+        () -> SetAsideFile.findByOffset(disk, logId, recoveryVersion, offset, maxBytes), done);
+  }
+
   private final class Cut implements StoredLog.Cut {
     private final DiskLog log;
     private final long recoveryVersion;

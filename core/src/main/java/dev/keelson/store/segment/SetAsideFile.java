@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +50,36 @@ public record SetAsideFile(long log, long serial, long recoveryVersion, long fro
    * This blocks. An operator may move or delete the files at any time, so an error is not fatal.
    */
   public static List<Entry> find(Disk disk, long log, long index, int maxBytes) throws IOException {
+    return find(
+        disk,
+        file -> file.log == log,
+        header -> Long.compare(header.getLong(Segment.RECORD_HEADER_BYTES), index),
+        maxBytes);
+  }
+
+  /** As {@link #find}, from the entry that holds {@code offset}, in one recovery's files. */
+  public static List<Entry> findByOffset(
+      Disk disk, long log, long recoveryVersion, long offset, int maxBytes) throws IOException {
+    return find(
+        disk,
+        file ->
+            file.log == log && file.recoveryVersion == recoveryVersion && file.fromOffset <= offset,
+        header -> {
+          long first = EntryBody.offset(header, Segment.RECORD_HEADER_BYTES);
+          long end = first + EntryBody.records(header, Segment.RECORD_HEADER_BYTES);
+          return end <= offset ? -1 : first > offset ? 1 : 0;
+        },
+        maxBytes);
+  }
+
+  /** {@code place} is negative for a header before the entry that is wanted, and 0 for its own. */
+  private static List<Entry> find(
+      Disk disk, Predicate<SetAsideFile> mayHaveIt, ToIntFunction<ByteBuffer> place, int maxBytes)
+      throws IOException {
     List<SetAsideFile> newestFirst =
         disk.list().stream()
             .map(SetAsideFile::named)
-            .filter(file -> file != null && file.log == log)
+            .filter(file -> file != null && mayHaveIt.test(file))
             .sorted(
                 Comparator.comparingLong(SetAsideFile::recoveryVersion)
                     .thenComparingLong(SetAsideFile::fromOffset)
@@ -59,7 +87,7 @@ public record SetAsideFile(long log, long serial, long recoveryVersion, long fro
             .toList();
     for (SetAsideFile file : newestFirst) {
       try (Disk.File open = disk.open(file.name())) {
-        List<Entry> entries = file.entriesFrom(open, index, maxBytes);
+        List<Entry> entries = file.entriesFrom(open, place, maxBytes);
         if (!entries.isEmpty()) {
           return entries;
         }
@@ -71,25 +99,28 @@ public record SetAsideFile(long log, long serial, long recoveryVersion, long fro
   }
 
   /** Steps from header to header, and reads and checks only the entries that it returns. */
-  private List<Entry> entriesFrom(Disk.File file, long index, int maxBytes) throws IOException {
+  private List<Entry> entriesFrom(Disk.File file, ToIntFunction<ByteBuffer> place, int maxBytes)
+      throws IOException {
     var entries = new ArrayList<Entry>();
-    var header = ByteBuffer.allocate(Segment.RECORD_HEADER_BYTES + Long.BYTES);
+    var header = ByteBuffer.allocate(Segment.RECORD_HEADER_BYTES + EntryBody.HEADER_BYTES);
     long size = file.size();
     for (long at = 0, bytes = 0; at + header.capacity() <= size && bytes < maxBytes; ) {
       file.read(header.clear(), at);
       int length = header.getInt(Integer.BYTES);
-      long found = header.getLong(Segment.RECORD_HEADER_BYTES);
-      if (length < EntryBody.HEADER_BYTES
-          || length > EntryBody.MAX_BYTES
-          || found > index + entries.size()) {
+      int order = entries.isEmpty() ? place.applyAsInt(header) : 0;
+      if (length < EntryBody.HEADER_BYTES || length > EntryBody.MAX_BYTES || order > 0) {
         break;
-      } else if (found == index + entries.size()) {
+      } else if (order == 0) {
         var record = ByteBuffer.allocate(Segment.RECORD_HEADER_BYTES + length);
         file.read(record, at);
         if (!isSound(record.clear(), 0, length, new Checksum())) {
           break;
         }
-        entries.add(EntryBody.decode(record, Segment.RECORD_HEADER_BYTES, length));
+        Entry entry = EntryBody.decode(record, Segment.RECORD_HEADER_BYTES, length);
+        if (!entries.isEmpty() && entry.index() != entries.getLast().index() + 1) {
+          break;
+        }
+        entries.add(entry);
         bytes += length;
       }
       at += Segment.RECORD_HEADER_BYTES + length;

@@ -5,6 +5,7 @@ import static dev.keelson.cluster.Operator.setAsideOn;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -303,9 +304,7 @@ class LastCopyTest {
         .allMatch(offset -> offset > Integer.MAX_VALUE);
   }
 
-  /** Compacted data has no terms, by which the survivor could tell that it is of its own log. */
   @Test
-  @KnownBug(id = "L14", failsWith = "waited in vain for every replica to vote")
   void replicasThatHaveCompactedBeyondTheRecoveryRepairTheSurvivor() {
     start(Simulation.ofNodes(3), compacted());
     save(keyedTexts(0, 20));
@@ -321,6 +320,101 @@ class LastCopyTest {
     operator.awaitWhole();
 
     assertThat(cluster.readAll("scans")).isEqualTo(keyedTexts(0, 20));
+  }
+
+  /** A lost message has replaced the second, which only the survivor still has. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsSoundOnTheSurvivorOutlivesSuchARepair(boolean survivorHasCompacted) {
+    List<String> shared = keyedTexts(0, 20);
+    loseTheOthersAfterTheyCompact(shared, keyedTexts(1, 2), survivorHasCompacted);
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+    operator.recover(survivor);
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    operator.save("scans", keyed(50));
+
+    assertThat(cluster.readAll("scans")).startsWith(shared.toArray(String[]::new)).hasSize(21);
+  }
+
+  /** They missed a recovery that kept the survivor's unsaved message in the place of theirs. */
+  @Test
+  void compactedDataOfAnEarlierHistoryRepairsNothing() {
+    start(Simulation.ofNodes(3), compacted());
+    save(keyedTexts(0, 1));
+    survivor = cluster.leaderOf("scans");
+    others = cluster.followersOf("scans");
+    survivor.host().isolate();
+    cluster.publish(survivor, "scans", keyed("unsaved"));
+    cluster.runFor(seconds(3));
+    save(keyedTexts(1, 40));
+    awaitCompactionOnTheOthers();
+    others.forEach(SimNode::cutPower);
+    survivor.host().rejoin();
+    operator.recover(survivor);
+    cluster.runFor(seconds(5));
+    survivor.cutPower();
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, "unsaved"));
+    survivor.restartOnCopyOf(survivor.disk().backup());
+    cluster.runFor(seconds(5));
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+
+    assertThat(readForAWhile()).doesNotContainAnyElementsOf(keyedTexts(1, 40));
+    others.forEach(node -> assertThat(setAsideOn(node)).containsAll(keyedTexts(1, 40)));
+  }
+
+  private List<String> readForAWhile() {
+    var read = new ArrayList<String>();
+    new SimConsumer(
+            cluster, cluster.partitionOf("scans"), batch -> read.addAll(SimBatches.texts(batch)))
+        .start();
+    cluster.runFor(seconds(30));
+    return read;
+  }
+
+  /** No disk has that key's last saved value, and to go on without it would hide the loss. */
+  @Test
+  void aDamagedValueThatOnlyALostMessageReplacedIsNotPassedOver() {
+    List<String> shared = keyedTexts(0, 20);
+    loseTheOthersAfterTheyCompact(shared, keyedTexts(3, 4), false);
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+
+    assertThat(readForAWhile()).isSubsetOf(shared.subList(0, 3));
+  }
+
+  /** No disk has that message's key, so this looks just like the case before. */
+  @Test
+  @KnownBug(id = "L14", failsWith = "waited in vain for every replica to vote")
+  void aDamagedValueThatASavedMessageReplacedStopsNothing() {
+    var shared = new ArrayList<>(keyedTexts(0, 20));
+    shared.add(keyed(3) + "newer");
+    loseTheOthersAfterTheyCompact(shared, keyedTexts(20, 21), false);
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+    operator.recover(survivor);
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+  }
+
+  private void loseTheOthersAfterTheyCompact(
+      List<String> shared, List<String> lost, boolean survivorHasCompacted) {
+    start(
+        Simulation.ofNodes(3),
+        survivorHasCompacted
+            ? compacted()
+            : compacted().with(List.of(set(MIN_COMPACTION_LAG_MS, 20_000))));
+    save(shared);
+    cluster.runFor(seconds(5));
+    assertThat(baseOffsetOn(survivor) > 0).isEqualTo(survivorHasCompacted);
+    survivor.crash();
+    save(lost);
+    cluster.runFor(seconds(30));
+    assertThat(others).allMatch(node -> baseOffsetOn(node) == shared.size() + lost.size());
+    loseTheOthers();
   }
 
   /**

@@ -122,6 +122,12 @@ public final class WatchedStore implements Store {
   }
 
   @Override
+  public void readSetAsideAt(
+      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<List<Entry>> done) {
+    store.readSetAsideAt(logId, recoveryVersion, offset, maxBytes, done);
+  }
+
+  @Override
   public void putNote(String key, byte[] value, Runnable whenDurable) {
     List<byte @Nullable []> values = notes.computeIfAbsent(key, _ -> new ArrayList<>());
     if (values.isEmpty()) {
