@@ -38,8 +38,8 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | L7 | [A deleted stream goes on acknowledging](bug-l7-deleted-stream-acknowledges.md) | fixed |
 | L8 | [HTTP answers 200 and stores other bytes](bug-l8-http-bytes.md) | fixed |
 | L9 | [A topic that was refused appears with the defaults](bug-l9-refused-topic.md) | **in part** |
-| L10 | [One stream serves another's messages](bug-l10-stream-serves-anothers-messages.md) | **in part** |
-| L11 | [A recovery of the controller destroys streams that lost no disk](bug-l11-recovery-undoes-changes.md) | **in part** |
+| L10 | [One stream serves another's messages](bug-l10-stream-serves-anothers-messages.md) | fixed |
+| L11 | [A recovery of the controller destroys streams that lost no disk](bug-l11-recovery-undoes-changes.md) | fixed |
 | L12 | [The plan says that no loss is known](bug-l12-none-known.md) | fixed |
 | L13 | [A majority that was given up restarts](bug-l13-given-up-majority-restarts.md) | **in part** |
 | L13 | [After a recovery, a message is saved on one disk of three](bug-l13-saved-on-one-disk.md) | **in part** |
@@ -103,11 +103,11 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F22 | [Group requests do not go round a cut link](bug-f22-groups-round-a-cut.md) | fixed |
 | F23 | [A node passes its memory limit under ordinary faults](bug-f23-compilers-memory.md) | fixed |
 | N1 | [An offset goes sooner than its commit asked](bug-n1-offsets-expire-early.md) | fixed |
-| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | **open** |
+| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | in part |
 | N3 | [A repair stops a node whose disk is full](bug-n3-repair-on-a-full-disk.md) | fixed |
 | N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
 | N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | **open** |
 | N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
 | N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | **open** |
 | N8 | [Displaced connections use up the files](bug-n8-displaced-connections-keep-files.md) | fixed |
-| N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | **open** |
+| N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | fixed |

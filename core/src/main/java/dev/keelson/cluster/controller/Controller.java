@@ -1,6 +1,5 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.audit.AuditArchiver;
 import dev.keelson.cluster.audit.AuditRecorder;
@@ -160,7 +159,6 @@ public final class Controller {
     long firstNewId = delta.nextPartitionId();
     archiver.contribute(
         delta,
-        audit,
         topic -> {
           if (mayCreate) {
             logic.create(topic, false);
@@ -178,7 +176,7 @@ public final class Controller {
           && next.request() instanceof ControllerRequest.Register(var nodes)
           && nodes.stream().anyMatch(node -> IdClaims.isTakeover(node, delta))) {
         idClaims.check(nodes, delta, verdicts -> registerChecked(nodes, verdicts, next.reply()));
-      } else if ((archiver.isBehind() && addsAuditRecords(next.request()))
+      } else if (lacksAuditRoom(next.request(), delta)
           || (throttled && addsPartitions(next.request()))) {
         next.reply().accept(new ControllerReply.NotNow());
       } else if (next.request() instanceof ControllerRequest.Submit submit
@@ -225,9 +223,9 @@ public final class Controller {
             || submit.command() instanceof Command.AddPartitions);
   }
 
-  private static boolean addsAuditRecords(ControllerRequest request) {
+  private boolean lacksAuditRoom(ControllerRequest request, MetadataDelta delta) {
     return request instanceof ControllerRequest.Submit submit
-        && (!submit.actor().equals(Actor.KEELSON) || submit.command() instanceof Command.Report);
+        && !archiver.hasRoomFor(submit.actor(), submit.command(), delta);
   }
 
   private void registerChecked(

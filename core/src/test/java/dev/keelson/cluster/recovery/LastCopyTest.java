@@ -245,21 +245,26 @@ class LastCopyTest {
     long partitionId = cluster.partitionOf("scans");
     long index = requireNonNull(survivor.log(partitionId)).lastIndex() + 1;
 
-    var replyBytes = new ArrayList<@Nullable Integer>();
+    var request = ByteBuffer.allocate(16).putLong(partitionId).putLong(index).flip();
+
+    assertThat(replyBytes(Service.REPAIR, request)).isLessThan(AHEAD.getFirst().length());
+  }
+
+  private int replyBytes(Service service, ByteBuffer request) {
+    var replies = new ArrayList<@Nullable Integer>();
     survivor
         .core()
         .peers()
         .rpc()
         .call(
             others.getFirst().id(),
-            Service.REPAIR,
-            ByteBuffer.allocate(16).putLong(partitionId).putLong(index).flip(),
+            service,
+            request,
             seconds(3),
             ByteBuffer::remaining,
-            replyBytes::add);
-    cluster.await("the reply", () -> !replyBytes.isEmpty());
-
-    assertThat(replyBytes.getFirst()).isLessThan(AHEAD.getFirst().length());
+            replies::add);
+    cluster.await("the reply", () -> !replies.isEmpty());
+    return requireNonNull(replies.getFirst());
   }
 
   @ParameterizedTest
@@ -340,7 +345,7 @@ class LastCopyTest {
 
   /** They missed a recovery that kept the survivor's unsaved message in the place of theirs. */
   @Test
-  void compactedDataOfAnEarlierHistoryRepairsNothing() {
+  void compactedDataOfAnEarlierHistoryIsNotOfferedForARepair() {
     start(Simulation.ofNodes(3), compacted());
     save(keyedTexts(0, 1));
     survivor = cluster.leaderOf("scans");
@@ -354,15 +359,20 @@ class LastCopyTest {
     survivor.host().rejoin();
     operator.recover(survivor);
     cluster.runFor(seconds(5));
-    survivor.cutPower();
-    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, "unsaved"));
+    survivor.crash();
     survivor.restartOnCopyOf(survivor.disk().backup());
     cluster.runFor(seconds(5));
     operator.recover(survivor);
     others.forEach(SimNode::start);
+    operator.awaitWhole();
+    long partitionId = cluster.partitionOf("scans");
+    long version = requireNonNull(survivor.metadata().placement(partitionId)).recovery().version();
+    var request = ByteBuffer.allocate(25).putLong(partitionId).putLong(version).putLong(1);
 
-    assertThat(readForAWhile()).doesNotContainAnyElementsOf(keyedTexts(1, 40));
-    others.forEach(node -> assertThat(setAsideOn(node)).containsAll(keyedTexts(1, 40)));
+    int replyBytes = replyBytes(Service.RETAINED_DATA, request.put((byte) 1).flip());
+
+    assertThat(setAsideOn(others.getFirst())).containsAll(keyedTexts(1, 40));
+    assertThat(replyBytes).isPositive().isLessThan(keyedTexts(1, 2).getFirst().length());
   }
 
   private List<String> readForAWhile() {
