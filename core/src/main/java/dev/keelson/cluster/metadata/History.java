@@ -60,6 +60,18 @@ public final class History {
       return hashes.get(Hash.of(fact));
     }
 
+    /**
+     * The recovery may have applied a last change that never committed. The change that took its
+     * place has the same version.
+     */
+    private boolean isBehind(Metadata earlier) {
+      return version < earlier.version()
+          || (version == earlier.version()
+              && !isOfRival()
+              && factsOf(earlier).entrySet().stream()
+                  .anyMatch(fact -> !fact.getValue().equals(hashOf(fact.getKey()))));
+    }
+
     /** Leaves a fact, which {@code earlier} has, for a later merge. */
     public void keep(String fact, Fork earlier) {
       hashes.put(Hash.of(fact), Objects.requireNonNull(earlier.hashOf(fact)));
@@ -139,7 +151,7 @@ public final class History {
   public static boolean isUnmerged(Metadata earlier, Metadata later) {
     Fork fork = idOf(earlier) == idOf(later) ? null : forkFrom(idOf(earlier), later);
     return fork != null
-        && (fork.version < earlier.version() || !contestedIds(earlier, later, fork).isEmpty());
+        && (fork.isBehind(earlier) || !contestedIds(earlier, later, fork).isEmpty());
   }
 
   /**

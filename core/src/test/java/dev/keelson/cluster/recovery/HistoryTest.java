@@ -170,6 +170,22 @@ class HistoryTest {
     assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
   }
 
+  /** The change that committed has the version of the one that the recovery applied. */
+  @Test
+  void theOnlyChangeThatTookThePlaceOfAnotherIsMerged() {
+    Runnable lengthen =
+        () -> {
+          Topic first = requireNonNull(cluster.node(4).metadata().topic("first"));
+          cluster.submit(
+              cluster.node(4),
+              new Command.AlterSettings(first.id(), List.of(set(RETENTION_MS, 9_000_000_000L))));
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(1), lengthen, true);
+    startTheRest();
+
+    assertThat(topic("first").settings().retentionMillis()).isEqualTo(9_000_000_000L);
+  }
+
   /** A large checkpoint puts the next off, so none says whose logs those nodes have. */
   @Test
   void nodesThatLostPowerRightAfterACreationGiveItsMessagesToNoOtherStream() {
