@@ -218,15 +218,6 @@ final class LyingDisks {
         .anyMatch(other -> !other.equals(node) && nemesis.faults.isSuspect(other))) {
       return false;
     }
-    // The registration of a disk that has since been lost may still be on its way, and a new
-    // partition could be placed on that disk.
-    for (SimNode other : simulation.nodes()) {
-      if (!other.equals(node)
-          && other.promises.wasTamperedWith()
-          && metadata.node(other.id()) == null) {
-        return false;
-      }
-    }
     return metadata.placements().stream().allMatch(placement -> survives(placement, node));
   }
 

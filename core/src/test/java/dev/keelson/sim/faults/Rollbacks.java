@@ -123,11 +123,7 @@ public final class Rollbacks {
 
   private void restoreOneCopy(SimNode node, long downNanos) {
     boolean survivable = lyingDisks.canForget(node);
-    // Seeds that have all forgotten their cluster found a second one, as the guarantees say.
-    List<Snapshot> old =
-        snapshots.stream()
-            .filter(any -> any.node.equals(node) && (survivable || any.hasCluster))
-            .toList();
+    List<Snapshot> old = snapshots.stream().filter(any -> any.node.equals(node)).toList();
     if (old.isEmpty() || unnoticed || !(survivable || settings.losesMajorities())) {
       return;
     }
