@@ -14,7 +14,12 @@ That would have mended groups alone.
 **Test.** `LastCopyTest.aReaderThatWasAheadOfTheSurvivorMissesNoNewMessage`.
 
 **Still open.** A survivor that was a cut-off leader may hold unsaved messages at offsets where the lost majority saved others. The recovery keeps them, since it cannot tell them from saved ones, and a reader that had passed those offsets never sees them.
-To drop them would lose saved messages in the usual case, and to write them again would double them. The plan shows the range, from `SAFE BELOW` to `END OFFSET`.
+The plan shows the range, from `SAFE BELOW` to `END OFFSET`.
+
+No fix is possible. Let the survivor hold X at offset 1, not known to be committed, and let a reader come back at offset 2. In one world X was saved, and the reader has read it. In the other the lost majority saved Y there, and the reader has read that.
+The survivor's disk and the reader's request are the same in both. If X is dropped, the first world loses a saved message. If X is served at 2 or later, the first world's reader gets it twice. If X stays at 1, the second world's reader misses it.
+A Kafka reader's leader epoch does not separate the worlds: in both, it may have gone on to read a later leader's message. Nodes that return do, but by then other readers may have read X at offset 1, so it can be neither dropped nor moved.
+The third choice is taken, because X was then never acknowledged.
 `aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad` shows it, and is expected to fail.
 
 **Cost.** It needs feature level 3. After a recovery, the distance between two offsets is no count of messages: a group's lag is over a billion until it has committed beyond the gap, and `from=-N` over HTTP stops at the gap.
