@@ -14,6 +14,8 @@ import java.util.stream.Stream;
  * @param moving whether the controller waits to hear that the voters are the slots
  * @param recovery the last recovery from a lost majority. After a recovery, {@code initialVoters}
  *     are the voters with which the partition started again.
+ * @param minDisks on how many disks a message must be, even while new replicas catch up ({@code
+ *     min.insync.replicas})
  */
 public record Assignment(
     long partitionId,
@@ -23,7 +25,8 @@ public record Assignment(
     List<Long> initialVoters,
     boolean moving,
     CleanupPolicy policy,
-    RecoveryPoint recovery) {
+    RecoveryPoint recovery,
+    int minDisks) {
 
   /** For a partition that keeps everything, and has never been recovered. */
   public Assignment(
@@ -40,7 +43,8 @@ public record Assignment(
         initialVoters,
         !leaving.isEmpty(),
         CleanupPolicy.KEEP_ALL,
-        RecoveryPoint.NONE);
+        RecoveryPoint.NONE,
+        1);
   }
 
   public Stream<ReplicaSlot> slotsAndLeaving() {

@@ -215,7 +215,8 @@ final class ReplicaReconciler {
             placement.initialVoters(),
             placement.isMoving(),
             topic == null ? CleanupPolicy.KEEP_ALL : topic.settings().cleanupPolicy(),
-            placement.recovery());
+            placement.recovery(),
+            topic == null ? 1 : topic.settings().minInSyncReplicas());
     return new WantedReplica(assignment, slot.generation());
   }
 

@@ -121,6 +121,10 @@ public final class TopicSettings {
     return null;
   }
 
+  public int minInSyncReplicas() {
+    return (int) number(MIN_INSYNC_REPLICAS);
+  }
+
   public static int majorityOf(int replicas) {
     return replicas / 2 + 1;
   }

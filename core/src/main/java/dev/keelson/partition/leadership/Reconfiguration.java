@@ -4,6 +4,7 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Membership;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node that has lost data comes back as a new member in its own slot, so this one procedure
  * also repairs lost and rolled-back disks. In that case the old member is removed first, since it
- * will never vote again.
+ * will never vote again, unless a majority of the voters that are left would be no majority of the
+ * replicas. It then stays until the new member swaps with it.
  */
 public final class Reconfiguration {
   private final Raft raft;
@@ -114,7 +116,7 @@ public final class Reconfiguration {
     for (long voter : now.voters()) {
       if (voter != raft.self()
           && !hasSlot(voter)
-          && (allSlotsVote() || now.learners().stream().anyMatch(l -> sameNode(l, voter)))
+          && (allSlotsVote() || isReplacedAndSpare(voter))
           && now.without(voter).isMajority(this::isCaughtUp)) {
         return now.without(voter);
       }
@@ -122,9 +124,22 @@ public final class Reconfiguration {
     return null;
   }
 
+  private boolean isReplacedAndSpare(long voter) {
+    return now.learners().stream().anyMatch(learner -> sameNode(learner, voter))
+        && now.voters().size() > RecoveryPoint.minVotersOf(assignment.slots().size());
+  }
+
   private @Nullable Membership promote(long learner) {
-    if (!isCaughtUp(learner) || now.voters().stream().anyMatch(voter -> sameNode(voter, learner))) {
+    if (!isCaughtUp(learner)) {
       return null;
+    }
+    Long former = now.voters().stream().filter(v -> sameNode(v, learner)).findAny().orElse(null);
+    if (former != null) {
+      boolean canSwap =
+          former != raft.self()
+              && !isReplacedAndSpare(former)
+              && now.isMajority(other -> other != former && isCaughtUp(other));
+      return canSwap ? now.withSwap(former, learner) : null;
     } else if (now.voters().size() < assignment.slots().size()) {
       return now.voters().size() == 1 ? growFromOne(learner) : now.withVoter(learner);
     }

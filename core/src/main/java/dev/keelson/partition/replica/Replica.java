@@ -312,14 +312,17 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         || givenUp.areSetAside(controllers, RecoveryPoint.NOTHING, retry);
   }
 
-  /** Whether a recovery has left too few voters so far for a message to be called saved. */
+  /**
+   * Whether there are too few voters so far for a message to be called saved: after a recovery, or
+   * while a stream that asks for more disks is being given them.
+   */
   public boolean awaitsVoters() {
-    return assignment != null
-        && !isController()
-        && raft.membership().voters().size()
-            < Math.min(
-                assignment.recovery().minVoters(),
-                RecoveryPoint.minVotersOf(assignment.slots().size()));
+    if (assignment == null || isController()) {
+      return false;
+    }
+    int wanted = Math.max(assignment.recovery().minVoters(), 2 * (assignment.minDisks() - 1));
+    return raft.membership().voters().size()
+        < Math.min(wanted, RecoveryPoint.minVotersOf(assignment.slots().size()));
   }
 
   /** Whether the leader must take no message yet. A replica with no assignment cannot tell. */
