@@ -32,7 +32,8 @@ public sealed interface Command {
    * @param placedOn the nodes of each partition, its preferred leader first; or empty for the
    *     controller to choose
    * @param onFirstUse whether it is created only because a client has named it. That is refused,
-   *     with {@link Verdict#INVALID_SETTINGS}, if the last request to create the topic was refused.
+   *     with {@link Verdict#INVALID_SETTINGS}, if the last request to create the topic was refused,
+   *     and with {@link Verdict#NOT_FOUND} if a topic that kept more was deleted.
    */
   record NewTopic(
       String name,

@@ -45,7 +45,7 @@ final class ConsumerGroup implements Group {
   /** Members that wait for partitions send no more than 200 heartbeats a second between them. */
   private static final int HEARTBEAT_MILLIS_PER_MEMBER = 5;
 
-  private static final int FIRST_COMMIT_VERSION = 9;
+  static final int FIRST_COMMIT_VERSION = 9;
   private static final byte CLASSIC_MEMBER = 0;
   private static final byte CONSUMER_MEMBER = 1;
 

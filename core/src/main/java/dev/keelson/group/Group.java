@@ -41,7 +41,7 @@ interface Group {
   /** Removes a member, whichever protocol it speaks. */
   void remove(GroupMember member);
 
-  /** Whether a member may commit. Anyone may commit for an empty group, without asking here. */
+  /** Whether a member may commit. Non-members commit for an empty group without asking here. */
   Errors mayCommit(OffsetCommitRequestData request, short version);
 
   Set<String> subscribedTopics();

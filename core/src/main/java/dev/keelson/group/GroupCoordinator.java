@@ -348,7 +348,13 @@ final class GroupCoordinator {
     int via = envelope.via();
     boolean direct = via == cluster.self() && !envelope.held();
     boolean mayMoveBack = direct || via == Envelope.VIA_OPERATOR;
-    boolean fromNonMember = request.generationIdOrMemberEpoch() < 0 && group.isEmpty();
+    // A member of the consumer protocol that has left keeps its ID, but has no epoch.
+    boolean mayHaveLeft =
+        !request.memberId().isEmpty()
+            && envelope.version() >= ConsumerGroup.FIRST_COMMIT_VERSION
+            && group.summary().generation() > 0;
+    boolean fromNonMember =
+        request.generationIdOrMemberEpoch() < 0 && group.isEmpty() && !mayHaveLeft;
     Errors error = fromNonMember ? Errors.NONE : group.mayCommit(request, envelope.version());
     if (error != Errors.NONE) {
       reply.refuse(error);

@@ -117,6 +117,19 @@ class ConsumerProtocolTest {
     assertThat(rig.await(rig.consumer().commit(1))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
   }
 
+  /** Java's consumer leaves when it has not been polled in time, and then commits with no epoch. */
+  @Test
+  void memberThatHasLeftCannotCommitInAnEmptyGroupEither() {
+    ada.join();
+    PartitionKey partition = ada.first();
+    ada.send(ada.plain().setMemberEpoch(-1));
+    replaceCoordinator();
+
+    assertThat(ada.commit(-1, partition)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(rig.await(rig.consumer().commit(1))).isEqualTo(NONE);
+    assertThat(ada.commit(-1, partition)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
   @Test
   void silentMemberExpiresWhenItsSessionEnds() {
     ada.join();

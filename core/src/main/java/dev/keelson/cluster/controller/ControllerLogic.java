@@ -52,6 +52,10 @@ final class ControllerLogic {
   private final RandomGenerator random;
   private final AuditRecorder audit;
   private final RefusedTopics refusedTopics;
+
+  /** Only those that kept more than a topic with the defaults does. */
+  private final RefusedTopics deletedTopics;
+
   private int nodesInService = UNCOUNTED;
   private int widestCreated;
 
@@ -68,7 +72,8 @@ final class ControllerLogic {
     this.isUp = isUp;
     this.delta = delta;
     this.placer = placer;
-    refusedTopics = new RefusedTopics(delta);
+    refusedTopics = new RefusedTopics(delta, "refused-topic/");
+    deletedTopics = new RefusedTopics(delta, "deleted-topic/");
     this.random = random;
     featureLevels = new FeatureLevelRules(delta, isUp);
     deletions = new DeletionRules(delta, isUp);
@@ -147,8 +152,10 @@ final class ControllerLogic {
       audit.carriedOut(submit.actor(), submit.command(), verdicts);
     }
     if (submit.command() instanceof Command.CreateTopics create && !create.validateOnly()) {
-      refusedTopics.note(create.topics(), verdicts);
+      noteNames(create.topics(), verdicts);
     }
+    refusedTopics.save();
+    deletedTopics.save();
     // A refusal needs a receipt only if an earlier attempt may still arrive. That attempt could
     // otherwise succeed after the client was told that the command had failed.
     // A client's command that finds all as it should be, such as the undoing of a drain that has
@@ -240,6 +247,8 @@ final class ControllerLogic {
       return Verdict.BEING_DELETED;
     } else if (topic.onFirstUse() && refusedTopics.contains(topic.name())) {
       return Verdict.INVALID_SETTINGS;
+    } else if (topic.onFirstUse() && deletedTopics.contains(topic.name())) {
+      return Verdict.NOT_FOUND;
     } else if (replicas > 0 && topic.settings().objection(replicas) != null) {
       return Verdict.INVALID_SETTINGS;
     } else if (!isAtLevelFor(topic.settings())) {
@@ -382,7 +391,27 @@ final class ControllerLogic {
       return Verdict.NOT_FOUND;
     }
     deletions.delete(topic);
+    if (!TopicSettings.DEFAULT.cleanupPolicy().keepsAsMuchAs(topic.settings().cleanupPolicy())) {
+      deletedTopics.remember(topic.name());
+    }
     return Verdict.DONE;
+  }
+
+  private void noteNames(List<NewTopic> topics, List<Verdict> verdicts) {
+    for (int i = 0; i < topics.size(); i++) {
+      NewTopic topic = topics.get(i);
+      if (topic.onFirstUse()
+          || topic.settings().internal()
+          || verdicts.get(i) == Verdict.INVALID_NAME) {
+        continue;
+      }
+      if (delta.topic(topic.name()) == null) {
+        refusedTopics.remember(topic.name());
+      } else {
+        refusedTopics.forget(topic.name());
+        deletedTopics.forget(topic.name());
+      }
+    }
   }
 
   private boolean isAtLevelFor(TopicSettings settings) {

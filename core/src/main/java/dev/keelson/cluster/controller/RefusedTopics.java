@@ -2,10 +2,8 @@ package dev.keelson.cluster.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.MetadataDelta;
-import dev.keelson.cluster.metadata.Verdict;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -16,23 +14,25 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names whose creation was last refused, kept among the metadata's values. A client that then
- * uses such a topic must not get one with the defaults: it may have asked for a topic that keeps
- * everything, and would get one that deletes after a week.
+ * Names that must not be created on first use, kept among the metadata's values: those whose
+ * creation was last refused, or those of deleted topics. Their clients may expect a topic that
+ * keeps everything, and would get one that deletes after a week.
  *
  * <p>So no name is forgotten to make room. The names that are most alike are replaced by their
  * common prefix, which stands for every name that has it. One instance serves one delta.
  */
 final class RefusedTopics {
   static final int MAX_KEY_CHARS = 96 << 10;
-  private static final String PREFIX = "refused-topic/";
 
   /** Ends a key that stands for many names. It sorts before every character of a name. */
   private static final String ANY = "*";
 
   private final MetadataDelta delta;
+  private final String keyPrefix;
 
-  /** The keys that {@link #note} has added or removed, and has yet to put in the delta. */
+  /**
+   * The keys that have been added or removed, and that {@link #save} has yet to put in the delta.
+   */
   private final Set<String> changed = new TreeSet<>();
 
   /** Null until they are first needed. */
@@ -40,32 +40,26 @@ final class RefusedTopics {
 
   private int keyChars;
 
-  RefusedTopics(MetadataDelta delta) {
+  RefusedTopics(MetadataDelta delta, String keyPrefix) {
     this.delta = delta;
+    this.keyPrefix = keyPrefix;
   }
 
   boolean contains(String name) {
-    String key = PREFIX + name;
+    String key = keyPrefix + name;
     String floor = keys().floor(key + ANY);
     return floor != null
         && (floor.equals(key) || (floor.endsWith(ANY) && key.startsWith(stem(floor))));
   }
 
-  void note(List<NewTopic> topics, List<Verdict> verdicts) {
-    for (int i = 0; i < topics.size(); i++) {
-      NewTopic topic = topics.get(i);
-      if (topic.onFirstUse()
-          || topic.settings().internal()
-          || verdicts.get(i) == Verdict.INVALID_NAME) {
-        continue;
-      }
-      String key = PREFIX + topic.name();
-      if (delta.topic(topic.name()) == null) {
-        remember(topic.name());
-      } else if (delta.hasValue(key) || changed.contains(key)) {
-        remove(key);
-      }
+  void forget(String name) {
+    String key = keyPrefix + name;
+    if (delta.hasValue(key) || changed.contains(key)) {
+      remove(key);
     }
+  }
+
+  void save() {
     for (String key : changed) {
       boolean isKept = keys().contains(key);
       if (isKept != delta.hasValue(key)) {
@@ -78,9 +72,9 @@ final class RefusedTopics {
     changed.clear();
   }
 
-  private void remember(String name) {
+  void remember(String name) {
     if (!contains(name)) {
-      add(PREFIX + name);
+      add(keyPrefix + name);
       while (keyChars > MAX_KEY_CHARS) {
         mergeTheMostAlike();
       }
@@ -145,7 +139,7 @@ final class RefusedTopics {
           new TreeSet<>(
               delta
                   .committed()
-                  .valuesBetween(PREFIX, PREFIX + Character.MAX_VALUE)
+                  .valuesBetween(keyPrefix, keyPrefix + Character.MAX_VALUE)
                   .navigableKeySet());
       keyChars = charsOf(keys);
     }

@@ -46,6 +46,26 @@ class RefusedTopicsTest {
   }
 
   @Test
+  void deletedTopicThatKeptMoreThanTheDefaultsIsNotCreatedOnFirstUse() {
+    var endless = new TopicSettings(-1, -1, 1 << 20, false);
+    create(1, new NewTopic("ledger", 1, 3, endless));
+    delete("ledger");
+    delete("scans");
+
+    assertThat(create(2, NewTopic.onFirstUse("ledger", 1))).isEqualTo(Verdict.NOT_FOUND);
+    assertThat(create(2, NewTopic.onFirstUse("scans", 1))).isEqualTo(Verdict.DONE);
+
+    assertThat(create(1, NewTopic.named("ledger"))).isEqualTo(Verdict.DONE);
+    delete("ledger");
+    assertThat(create(2, NewTopic.onFirstUse("ledger", 1))).isEqualTo(Verdict.DONE);
+  }
+
+  private void delete(String name) {
+    var id = requireNonNull(cluster.node(1).metadata().topic(name)).id();
+    cluster.submit(cluster.node(1), new Command.DeleteTopics(List.of(id)));
+  }
+
+  @Test
   void floodOfRefusalsTakesLittleRoomAndNoNameIsForgotten() {
     create(1, NewTopic.refused("accounts"));
     create(1, NewTopic.refused("payments"));

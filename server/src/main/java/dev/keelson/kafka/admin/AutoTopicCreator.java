@@ -50,6 +50,11 @@ public final class AutoTopicCreator {
           Errors.INVALID_TOPIC_EXCEPTION,
           "The last request to create it was refused, so it does not get the default settings. Create it by name.");
 
+  private static final Refusal DELETED =
+      new Refusal(
+          Errors.UNKNOWN_TOPIC_OR_PARTITION,
+          "A deleted topic of that name kept more than the defaults do. Create it by name.");
+
   private final Loop loop;
   private final Cluster cluster;
   private final BrokerSettings settings;
@@ -102,6 +107,8 @@ public final class AutoTopicCreator {
           result instanceof CommandResult.Decided ? TopicRefusals.onItem(result, item) : null;
       if (refusal != null && refusal.error() == Errors.INVALID_CONFIG) {
         refusal = REFUSED_BEFORE;
+      } else if (refusal != null && refusal.error() == DELETED.error()) {
+        refusal = DELETED;
       }
       if (refusal == null || NOT_REPEATED.contains(refusal.error())) {
         attempts.remove(name);
