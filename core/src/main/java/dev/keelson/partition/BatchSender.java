@@ -12,15 +12,18 @@ import java.util.zip.CRC32C;
  *     sequence number. No lower number is ever called a duplicate then.
  * @param isOld whether the batch is old enough to be the retry of one whose producer has been
  *     forgotten since. It then starts anywhere only in a partition that has forgotten nobody.
+ * @param isNameUnused whether no earlier stream had this one's name. The batch then starts anywhere
+ *     only in a partition that has forgotten somebody, or has been recovered. In any other the
+ *     producer's first batch has yet to be saved.
  */
-public record BatchSender(int user, boolean startsAnywhere, boolean isOld) {
+public record BatchSender(int user, boolean startsAnywhere, boolean isOld, boolean isNameUnused) {
   public static final int MAX_USER = 0xffff;
 
   /** A client of a cluster where nobody signs in. */
   public static final BatchSender NOBODY = new BatchSender(0, false);
 
   public BatchSender(int user, boolean startsAnywhere) {
-    this(user, startsAnywhere, false);
+    this(user, startsAnywhere, false, false);
   }
 
   /** A number from 1 to {@link #MAX_USER}. The few users who have the same one have one share. */

@@ -50,7 +50,11 @@ public sealed interface Outcome {
     FENCED,
     /** The producer is new to the partition, and there is no room to remember it. */
     TOO_MANY_PRODUCERS,
-    /** The batch {@link BatchSender#isOld}, and the partition may have forgotten its producer. */
+    /**
+     * The batches before this one are missing, and may have been saved once. Either the batch
+     * {@link BatchSender#isOld} and the partition may have forgotten its producer, or it {@link
+     * BatchSender#startsAnywhere} and there has been a recovery since its producer last wrote.
+     */
     PERHAPS_FORGOTTEN
   }
 }

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.ControllerRig;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.PendingDeletions;
 import dev.keelson.cluster.metadata.Placement;
@@ -301,6 +303,28 @@ class DeletionTest {
 
     assertThat(rig.metadata().sizeBytes()).isLessThan(beforeBytes);
     assertThat(rig.cache.snapshot().remaining()).isLessThan(snapshotBytes);
+  }
+
+  @Test
+  void nameOfADeletedStreamIsKnownToHaveBeenUsed() {
+    assertThat(cluster.metadata().mayHaveUsed(topic.name())).isFalse();
+
+    delete();
+    cluster.runFor(seconds(1));
+
+    assertThat(cluster.metadata().mayHaveUsed(topic.name())).isTrue();
+    assertThat(cluster.metadata().mayHaveUsed("another")).isFalse();
+  }
+
+  @Test
+  void anyNameMayHaveBeenUsedOnceAnEarlierReleaseHasDeletedAStream() {
+    Metadata metadata = cluster.metadata();
+    metadata.apply(metadata.version() + 1, List.of(new Change.TopicDeleted(topic.id())));
+    assertThat(metadata.mayHaveUsed(topic.name())).isTrue();
+
+    metadata.apply(metadata.version() + 1, metadata.markAsUsed("another"));
+
+    assertThat(metadata.mayHaveUsed(topic.name())).isTrue();
   }
 
   @Test

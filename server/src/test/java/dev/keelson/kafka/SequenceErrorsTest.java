@@ -2,6 +2,7 @@ package dev.keelson.kafka;
 
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.produce;
+import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
 import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
 import static org.apache.kafka.common.protocol.Errors.NOT_ENOUGH_REPLICAS;
 import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
@@ -12,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.kafka.produce.RetryDetector;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.BatchSender;
@@ -36,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SequenceErrorsTest {
   private static final Outcome GAP = new Outcome.OutOfSequence(3);
   private static final Outcome UNKNOWN = new Outcome.OutOfSequence(0);
+  private static final Outcome FORGOTTEN = new Outcome.Refused(Outcome.Reason.PERHAPS_FORGOTTEN);
   private static final Outcome FENCED = new Outcome.Refused(Outcome.Reason.FENCED);
 
   private final TestKafkaListener node = new TestKafkaListener();
@@ -54,6 +57,9 @@ class SequenceErrorsTest {
         3, hello.duplicate().setClientSoftwareName("librdkafka"), ApiVersionsResponseData.class);
     int level = Feature.SAFEGUARDS.level();
     node.cluster.apply(new Change.FeatureLevel(level, level, 0));
+    // Without the controller's partition, its id would count as that of a deleted stream.
+    var controller = new Placement(CONTROLLER_PARTITION, 0, List.of(), List.of(), List.of());
+    node.cluster.apply(new Change.Placed(controller));
   }
 
   @Test
@@ -87,14 +93,39 @@ class SequenceErrorsTest {
         .isEqualTo(NOT_ENOUGH_REPLICAS);
   }
 
+  /** The leader says so once the batch may start anywhere, if a recovery has cut its log. */
   @Test
-  void otherClientsAreToldOfAGapThatTheyKeepComingBackTo() {
+  void otherClientsAreToldOfAGapThatTheyKeepComingBackToIfThePartitionMayHaveMadeIt() {
     for (int round = 0; round < 8; round++) {
       assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
       assertThat(answer(other, 0, 5, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
     }
 
-    assertThat(answer(other, 0, 4, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(answer(other, 0, 4, FORGOTTEN)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(node.memoryPartitions.publishes.getLast().sender().startsAnywhere()).isTrue();
+  }
+
+  /** librdkafka keeps its epoch when a batch runs out of retries. */
+  @Test
+  void clientThatKeepsGivingUpItsBatchesIsToldOfTheGap() {
+    for (int sequence = 4; sequence < 13; sequence++) {
+      for (int attempt = 0; attempt < 3; attempt++) {
+        assertThat(answer(other, 0, sequence, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+      }
+    }
+
+    assertThat(answer(other, 0, 13, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void batchesBehindDifferentGapsDoNotAddUp() {
+    for (int sequence = 4; sequence < 40; sequence++) {
+      assertThat(answer(other, 0, sequence, new Outcome.OutOfSequence(sequence - 1)))
+          .isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+    for (int epoch = 1; epoch < 40; epoch++) {
+      assertThat(answer(other, epoch, epoch, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
   }
 
   @Test
@@ -107,7 +138,6 @@ class SequenceErrorsTest {
 
   /** Each connection is judged alone, so a second one stands for the other node. */
   @Test
-  @KnownBug(id = "W9", failsWith = "resend 8, .*but was: OUT_OF_ORDER_SEQUENCE_NUMBER")
   void batchBehindOneThatKeepsGoingToAnotherNodeIsNeverToldOfAGap() {
     TestKafkaListener.Wire elsewhere = node.connect();
     for (int resend = 0; resend < 20; resend++) {
@@ -121,7 +151,6 @@ class SequenceErrorsTest {
 
   /** The partition would save the second, and then refuse the first as out of sequence. */
   @Test
-  @KnownBug(id = "W9", failsWith = "the second batch may begin the producer")
   void newProducerWhoseFirstBatchWentToAnotherNodeDoesNotStartAtItsSecond() {
     TestKafkaListener.Wire elsewhere = node.connect();
     answer(elsewhere, 0, 0, new Outcome.Unknown());
@@ -135,6 +164,24 @@ class SequenceErrorsTest {
         .isFalse();
   }
 
+  /** A producer whose earlier batches were saved in the deleted stream would send the same. */
+  @Test
+  @KnownBug(id = "W9", failsWith = "the second batch may begin the producer")
+  void norDoesItInAStreamThatWasMadeAgain() {
+    node.cluster.deleteTopic("scans");
+    node.lead("scans");
+    TestKafkaListener.Wire elsewhere = node.connect();
+    for (int resend = 0; resend < 20; resend++) {
+      answer(elsewhere, 0, 0, new Outcome.Unknown());
+      answer(other, 0, 1, UNKNOWN);
+    }
+
+    BatchSender sender = node.memoryPartitions.publishes.getLast().sender();
+    assertThat(sender.startsAnywhere() && !sender.isNameUnused())
+        .as("the second batch may begin the producer")
+        .isFalse();
+  }
+
   @Test
   void missingBatchThatShowsItselfStartsTheCountAgain() {
     for (int round = 0; round < 20; round++) {
@@ -142,6 +189,8 @@ class SequenceErrorsTest {
       assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
       turnAway(3);
     }
+
+    assertThat(node.memoryPartitions.publishes).noneMatch(one -> one.sender().startsAnywhere());
   }
 
   @Test
@@ -154,15 +203,19 @@ class SequenceErrorsTest {
 
   @Test
   void unknownProducerThatHasGoneBackToItsBatchMayStartThere() {
-    for (TestKafkaListener.Wire client : List.of(other, java)) {
-      assertThat(answer(client, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
-      assertThat(answer(client, 0, 5, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
-      answer(client, 0, 4, new Outcome.Saved(0));
+    for (int round = 0; round < 8; round++) {
+      assertThat(answer(other, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+      assertThat(answer(other, 0, 5, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
     }
+    assertThat(answer(java, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    assertThat(answer(java, 0, 5, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    answer(java, 0, 4, new Outcome.Saved(0));
+    assertThat(node.memoryPartitions.publishes).noneMatch(one -> one.sender().startsAnywhere());
 
-    assertThat(node.memoryPartitions.publishes)
-        .map(publish -> publish.sender().startsAnywhere())
-        .containsExactly(false, false, true, false, false, false);
+    answer(other, 0, 4, new Outcome.Saved(0));
+
+    assertThat(node.memoryPartitions.publishes.getLast().sender())
+        .isEqualTo(new BatchSender(0, true, false, true));
   }
 
   /** Only the leader knows whether the partition has forgotten anybody. */
@@ -173,28 +226,29 @@ class SequenceErrorsTest {
     if (isForwarded) {
       leadership.end();
     }
-    assertThat(answer(other, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    for (int round = 0; round < 8; round++) {
+      assertThat(answer(other, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
     answer(other, 0, 4, new Outcome.Saved(0));
 
     assertThat(node.memoryPartitions.publishes)
         .map(MemoryPartitions.Publish::sender)
-        .containsExactly(new BatchSender(0, false, true), new BatchSender(0, true, true));
+        .endsWith(new BatchSender(0, false, true, false), new BatchSender(0, true, true, true));
   }
 
   @Test
   void batchThatIsOldEnoughToHaveBeenForgottenIsLeftToTheClientEachTime() {
     ageMillis = ProducerLimits.KEPT_MILLIS;
-    var forgotten = new Outcome.Refused(Outcome.Reason.PERHAPS_FORGOTTEN);
     for (int epoch = 0; epoch < 3; epoch++) {
-      assertThat(answer(other, epoch, 1, forgotten)).isEqualTo(UNKNOWN_PRODUCER_ID);
+      assertThat(answer(other, epoch, 1, FORGOTTEN)).isEqualTo(UNKNOWN_PRODUCER_ID);
       answer(other, epoch + 1, 0, new Outcome.Saved(0));
     }
     answer(other, 3, 1, new Outcome.Unknown());
     for (int round = 0; round < 8; round++) {
-      assertThat(answer(other, 3, 1, forgotten)).isEqualTo(NOT_ENOUGH_REPLICAS);
+      assertThat(answer(other, 3, 1, FORGOTTEN)).isEqualTo(NOT_ENOUGH_REPLICAS);
     }
 
-    assertThat(answer(other, 3, 1, forgotten)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(answer(other, 3, 1, FORGOTTEN)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(node.memoryPartitions.publishes).allMatch(one -> one.sender().isOld());
   }
 
@@ -238,9 +292,10 @@ class SequenceErrorsTest {
   @Test
   void gapsWhoseBatchesNeverCameBackMakeRoom() {
     var retries = new RetryDetector();
-    LongStream.rangeClosed(1, RetryDetector.MAX_PARTITIONS).forEach(s -> retries.foundGap(s, 4, 0));
+    LongStream.rangeClosed(1, RetryDetector.MAX_PARTITIONS)
+        .forEach(s -> retries.foundGap(s, 3, 4, 0));
 
-    retries.foundGap(0, 4, Nanos.seconds(10));
+    retries.foundGap(0, 3, 4, Nanos.seconds(10));
 
     assertThat(retries.arrived(0, 4)).isOne();
   }
@@ -251,20 +306,20 @@ class SequenceErrorsTest {
     for (int round = 0; round < 9; round++) {
       assertThat(retries.arrived(0, 4)).isEqualTo(round);
       for (long partitionId = 0; partitionId <= RetryDetector.MAX_PARTITIONS; partitionId++) {
-        retries.foundGap(partitionId, 4, Nanos.seconds(3L * round));
+        retries.foundGap(partitionId, 3, 4, Nanos.seconds(3L * round));
       }
     }
   }
 
-  @Test
-  @KnownBug(id = "W9", failsWith = "the resends that were counted")
-  void fullTableKeepsCountingForAClientThatWaitsOverTenSeconds() {
+  @ParameterizedTest
+  @ValueSource(ints = {RetryDetector.MAX_PARTITIONS, 2 * RetryDetector.MAX_PARTITIONS})
+  void fullTableKeepsCountingForAClientThatWaitsOverTenSeconds(int partitions) {
     var retries = new RetryDetector();
     int most = 0;
     for (int round = 0; round < 20; round++) {
-      for (long partitionId = 0; partitionId < RetryDetector.MAX_PARTITIONS; partitionId++) {
+      for (long partitionId = 0; partitionId < partitions; partitionId++) {
         most = Math.max(most, retries.arrived(partitionId, 4));
-        retries.foundGap(partitionId, 4, Nanos.seconds(11L * round));
+        retries.foundGap(partitionId, 3, 4, Nanos.seconds(11L * round));
       }
     }
 
@@ -276,7 +331,7 @@ class SequenceErrorsTest {
     if (isResent) {
       retries.saved(partitionId);
     } else {
-      retries.foundGap(partitionId, 4, 0);
+      retries.foundGap(partitionId, 3, 4, 0);
     }
     return isResent;
   }

@@ -42,6 +42,12 @@ public final class Metadata {
    */
   public static final int MAX_REMOVED_NODES = 4_096;
 
+  /** The prefix of the empty values that say which names deleted streams may have had. */
+  private static final String USED_NAMES = "used/";
+
+  private static final String ANY_NAME = USED_NAMES + "any";
+  private static final int USED_NAME_HASHES = 1_024;
+
   private final long clusterId;
   private long version;
 
@@ -259,6 +265,34 @@ public final class Metadata {
   /** How many partitions have ever been deleted. */
   public long deletedPartitions() {
     return deletedPartitions;
+  }
+
+  /**
+   * False only if no stream of this name has ever been deleted, nor lost with the controller. A
+   * producer of such a stream goes on with its sequence numbers in the next.
+   */
+  public boolean mayHaveUsed(String name) {
+    Placement controller = placements.get(ReplicaManager.CONTROLLER_PARTITION);
+    return (controller != null && controller.recovery().version() > 0)
+        || hasUnmarkedDeletions()
+        || values.containsKey(ANY_NAME)
+        || values.containsKey(usedNameKey(name));
+  }
+
+  /** What goes with a stream's deletion, for {@link #mayHaveUsed}. */
+  public List<Change> markAsUsed(String name) {
+    String key = hasUnmarkedDeletions() ? ANY_NAME : usedNameKey(name);
+    return isOn(Feature.MORE_SAFEGUARDS) && !values.containsKey(key)
+        ? List.of(new Change.ValuePut(key, ByteBuffer.allocate(0)))
+        : List.of();
+  }
+
+  private boolean hasUnmarkedDeletions() {
+    return deletedPartitions > 0 && !hasValues(USED_NAMES);
+  }
+
+  private static String usedNameKey(String name) {
+    return USED_NAMES + Math.floorMod(Hash.of(name), USED_NAME_HASHES);
   }
 
   /** About what the topics and values take up in a snapshot. */

@@ -2,6 +2,7 @@ package dev.keelson.partition.produce;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
@@ -223,7 +224,8 @@ public final class LeaderAppender {
       case SequenceCheck.Repeat repeat ->
           await(last, publish, new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
-      case SequenceCheck.Early _ when mayRepeatForgotten(publish.payload()) ->
+      case SequenceCheck.Early _
+          when mayRepeatForgotten(publish.payload()) || mayFollowGivenUp(publish.payload()) ->
           publish.refuse(Reason.PERHAPS_FORGOTTEN);
       case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
@@ -234,9 +236,23 @@ public final class LeaderAppender {
   }
 
   private boolean mayBeginHere(ByteBuffer payload) {
-    return senderOf(payload).startsAnywhere()
+    BatchSender sender = senderOf(payload);
+    return sender.startsAnywhere()
         && replica.state().isOfNewProducer(payload)
-        && !mayRepeatForgotten(payload);
+        && !mayRepeatForgotten(payload)
+        && (!sender.isNameUnused()
+            || replica.state().producersForgottenBelow() > 0
+            || recoveryEpoch() > 0);
+  }
+
+  private boolean mayFollowGivenUp(ByteBuffer payload) {
+    return senderOf(payload).startsAnywhere()
+        && replica.state().lastWroteBefore(payload, recoveryEpoch());
+  }
+
+  private int recoveryEpoch() {
+    Assignment assignment = replica.assignment();
+    return assignment == null ? 0 : assignment.recovery().epoch();
   }
 
   private boolean mayRepeatForgotten(ByteBuffer payload) {

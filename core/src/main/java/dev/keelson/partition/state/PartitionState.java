@@ -208,7 +208,7 @@ public final class PartitionState {
   public @Nullable PartitionCommand forgetIdle(long idleMillis, int recoveryEpoch) {
     indexUncommitted();
     long below = producers.idleBelow(idleMillis);
-    if (recoveryEpoch > 0 && below < epochs.endOf(recoveryEpoch - 1, endOffset).endOffset()) {
+    if (below < startOf(recoveryEpoch)) {
       return null;
     }
     int kept = producers.countFrom(below);
@@ -216,6 +216,19 @@ public final class PartitionState {
       kept += producers.hasWrittenFrom(key, below) ? 0 : 1;
     }
     return kept < producerCount() ? new PartitionCommand.ForgetProducers(kept) : null;
+  }
+
+  /** Whether the batch's producer is known, and has written nothing from this leader epoch on. */
+  public boolean lastWroteBefore(ByteBuffer payload, int epoch) {
+    long key = Payload.producerKey(payload);
+    indexUncommitted();
+    return producers.get(key) != null
+        && newestUncommitted(key) == null
+        && !producers.hasWrittenFrom(key, startOf(epoch));
+  }
+
+  private long startOf(int epoch) {
+    return epoch == 0 ? 0 : epochs.endOf(epoch - 1, endOffset).endOffset();
   }
 
   /** See {@link ProducerStates#lastOffsets}. */

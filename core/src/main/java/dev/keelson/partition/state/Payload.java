@@ -26,6 +26,7 @@ public final class Payload {
   private static final int APPEND_TIME_ATTRIBUTE = 0x08;
   private static final int ANYWHERE = BatchSender.MAX_USER + 1;
   private static final int OLD = 2 * ANYWHERE;
+  private static final int NAME_UNUSED = 4 * ANYWHERE;
 
   private Payload() {}
 
@@ -41,7 +42,10 @@ public final class Payload {
             .putLong(0, producerKey)
             .put(BATCH, batch, batch.position(), length);
     requireValid(payload);
-    int flags = (sender.startsAnywhere() ? ANYWHERE : 0) | (sender.isOld() ? OLD : 0);
+    int flags =
+        (sender.startsAnywhere() ? ANYWHERE : 0)
+            | (sender.isOld() ? OLD : 0)
+            | (sender.isNameUnused() ? NAME_UNUSED : 0);
     return payload.putLong(BASE_OFFSET, sender.user() | flags);
   }
 
@@ -49,7 +53,10 @@ public final class Payload {
   public static BatchSender sender(ByteBuffer payload) {
     long bits = baseOffset(payload);
     return new BatchSender(
-        (int) bits & BatchSender.MAX_USER, (bits & ANYWHERE) != 0, (bits & OLD) != 0);
+        (int) bits & BatchSender.MAX_USER,
+        (bits & ANYWHERE) != 0,
+        (bits & OLD) != 0,
+        (bits & NAME_UNUSED) != 0);
   }
 
   public static void requireValid(ByteBuffer payload) {

@@ -443,7 +443,7 @@ final class ProducerStates {
   }
 
   private boolean encodesRows() {
-    return user != UNDECLARED || (encodesAges && count > 0);
+    return user != UNDECLARED || (encodesAges && (count > 0 || forgottenBelow > 0));
   }
 
   private int rowBytes() {

@@ -428,8 +428,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
                     && sound.maxTimeMillis()
                         <= wallMillis.getAsLong() - ProducerLimits.KEPT_MILLIS / 2;
             long key = producer.keyOf(batch.producerId(), sha256);
+            boolean starts = mayStart && producer.hasGoneBack(resends);
+            boolean isNameUnused =
+                starts && !routing.metadata().mayHaveUsed(requireNonNull(topic).name());
             partitions.publish(
-                partitionId, key, producer.sender(resends > 0 && mayStart, isOld), bytes, this);
+                partitionId, key, producer.sender(starts, isOld, isNameUnused), bytes, this);
             bytes = NO_BYTES;
           }
         }

@@ -27,6 +27,13 @@ public final class ProducerSession {
    */
   private static final int RESENDS_OF_A_LASTING_GAP = 8;
 
+  /**
+   * A client has five batches in flight, and five more while those are being put back in its queue.
+   * It resends the oldest first, so one that has sent this many behind a gap has given up the batch
+   * that is missing.
+   */
+  private static final int BATCHES_BEHIND_A_LASTING_GAP = 10;
+
   private static final AttributeKey<ProducerSession> KEY = AttributeKey.valueOf("producerSession");
 
   private final ClientContext client;
@@ -71,8 +78,10 @@ public final class ProducerSession {
   }
 
   /** The sender of the batch for which {@link #keyOf} was last called. */
-  BatchSender sender(boolean startsAnywhere, boolean isOld) {
-    return startsAnywhere || isOld ? new BatchSender(sender.user(), startsAnywhere, isOld) : sender;
+  BatchSender sender(boolean startsAnywhere, boolean isOld, boolean isNameUnused) {
+    return startsAnywhere || isOld
+        ? new BatchSender(sender.user(), startsAnywhere, isOld, isNameUnused)
+        : sender;
   }
 
   /**
@@ -83,6 +92,11 @@ public final class ProducerSession {
    */
   boolean mayStartAnywhere() {
     return client.isNamed() && !client.isJava();
+  }
+
+  /** Whether so many resends of a batch are a sign that the client has no earlier one to send. */
+  boolean hasGoneBack(int resends) {
+    return resends >= (mayStartAnywhere() ? RESENDS_OF_A_LASTING_GAP : 1);
   }
 
   /** The batch was refused before it reached its partition. The client may send it again. */
@@ -122,7 +136,9 @@ public final class ProducerSession {
           case Outcome.OutOfSequence(int expected)
               when expected == 0 && !mayStart && !client.isJava() && !isFailing(partitionId) ->
               Errors.UNKNOWN_PRODUCER_ID;
-          case Outcome.OutOfSequence _ -> outOfSequence(partitionId, position, resends, nowNanos);
+          // For a batch that may start anywhere, the leader says if it can have lost the others.
+          case Outcome.OutOfSequence(int expected) ->
+              outOfSequence(partitionId, expected, position, mayStart ? 0 : resends, nowNanos);
           case Outcome.Unknown _ -> maybeSaved();
           case Outcome.Refused(Outcome.Reason reason) ->
               switch (reason) {
@@ -130,7 +146,7 @@ public final class ProducerSession {
                 case OVERLOADED, TOO_MANY_PRODUCERS -> TRY_AGAIN;
                 case PERHAPS_FORGOTTEN ->
                     isFailing(partitionId)
-                        ? outOfSequence(partitionId, position, resends, nowNanos)
+                        ? outOfSequence(partitionId, 0, position, resends, nowNanos)
                         : Errors.UNKNOWN_PRODUCER_ID;
                 case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
                 // The Java client raises its epoch without waiting for the batches on their way.
@@ -169,11 +185,12 @@ public final class ProducerSession {
    * partition cannot recognize a duplicate of them. So it is not told while the missing batch may
    * yet be saved: the client may have sent it through another node, or may retry it.
    */
-  private Errors outOfSequence(long partitionId, long position, int resends, long nowNanos) {
-    if (resends >= (client.isNamed() && !client.isJava() ? RESENDS_OF_A_LASTING_GAP : 1)) {
-      return Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
-    }
-    retries.foundGap(partitionId, position, nowNanos);
-    return TRY_AGAIN;
+  private Errors outOfSequence(
+      long partitionId, int expected, long position, int resends, long nowNanos) {
+    return hasGoneBack(resends)
+            || retries.foundGap(partitionId, expected, position, nowNanos)
+                >= BATCHES_BEHIND_A_LASTING_GAP
+        ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+        : TRY_AGAIN;
   }
 }

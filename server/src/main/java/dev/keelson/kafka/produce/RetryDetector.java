@@ -17,9 +17,6 @@ public final class RetryDetector {
    */
   public static final int MAX_PARTITIONS = 256;
 
-  /** If none of a full table's batches comes for so long, they were resent through other nodes. */
-  private static final long STALE_NANOS = Nanos.seconds(10);
-
   private static final int HALF_OF_SEQUENCES = 1 << 30;
 
   /** What has arrived for a partition since it had a gap. */
@@ -28,6 +25,11 @@ public final class RetryDetector {
     long wentBackTo;
     int times;
 
+    // The batches that were refused while the partition expected one and the same number.
+    int expected;
+    long highest;
+    int batches;
+
     Gap(long position) {
       latest = position;
     }
@@ -35,7 +37,13 @@ public final class RetryDetector {
 
   private @Nullable Long2ObjectHashMap<Gap> gaps;
 
-  private long staleAtNanos;
+  /**
+   * If none of a full table's batches comes for so long, they were resent through other nodes. Or
+   * else the client is that slow to retry, so this doubles each time.
+   */
+  private long staleNanos = Nanos.seconds(10);
+
+  private long foundAtNanos;
 
   /** A batch's epoch and first sequence number, in one value. */
   static long position(short epoch, int sequence) {
@@ -53,8 +61,7 @@ public final class RetryDetector {
     }
     long previous = gap.latest;
     gap.latest = position;
-    if (previous >>> 32 != position >>> 32
-        || ((previous - position) & Integer.MAX_VALUE) >= HALF_OF_SEQUENCES) {
+    if (!isSameEpoch(previous, position) || isAfter(position, previous)) {
       return 0;
     }
     gap.times = position == gap.wentBackTo ? gap.times + 1 : 1;
@@ -62,16 +69,44 @@ public final class RetryDetector {
     return gap.times;
   }
 
-  public void foundGap(long partitionId, long position, long nowNanos) {
-    if (gaps == null || (gaps.size() == MAX_PARTITIONS && nowNanos >= staleAtNanos)) {
+  /**
+   * Notes that a batch was refused because the partition expects another number. Returns how many
+   * different batches it has refused for that reason, at least.
+   */
+  public int foundGap(long partitionId, int expected, long position, long nowNanos) {
+    if (gaps == null) {
       gaps = new Long2ObjectHashMap<>();
     }
-    if (gaps.size() < MAX_PARTITIONS && !gaps.containsKey(partitionId)) {
-      gaps.put(partitionId, new Gap(position));
+    Gap gap = gaps.get(partitionId);
+    if (gap == null) {
+      if (gaps.size() == MAX_PARTITIONS) {
+        if (nowNanos - foundAtNanos < staleNanos) {
+          return 0;
+        }
+        gaps.clear();
+        staleNanos *= 2;
+      }
+      gap = new Gap(position);
+      gaps.put(partitionId, gap);
     }
-    if (gaps.containsKey(partitionId)) {
-      staleAtNanos = nowNanos + STALE_NANOS;
+    foundAtNanos = nowNanos;
+    if (expected != gap.expected || !isSameEpoch(gap.highest, position)) {
+      gap.expected = expected;
+      gap.batches = 0;
     }
+    if (gap.batches == 0 || isAfter(position, gap.highest)) {
+      gap.highest = position;
+      gap.batches++;
+    }
+    return gap.batches;
+  }
+
+  private static boolean isSameEpoch(long position, long other) {
+    return position >>> 32 == other >>> 32;
+  }
+
+  private static boolean isAfter(long position, long other) {
+    return ((other - position) & Integer.MAX_VALUE) >= HALF_OF_SEQUENCES;
   }
 
   public void saved(long partitionId) {
