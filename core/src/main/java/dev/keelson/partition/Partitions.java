@@ -77,9 +77,6 @@ public interface Partitions {
    */
   boolean isCutOff();
 
-  /** When this node last stood still for so long that its leaders may have been replaced. */
-  long stoodStillAtNanos();
-
   /**
    * Calls the listener as soon as this node is cut off, and again at each tick while that lasts.
    * Only for the control loop.

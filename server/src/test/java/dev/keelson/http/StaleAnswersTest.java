@@ -60,18 +60,6 @@ class StaleAnswersTest {
   }
 
   @Test
-  void nodeKnowsThatItHasStoodStill() {
-    cluster.runFor(seconds(1));
-    long before = leader.core().partitions().stoodStillAtNanos();
-    cluster.runFor(seconds(1));
-    assertThat(leader.core().partitions().stoodStillAtNanos()).isEqualTo(before);
-
-    leader.loop().standStill(millis(125));
-    cluster.runFor(seconds(1));
-    assertThat(leader.core().partitions().stoodStillAtNanos()).isGreaterThan(before);
-  }
-
-  @Test
   void statusNamesANodeThatKeepsDroppingOut() {
     for (int round = 0; round < 3; round++) {
       cluster.runFor(seconds(10));

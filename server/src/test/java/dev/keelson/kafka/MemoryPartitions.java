@@ -31,7 +31,6 @@ final class MemoryPartitions implements Partitions {
   final List<Publish> publishes = new ArrayList<>();
   boolean savesAtOnce = true;
   boolean cutOff;
-  long stoodStillAtNanos;
   boolean sick;
   final Set<Integer> justFailed = new HashSet<>();
   int congestedAt = Integer.MAX_VALUE;
@@ -100,11 +99,6 @@ final class MemoryPartitions implements Partitions {
   @Override
   public boolean isCutOff() {
     return cutOff;
-  }
-
-  @Override
-  public long stoodStillAtNanos() {
-    return stoodStillAtNanos;
   }
 
   @Override

@@ -8,7 +8,6 @@ import static dev.keelson.kafka.KafkaRequests.metadata;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.TestKafkaListener.Wire;
 import dev.keelson.kafka.network.ClientContext;
@@ -108,27 +107,46 @@ class UnconfirmedAnswersTest {
   }
 
   @Test
-  void leaderThatHasStoodStillIsConfirmedAgainBeforeItTellsOfTheEnd() {
+  void roundFromBeforeAFetchDoesNotConfirmItsEnd() {
     var scans = node.lead("scans");
-    var atTheEnd = fetch("scans", 0).setMaxWaitMs(100);
+    var atTheEnd = fetch("scans", 0).setMaxWaitMs(10);
     assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isZero();
     var rounds = new ArrayList<Consumer<Boolean>>();
     scans.rounds = rounds;
-    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isZero();
-
-    node.memoryPartitions.stoodStillAtNanos++;
     assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isEqualTo(-1);
 
-    node.memoryPartitions.stoodStillAtNanos++;
     client.send(12, atTheEnd);
     rounds.getFirst().accept(true);
     node.runMillis(200);
-    assertThat(highWatermark(client.answer(FetchResponseData.class)))
-        .as("by a round from before the second standstill")
-        .isEqualTo(-1);
+    assertThat(highWatermark(client.answer(FetchResponseData.class))).isEqualTo(-1);
 
     rounds.getLast().accept(true);
-    assertThat(highWatermark(ask(12, atTheEnd, FetchResponseData.class))).isZero();
+    client.send(12, atTheEnd);
+    rounds.getLast().accept(true);
+    node.runMillis(200);
+    assertThat(highWatermark(client.answer(FetchResponseData.class))).isZero();
+  }
+
+  @Test
+  void messagesDoNotWaitLongForARoundAndTheEndFollowsThem() {
+    var scans = node.lead("scans");
+    var first = fetch("scans", 0).setMaxWaitMs(10).setSessionEpoch(0);
+    int session = ask(12, first, FetchResponseData.class).sessionId();
+    var rounds = new ArrayList<Consumer<Boolean>>();
+    scans.rounds = rounds;
+    scans.append(batch("a"), _ -> {});
+
+    client.send(12, first.duplicate().setSessionId(session).setSessionEpoch(1));
+    node.runMillis(60);
+    var unconfirmed = client.answer(FetchResponseData.class);
+    assertThat(unconfirmed.responses().getFirst().partitions().getFirst().records().sizeInBytes())
+        .isPositive();
+    assertThat(highWatermark(unconfirmed)).isEqualTo(-1);
+
+    scans.rounds = null;
+    rounds.forEach(round -> round.accept(true));
+    var next = fetch("scans", 1).setMaxWaitMs(10).setSessionId(session).setSessionEpoch(2);
+    assertThat(highWatermark(ask(12, next, FetchResponseData.class))).isOne();
   }
 
   @Test
@@ -143,7 +161,6 @@ class UnconfirmedAnswersTest {
   }
 
   @Test
-  @KnownBug(id = "W3", failsWith = "from a leader that has been replaced")
   void leaderThatIsCutOffDoesNotTellItsReadersOfTheEnd() {
     var scans = node.lead("scans");
     var atTheEnd = fetch("scans", 0).setMaxWaitMs(100);

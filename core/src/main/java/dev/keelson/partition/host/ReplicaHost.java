@@ -273,11 +273,6 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public long stoodStillAtNanos() {
-    return links.stoodStillAtNanos();
-  }
-
-  @Override
   public void onCutOff(Runnable listener) {
     cutOffListeners.add(listener);
   }

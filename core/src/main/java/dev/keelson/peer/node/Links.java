@@ -65,7 +65,6 @@ public final class Links implements Peers {
   private final LinkManager manager;
   private final PerLoop<LoopLinks> loopLinks;
   private volatile long lastTickNanos;
-  private volatile long stoodStillAtNanos;
   private long ticks;
   private long withdrawnUntilNanos;
   private volatile boolean withdrawn;
@@ -114,9 +113,6 @@ public final class Links implements Peers {
   private void tick() {
     long nowNanos = loop.nanos();
     long lateNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
-    if (lateNanos > STANDSTILL_NANOS) {
-      stoodStillAtNanos = nowNanos; // First, since other loops read it second.
-    }
     lastTickNanos = nowNanos;
     loopWatch.tick(lateNanos);
     reviewWithdrawal();
@@ -189,12 +185,6 @@ public final class Links implements Peers {
    */
   public boolean isWithdrawn() {
     return withdrawn || loop.nanos() - lastTickNanos > STUCK_AFTER_NANOS;
-  }
-
-  /** When the control loop last stood still, which may be now. Any loop may ask. */
-  public long stoodStillAtNanos() {
-    long nowNanos = loop.nanos();
-    return nowNanos - lastTickNanos > TICK_NANOS + STANDSTILL_NANOS ? nowNanos : stoodStillAtNanos;
   }
 
   @Override

@@ -73,7 +73,7 @@ public final class FetchApi implements Api<FetchRequest> {
     ClientContext client = call.client();
     client
         .state(SESSION, _ -> FetchSession.open(contexts.get(), client, weightOf(client)))
-        .fetch(call, request, partitions.stoodStillAtNanos());
+        .fetch(call, request);
   }
 
   private @Nullable AtomicLong weightOf(ClientContext client) {

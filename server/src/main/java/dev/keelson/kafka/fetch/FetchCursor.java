@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * One consumer's place in one partition, and what has been read for it and not yet sent. It watches
  * the partition from one fetch to the next, so an idle partition costs a fetch nothing.
  *
- * <p>Consumers take the high watermark for the end of the partition. So a ReadIndex round confirms
- * the leader before a cursor first gives one, and again after the node has stood still.
+ * <p>Consumers take the high watermark for the end of the partition. So a fetch is given one only
+ * if a ReadIndex round that began after the fetch arrived has confirmed the leader.
  */
 final class FetchCursor {
   /** A partition as the client names it: by the topic's name, or by its ID. */
@@ -44,6 +44,7 @@ final class FetchCursor {
   }
 
   private static final long SERVED = -1;
+  private static final long UNCONFIRMED = -1;
 
   final Key key;
 
@@ -60,11 +61,10 @@ final class FetchCursor {
 
   private long partitionId = -1;
   private @Nullable LeaderHandle leadership;
-  private boolean leaderConfirmed;
   private boolean awaitsReadIndex;
 
-  /** Counts the doubts, since a round that began before the latest one confirms nothing. */
-  private int doubts;
+  /** The {@link LongPoll#fetchNumber} at which the last round began that confirmed the leader. */
+  private long confirmedIn = UNCONFIRMED;
 
   private String topicName;
   private long unservedSinceNanos = SERVED;
@@ -194,9 +194,11 @@ final class FetchCursor {
     return startOffset;
   }
 
-  /** -1 until the leader is confirmed. */
+  /** -1 unless the leader is confirmed for the fetch in progress. */
   long endOffset() {
-    return leaderConfirmed ? endOffset : -1;
+    return leadership != null && confirmedIn == poll.fetchNumber()
+        ? Math.max(endOffset, leadership.endOffset())
+        : -1;
   }
 
   Errors error() {
@@ -222,7 +224,10 @@ final class FetchCursor {
       return;
     }
     LeaderHandle serving = findLeadership(call);
-    if (serving == null || !isConfirmed(serving)) {
+    if (confirmedIn == UNCONFIRMED) {
+      confirm();
+    }
+    if (serving == null || confirmedIn == UNCONFIRMED) {
       return;
     }
     if (serving.endOffset() != endOffset || serving.startOffset() != startOffset) {
@@ -243,36 +248,26 @@ final class FetchCursor {
     }
   }
 
-  void onStandstill() {
-    doubtLeader();
-    poll.revisit(this);
-  }
-
-  private void doubtLeader() {
-    doubts++;
-    leaderConfirmed = false;
-    awaitsReadIndex = false;
-  }
-
-  private boolean isConfirmed(LeaderHandle serving) {
-    if (!leaderConfirmed && !awaitsReadIndex) {
-      int doubtsBefore = doubts;
+  /** Begins a round for the fetch in progress, unless it has had one or another is under way. */
+  void confirm() {
+    LeaderHandle serving = leadership;
+    long fetch = poll.fetchNumber();
+    if (serving != null && !serving.isOver() && confirmedIn != fetch && !awaitsReadIndex) {
       poll.readIndexBegan();
-      serving.readIndex(leads -> onReadIndex(leads, doubtsBefore));
-      awaitsReadIndex = !leaderConfirmed;
+      serving.readIndex(leads -> onReadIndex(serving, fetch, leads));
+      awaitsReadIndex = confirmedIn != fetch;
     }
-    return leaderConfirmed;
   }
 
-  private void onReadIndex(boolean leads, int doubtsBefore) {
-    if (!closed && doubts == doubtsBefore) {
-      leaderConfirmed = leads;
-      if (awaitsReadIndex) {
-        awaitsReadIndex = false;
+  private void onReadIndex(LeaderHandle serving, long fetch, boolean leads) {
+    if (serving.equals(leadership)) {
+      if (awaitsReadIndex && (confirmedIn == UNCONFIRMED || !leads)) {
         poll.revisit(this);
       }
+      awaitsReadIndex = false;
+      confirmedIn = leads ? fetch : UNCONFIRMED;
     }
-    poll.readIndexEnded();
+    poll.readIndexEnded(fetch);
   }
 
   private @Nullable LeaderHandle findLeadership(Call call) {
@@ -513,6 +508,10 @@ final class FetchCursor {
     }
     error = Errors.NONE;
     hint = null;
+    if (confirmedIn != UNCONFIRMED && confirmedIn != poll.fetchNumber()) {
+      endOffset = -1; // As the client was told, so the next response must list the partition again.
+      poll.revisit(this);
+    }
   }
 
   /** Forgets what has been read, and any error in reading it, and goes back to the client. */
@@ -553,7 +552,8 @@ final class FetchCursor {
     if (leadership != null) {
       leadership.unwatch(watcher);
       leadership = null;
-      doubtLeader();
+      confirmedIn = UNCONFIRMED;
+      awaitsReadIndex = false;
     }
   }
 

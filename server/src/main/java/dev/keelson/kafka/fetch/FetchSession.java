@@ -45,7 +45,6 @@ final class FetchSession {
   private boolean usesTopicIds;
   private long fetches;
   private long deletedPartitions;
-  private long stoodStillAtNanos;
   private int weight;
 
   /** The most that its cursors have weighed. That stays charged, as its tables never shrink. */
@@ -67,7 +66,7 @@ final class FetchSession {
     return session;
   }
 
-  void fetch(Call call, FetchRequest request, long nodeStoodStillAtNanos) {
+  void fetch(Call call, FetchRequest request) {
     if (closed) {
       call.finishSilently();
       return;
@@ -86,10 +85,6 @@ final class FetchSession {
       return;
     }
     leaveDeletedPartitions();
-    if (stoodStillAtNanos != nodeStoodStillAtNanos) {
-      stoodStillAtNanos = nodeStoodStillAtNanos;
-      cursors.toList().forEach(FetchCursor::onStandstill);
-    }
     poll.begin(call, request, id, full ? listed : null);
   }
 

@@ -90,7 +90,12 @@ final class LongPoll {
   private int stagedBytes;
   private int diskReads;
 
-  // An answer waits a little for the cursors' rounds, so as to give all their high watermarks.
+  private long fetchNumber;
+
+  /** Whether the answer is due, and waits only for its rounds. */
+  private boolean closing;
+
+  // A fetch waits a little for the rounds that it began, so as to give all the high watermarks.
   private int readIndexes;
   private long readIndexesDueNanos;
 
@@ -124,6 +129,11 @@ final class LongPoll {
             loop.nanos() + waitNanos,
             listed);
 
+    fetchNumber++;
+    readIndexes = 0;
+    closing = false;
+    // These are likely to be in the answer, and their rounds can pass while the fetch waits anyway.
+    (listed == null ? sent : listed).forEach(FetchCursor::confirm);
     sent.forEach(FetchCursor::followClient);
     sent.clear();
     call.holdLaterRequests();
@@ -157,6 +167,12 @@ final class LongPoll {
       return;
     }
     serveDue = false;
+    if (awaitsReadIndexes()) {
+      return;
+    } else if (closing) {
+      answerWhenConfirmed(current);
+      return;
+    }
     for (FetchCursor cursor; (cursor = changed.poll()) != null; ) {
       cursor.onChangeSeen();
     }
@@ -200,14 +216,31 @@ final class LongPoll {
                 >= Math.min(
                     current.minBytes(), context.responseBudget().isWanted() ? 1 : roomBytes())
             && (stagedBytes > 0 || diskReads == 0);
-    if (readIndexes > 0 && loop.nanos() < readIndexesDueNanos) {
-      deadline.ringBy(readIndexesDueNanos);
+    if (awaitsReadIndexes()) {
+      return;
     } else if (urgent || enough || loop.nanos() >= dueNanos) {
-      answer();
+      answerWhenConfirmed(current);
     } else {
       deadline.ringBy(
           stagedBytes == 0 ? dueNanos : Math.min(dueNanos, loop.nanos() + UNCLAIMED_NANOS));
     }
+  }
+
+  private void answerWhenConfirmed(Fetch current) {
+    closing = true;
+    (current.listed() == null ? toReport : current.listed()).forEach(FetchCursor::confirm);
+    if (!awaitsReadIndexes()) {
+      answer();
+    }
+  }
+
+  /** If so, the fetch is served again when they have ended, or have taken too long. */
+  private boolean awaitsReadIndexes() {
+    boolean waits = readIndexes > 0 && loop.nanos() < readIndexesDueNanos;
+    if (waits) {
+      deadline.ringBy(readIndexesDueNanos);
+    }
+    return waits;
   }
 
   private boolean mayReadAhead() {
@@ -397,13 +430,18 @@ final class LongPoll {
     stagedBytes += bytes;
   }
 
+  /** Counts the session's fetches. It is that of the last one until the next arrives. */
+  long fetchNumber() {
+    return fetchNumber;
+  }
+
   void readIndexBegan() {
     readIndexes++;
     readIndexesDueNanos = loop.nanos() + MAX_READ_INDEX_WAIT_NANOS;
   }
 
-  void readIndexEnded() {
-    readIndexes--;
+  void readIndexEnded(long begunIn) {
+    readIndexes -= begunIn == fetchNumber ? 1 : 0;
     wake();
   }
 
