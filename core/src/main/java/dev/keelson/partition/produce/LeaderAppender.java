@@ -227,6 +227,7 @@ public final class LeaderAppender {
       case SequenceCheck.Early _
           when mayRepeatForgotten(publish.payload()) || mayFollowGivenUp(publish.payload()) ->
           publish.refuse(Reason.PERHAPS_FORGOTTEN);
+      case SequenceCheck.Early _ when othersMayKnow(publish.payload()) -> forgetEverywhere(publish);
       case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
       case SequenceCheck.Overlap(int expected) ->
@@ -248,6 +249,27 @@ public final class LeaderAppender {
   private boolean mayFollowGivenUp(ByteBuffer payload) {
     return senderOf(payload).startsAnywhere()
         && replica.state().lastWroteBefore(payload, recoveryEpoch());
+  }
+
+  /** A replica that was short of room may have forgotten other producers than the rest. */
+  private boolean othersMayKnow(ByteBuffer payload) {
+    return replica.state().producersForgottenBelow() > 0
+        && replica.state().isOfNewProducer(payload)
+        && producers.mayForgetOne();
+  }
+
+  /**
+   * The producer will number its new messages from 0, and a later leader that still knew it would
+   * take them for duplicates.
+   */
+  private void forgetEverywhere(PendingProduce publish) {
+    if (listener.isOutOfSpace()) {
+      publish.refuse(Reason.DISK_FULL);
+      return;
+    }
+    var command = new PartitionCommand.ForgetProducer(Payload.producerKey(publish.payload()));
+    long index = replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
+    await(index, publish, new Outcome.OutOfSequence(0));
   }
 
   private int recoveryEpoch() {

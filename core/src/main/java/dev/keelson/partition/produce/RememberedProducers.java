@@ -90,6 +90,11 @@ public final class RememberedProducers {
     return directory.isOn(Feature.SAFEGUARDS);
   }
 
+  /** Whether leaders may append {@link PartitionCommand.ForgetProducer}. */
+  boolean mayForgetOne() {
+    return directory.isOn(Feature.MORE_SAFEGUARDS);
+  }
+
   /** Takes room for a producer that is new to a partition which is led here, if there is any. */
   boolean admit(Replica replica, int user) {
     PartitionState state = replica.state();
@@ -185,7 +190,7 @@ public final class RememberedProducers {
         || assignment == null
         || !replica.raft().isAccepting()
         || !replica.raft().isEstablished()
-        || state.isForgetting()) {
+        || state.isForgettingIdle()) {
       return;
     }
     state.setTime(replica.log().serviceMillis());

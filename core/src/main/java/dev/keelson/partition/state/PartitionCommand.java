@@ -20,6 +20,12 @@ public sealed interface PartitionCommand {
   record ForgetProducers(int kept) implements PartitionCommand {}
 
   /**
+   * Forgets a producer that the leader does not know. The leader may have forgotten it ahead of an
+   * entry that a recovery then gave up, or a follower may have kept it.
+   */
+  record ForgetProducer(long key) implements PartitionCommand {}
+
+  /**
    * The producers that are new from here on are those of {@link BatchSender#user}. From the first
    * such entry on, producers are forgotten only by command, and one may begin at any sequence
    * number.
@@ -34,6 +40,7 @@ public sealed interface PartitionCommand {
       case Compact(long offset) -> out.put((byte) 2).putLong(offset).flip();
       case Purge(long offset) -> out.put((byte) 3).putLong(offset).flip();
       case ProducersOf(int user) -> out.put((byte) 4).putLong(user).flip();
+      case ForgetProducer(long key) -> out.put((byte) 5).putLong(key).flip();
     };
   }
 
@@ -49,6 +56,7 @@ public sealed interface PartitionCommand {
       case 2 -> new Compact(argument);
       case 3 -> new Purge(argument);
       case 4 -> new ProducersOf(Math.clamp(argument, 0, BatchSender.MAX_USER));
+      case 5 -> new ForgetProducer(argument);
       default -> throw new IllegalArgumentException("a command is of an unknown kind");
     };
   }

@@ -57,6 +57,8 @@ public final class PartitionState {
 
   private record Forgot(long index, int kept) implements Summary {}
 
+  private record ForgotOne(long index, long key) implements Summary {}
+
   private record Declared(long index, int user) implements Summary {}
 
   private record Published(
@@ -85,6 +87,7 @@ public final class PartitionState {
   private long logEndOffset;
   private long uncommittedBytes;
   private long forgettingIndex;
+  private long forgettingIdleIndex;
   private long forgetsAheadBelow;
   private Epoch logEpoch = epochs.last();
 
@@ -241,6 +244,11 @@ public final class PartitionState {
     return forgettingIndex > appliedIndex;
   }
 
+  /** As {@link #isForgetting}, for a command from {@link #forgetIdle}. */
+  public boolean isForgettingIdle() {
+    return forgettingIdleIndex > appliedIndex;
+  }
+
   /**
    * After a snapshot is installed, the log is refilled with entries that the state already
    * includes.
@@ -266,6 +274,7 @@ public final class PartitionState {
       case PartitionCommand.Purge(long offset) ->
           new Allowed(index, new CleanupOffsets(0, 0, Math.min(offset, logEndOffset)));
       case PartitionCommand.ForgetProducers(int kept) -> new Forgot(index, kept);
+      case PartitionCommand.ForgetProducer(long key) -> new ForgotOne(index, key);
       case PartitionCommand.ProducersOf(int user) -> new Declared(index, user);
     };
   }
@@ -290,7 +299,11 @@ public final class PartitionState {
         uncommittedBytes += batch.bytes;
       }
       case EpochStarted opened -> logEpoch = opened.epoch;
-      case Forgot forgot -> forgettingIndex = forgot.index;
+      case Forgot forgot -> {
+        forgettingIndex = forgot.index;
+        forgettingIdleIndex = forgot.index;
+      }
+      case ForgotOne forgot -> forgettingIndex = forgot.index;
       case Allowed _, Declared _ -> {}
     }
   }
@@ -308,6 +321,7 @@ public final class PartitionState {
     logEndOffset = endOffset;
     uncommittedBytes = 0;
     forgettingIndex = 0;
+    forgettingIdleIndex = 0;
     logEpoch = epochs.last();
     kept.forEach(this::add);
   }
@@ -367,6 +381,7 @@ public final class PartitionState {
         case Published batch -> apply(batch);
         case EpochStarted opened -> epochs.add(opened.epoch);
         case Forgot forgot -> producers.keepNewest(forgot.kept);
+        case ForgotOne forgot -> producers.forget(forgot.key);
         case Declared declared -> producers.declare(declared.user);
         case Allowed allowed -> cleanup = cleanup.max(allowed.offsets);
       }

@@ -272,6 +272,15 @@ final class ProducerStates {
     }
   }
 
+  /** It leaves {@link #forgottenBelow} above 0, which says that somebody was forgotten. */
+  void forget(long key) {
+    int place = placeOf(key);
+    if (place >= 0) {
+      forgottenBelow = Math.max(forgottenBelow, 1);
+      retain(row -> keyAt(row) != key);
+    }
+  }
+
   /** False until the oldest is well over that age, so that many are forgotten at once. */
   boolean mayHaveIdle(long idleMillis) {
     long idleSeconds = Math.ceilDiv(idleMillis, 1000);
