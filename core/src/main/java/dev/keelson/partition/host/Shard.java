@@ -494,7 +494,7 @@ final class Shard {
     void reconfigure(boolean reportDue) {
       Assignment assignment = replica.assignment();
       if (replica.raft().isLeader()
-          && Reconfiguration.advance(replica, links)
+          && Reconfiguration.advance(replica, links, producers.moving()::fitOn)
           && assignment != null
           && reportDue) {
         node.directory.settled(replica.partitionId(), assignment.version());

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * will never vote again.
  */
 public final class Reconfiguration {
+  /** Says whether a new member's node has room for what the leader's replica holds. */
+  public interface RoomCheck {
+    boolean fitOn(Replica leader, long member, boolean isRepair);
+  }
+
+  private final Replica replica;
   private final Raft raft;
   private final Membership now;
   private final Assignment assignment;
@@ -31,6 +37,7 @@ public final class Reconfiguration {
   private final boolean awaitsVoters;
 
   private Reconfiguration(Replica replica, Assignment assignment, LoopLinks links) {
+    this.replica = replica;
     this.raft = replica.raft();
     this.now = raft.membership();
     this.assignment = assignment;
@@ -39,13 +46,13 @@ public final class Reconfiguration {
   }
 
   /** Takes the next step, if there is one. Returns whether a move has been completed. */
-  public static boolean advance(Replica replica, LoopLinks links) {
+  public static boolean advance(Replica replica, LoopLinks links, RoomCheck room) {
     Assignment assignment = replica.assignment();
     // A leader whose metadata is behind must not undo the changes that an earlier leader made.
     return assignment != null
         && replica.raft().canChangeMembership()
         && assignment.version() >= replica.raft().membership().version()
-        && new Reconfiguration(replica, assignment, links).advance();
+        && new Reconfiguration(replica, assignment, links).advance(room);
   }
 
   /** Whether the leader has no slot, and the next step is to remove it. */
@@ -78,8 +85,8 @@ public final class Reconfiguration {
         && new Reconfiguration(replica, assignment, links).allSlotsVote();
   }
 
-  private boolean advance() {
-    Membership next = nextStep();
+  private boolean advance(RoomCheck room) {
+    Membership next = nextStep(room);
     boolean arrived =
         assignment.moving()
             && !now.swapping()
@@ -95,7 +102,7 @@ public final class Reconfiguration {
     return next == null && arrived;
   }
 
-  private @Nullable Membership nextStep() {
+  private @Nullable Membership nextStep(RoomCheck room) {
     if (now.swapping()) {
       return endSwap();
     }
@@ -107,7 +114,9 @@ public final class Reconfiguration {
     }
     for (ReplicaSlot slot : assignment.slots()) {
       Integer incarnation = links.incarnationOf(slot.node());
-      if (incarnation != null && !now.contains(slot.member(incarnation))) {
+      if (incarnation != null
+          && !now.contains(slot.member(incarnation))
+          && mayJoin(slot.member(incarnation), room)) {
         return now.withLearner(slot.member(incarnation));
       }
     }
@@ -120,6 +129,18 @@ public final class Reconfiguration {
       }
     }
     return null;
+  }
+
+  /** A node that has lost its disk had room before, and a recovery cannot wait for any. */
+  private boolean mayJoin(long member, RoomCheck room) {
+    return !assignment.moving()
+        || awaitsVoters
+        || now.voters().stream().anyMatch(voter -> sameNode(voter, member))
+        || room.fitOn(replica, member, now.voters().stream().anyMatch(this::isLost));
+  }
+
+  private boolean isLost(long voter) {
+    return !hasSlot(voter) && nodeOf(voter) != links.self() && !links.isUp(nodeOf(voter));
   }
 
   private @Nullable Membership promote(long learner) {

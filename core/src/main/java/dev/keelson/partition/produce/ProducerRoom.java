@@ -65,6 +65,11 @@ public final class ProducerRoom implements Peers.Listener {
 
   private final Map<Integer, Absence> absences = new ConcurrentHashMap<>();
   private final AtomicLong allowance = new AtomicLong();
+
+  /** What is set aside for replicas that are moving here: see {@link MovingProducers}. */
+  private final AtomicLong reserved = new AtomicLong();
+
+  private volatile long warnOfMovesAfterNanos;
   private volatile long capacity;
   private volatile long free;
   private volatile int askedToKeep = Integer.MAX_VALUE;
@@ -263,6 +268,31 @@ public final class ProducerRoom implements Peers.Listener {
       }
     }
     return allowance.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
+  }
+
+  /**
+   * Sets room aside for the producers of a replica that is to move here. A repair may take the node
+   * to twice its room, since a partition that lacks a replica is in more danger than the heap then.
+   */
+  boolean reserve(long producers, boolean isRepair, long nowNanos) {
+    if (reserved.addAndGet(producers) + count() <= (isRepair ? 2 : 1) * capacity) {
+      return true;
+    }
+    // Another move holds its room twice over while it copies, so this one may fit after it.
+    if (reserved.addAndGet(-producers) == 0 && nowNanos >= warnOfMovesAfterNanos) {
+      warnOfMovesAfterNanos = nowNanos + BETWEEN_WARNINGS_NANOS;
+      LOG.warn(
+          "a replica with {} producers waits to move here, since this node remembers {} and has"
+              + " room for {} in all. Raise --memory, or move the replica elsewhere.",
+          producers,
+          count(),
+          capacity);
+    }
+    return false;
+  }
+
+  void release(long producers) {
+    reserved.addAndGet(-producers);
   }
 
   /** The nodes that are up share what the absent one had free, or else what this one has. */

@@ -51,6 +51,8 @@ public final class RememberedProducers {
   /** What leaders have told the replicas here that are catching up. */
   private final Map<Replica, ForgottenProducers> forgottenAhead = new LinkedHashMap<>();
 
+  private final MovingProducers moving;
+
   private long ticks;
   private boolean mayHaveChanged = true;
   private boolean anyCrowded;
@@ -72,7 +74,12 @@ public final class RememberedProducers {
     this.room = room;
     this.replicas = replicas;
     this.byPartition = byPartition;
+    this.moving = new MovingProducers(loop, links, room, byPartition);
     links.rpc().receive(Service.FORGOTTEN_PRODUCERS, ForgottenProducers::decode, this::receive);
+  }
+
+  public MovingProducers moving() {
+    return moving;
   }
 
   /** Any loop may ask. */
@@ -121,7 +128,8 @@ public final class RememberedProducers {
 
   /** Counting takes a walk over the replicas, so the more there are, the rarer it is. */
   public void tick(boolean anyReplicaIsActive) {
-    mayHaveChanged |= anyReplicaIsActive;
+    mayHaveChanged |= anyReplicaIsActive || moving.holdsRoom();
+    moving.tick();
     if (!forgottenAhead.isEmpty() && ticks % TICKS_PER_COUNT == 0) {
       forgetAhead();
     }
@@ -157,6 +165,7 @@ public final class RememberedProducers {
     mayHaveChanged = false;
     lastCount = count;
     lastWeight = weight;
+    moving.onCounted();
   }
 
   Census census() {

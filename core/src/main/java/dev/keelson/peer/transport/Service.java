@@ -31,7 +31,8 @@ public enum Service {
   COMPARE_LOGS(0),
   LOG_RANGE(0),
   CLEANUP_BARRIER,
-  ADDRESSES;
+  ADDRESSES,
+  MOVING_PRODUCERS(0);
 
   private final int partitionIdAt;
 

@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
@@ -123,7 +122,6 @@ class ProducerRoomTest {
   }
 
   @Test
-  @KnownBug(id = "F5", failsWith = "producers on the node that took them")
   void replicasThatMoveToANodeBringNoMoreProducersThanItHasRoomFor() {
     cluster = start(3, seconds(600));
     List<String> names = List.of("s0", "s1", "s2");
@@ -139,6 +137,56 @@ class ProducerRoomTest {
     assertThat(cluster.node(1).core().replicaManager().producers())
         .as("producers on the node that took them")
         .isLessThanOrEqualTo(100);
+  }
+
+  /** Each would fit by itself, and their leaders are on different nodes. */
+  @Test
+  void movesThatDoNotFitTogetherTakeTurnsAsRoomComesFree() {
+    cluster = start(4, seconds(600));
+    List<String> names = List.of("s0", "s1", "s2");
+    for (int i = 0; i < names.size(); i++) {
+      cluster.withStream(names.get(i), 1);
+      move(List.of(names.get(i)), i + 2);
+      assertThat(fill(names.get(i), 0)).isBetween(51, 100);
+    }
+
+    move(names, 1);
+    SimNode target = cluster.node(1);
+    var arrived = names.stream().filter(name -> cluster.leaderOf(name).equals(target)).toList();
+    assertThat(arrived).hasSize(1);
+    assertThat(target.core().replicaManager().producers()).isLessThanOrEqualTo(100);
+    for (String name : names) {
+      assertThat(send(name, 0, 1, 1)).isInstanceOf(Outcome.Saved.class);
+    }
+
+    var id = requireNonNull(cluster.metadata().topic(arrived.getFirst())).id();
+    cluster.submit(new Command.DeleteTopics(List.of(id)));
+    cluster.runFor(seconds(30));
+
+    assertThat(target.core().replicaManager().producers()).isBetween(51L, 100L);
+  }
+
+  @Test
+  void repairMayTakeANodeBeyondItsRoom() {
+    cluster = start(4, seconds(600)).withStream("s0").withStream("s1", 1);
+    List<SimNode> holders = cluster.replicasOf("s0");
+    SimNode spare =
+        cluster.nodes().stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+    move(List.of("s1"), spare.id());
+    int producers = fill("s0", 0) + fill("s1", 0);
+
+    holders.getLast().crash();
+    move(List.of("s0"), holders.get(0).id(), holders.get(1).id(), spare.id());
+
+    assertThat(spare.core().replicaManager().producers()).isEqualTo(producers).isGreaterThan(100);
+  }
+
+  private void move(List<String> names, Integer... nodes) {
+    for (String name : names) {
+      var move = new Command.Reassignment(cluster.partitionOf(name), List.of(nodes));
+      cluster.submit(new Command.Reassign(List.of(move)));
+    }
+    cluster.runFor(seconds(30));
   }
 
   @Test

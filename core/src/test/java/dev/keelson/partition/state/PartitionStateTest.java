@@ -2,7 +2,6 @@ package dev.keelson.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.partition.Headers;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
