@@ -53,15 +53,24 @@ final class ForgettingChecker {
             .sorted(Comparator.comparingLong(entry -> entry.endOffset))
             .limit(Math.max(0, remembered.size() - kept))
             .toList();
-    for (WrittenEntry entry : oldest) {
-      Publish last = Objects.requireNonNull(entry.publish);
-      if (command.writtenNanos - entry.writtenNanos < keptNanos(last)) {
-        throw RECENT_PRODUCER_IS_KEPT.broken("%s forgets %s".formatted(command, entry));
-      }
-      remembered.remove(producerOf(last));
-      forgotten.add(producerOf(last));
-      forgottenNanos.put(producerOf(last), last.simulation.nanos());
+    oldest.forEach(entry -> forget(entry, command));
+  }
+
+  void forgetOne(long producer, WrittenEntry command) {
+    List<WrittenEntry> batches = remembered.get(producer);
+    if (batches != null) {
+      forget(batches.getLast(), command);
     }
+  }
+
+  private void forget(WrittenEntry entry, WrittenEntry command) {
+    Publish last = Objects.requireNonNull(entry.publish);
+    if (command.writtenNanos - entry.writtenNanos < keptNanos(last)) {
+      throw RECENT_PRODUCER_IS_KEPT.broken("%s forgets %s".formatted(command, entry));
+    }
+    remembered.remove(producerOf(last));
+    forgotten.add(producerOf(last));
+    forgottenNanos.put(producerOf(last), last.simulation.nanos());
   }
 
   private static long keptNanos(Publish publish) {

@@ -92,6 +92,7 @@ public final class ResponseChecker {
     if (entry.keptProducers >= 0) {
       forgetting.forgetAllBut(entry.keptProducers, entry);
     }
+    forgetting.forgetOne(entry.forgottenProducer, entry);
     Publish publish = entry.publish;
     if (publish == null) {
       return;

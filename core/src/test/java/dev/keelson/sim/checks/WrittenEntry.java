@@ -1,5 +1,6 @@
 package dev.keelson.sim.checks;
 
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
@@ -36,6 +37,9 @@ public final class WrittenEntry {
 
   /** How many producers it keeps, if it forgets the others; or else -1. */
   int keptProducers = -1;
+
+  /** The one producer that it forgets, if any. */
+  long forgottenProducer = Partitions.NO_PRODUCER;
 
   /** The simulated time at which its leader wrote it. */
   long writtenNanos;
@@ -110,6 +114,10 @@ public final class WrittenEntry {
         && PartitionCommand.decode(entry.payload())
             instanceof PartitionCommand.ForgetProducers(int kept)) {
       keptProducers = kept;
+    } else if (kind == Entry.Kind.COMMAND
+        && PartitionCommand.decode(entry.payload())
+            instanceof PartitionCommand.ForgetProducer(long key)) {
+      forgottenProducer = key;
     }
     checksum = checksum(entry.payload().duplicate());
     membership =
