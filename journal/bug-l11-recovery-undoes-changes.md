@@ -10,9 +10,10 @@ deleted all of a stream's messages, a new stream was gone, and an undone deletio
 - A recovery of the controller needs each node's answer, or the operator's word that it is lost (`--lost`).
 - If such a node returns after all, with a version beyond the point at which the histories forked, it holds back and offers its metadata to the new controller. `HistoryMerge` takes over each stream, setting, placement
   and value that only the old history has changed. For that the recovery stores a hash of each as of the fork, and each merge moves the fork forward, so nodes can return in any order.
+- So does a node with the fork's own version and other facts: the recovery may have applied a change that never committed, in the place of that node's.
 - A command since the recovery can leave a fact as it was at the fork: a user who is created and deleted, or a retention that is set back. The merge would undo it. So if the receipts show a command for that stream or user,
   or no longer reach back, no change is taken that deletes more or allows more.
-- A deletion is repeated only if the stream cannot have saved anything since. If a recovered partition may have expired messages by settings that the merge replaces, the returning replicas are set aside whole.
+- A deletion is repeated only if the stream cannot have saved anything since. The fork lists the partitions in which the nodes that took part had no majority, counting none that had lost its folder. If a recovered partition may have expired messages by settings that the merge replaces, the returning replicas are set aside whole.
 - A node that is handed back a slot which it had dropped asks for a new slot (`ForgottenSlots`). It used to draw a new incarnation, which cost it its vote in every partition.
 - A survivor that has rebooted does not wait for the logs of nodes that hold back, since those wait for it.
 - The controller's old log is set aside like any other.
@@ -23,6 +24,4 @@ To treat the returning nodes as rivals would have been less code. But they may b
 
 **Cost.** A script that confirms plans must now name the absent nodes. A node with unmerged changes serves nothing until there is a controller. The fork takes 16 bytes for each stream, setting, partition and value,
 is kept for the last three recoveries, needs feature level 3, and is left out if the metadata has no room for it. A recovery of a *partition* that only the lost nodes knew of is not merged: its messages are set aside.
-
-**Still open.** A deletion is not repeated if most of the stream's nodes took part in the recovery, even with empty folders. The stream then stays listed until it is deleted again.
-`HistoryTest.aStreamThatWasDeletedStaysSoIfMostOfItsNodesWereEmptied` is the expected failure.
+A stream whose voters did take part, with their logs, stays until it is deleted again, since it may have saved messages meanwhile.

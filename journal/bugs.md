@@ -38,8 +38,8 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | L7 | [A deleted stream goes on acknowledging](bug-l7-deleted-stream-acknowledges.md) | fixed |
 | L8 | [HTTP answers 200 and stores other bytes](bug-l8-http-bytes.md) | fixed |
 | L9 | [A topic that was refused appears with the defaults](bug-l9-refused-topic.md) | **in part** |
-| L10 | [One stream serves another's messages](bug-l10-stream-serves-anothers-messages.md) | **in part** |
-| L11 | [A recovery of the controller destroys streams that lost no disk](bug-l11-recovery-undoes-changes.md) | **in part** |
+| L10 | [One stream serves another's messages](bug-l10-stream-serves-anothers-messages.md) | fixed |
+| L11 | [A recovery of the controller destroys streams that lost no disk](bug-l11-recovery-undoes-changes.md) | fixed |
 | L12 | [The plan says that no loss is known](bug-l12-none-known.md) | fixed |
 | L13 | [A majority that was given up restarts](bug-l13-given-up-majority-restarts.md) | **in part** |
 | L13 | [After a recovery, a message is saved on one disk of three](bug-l13-saved-on-one-disk.md) | **in part** |

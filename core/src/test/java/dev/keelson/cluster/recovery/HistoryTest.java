@@ -8,7 +8,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -22,6 +21,8 @@ import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.schema.Feature;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
@@ -42,6 +43,11 @@ class HistoryTest {
   private static final String EVE_MAY = "a/eve/2/3/3/3/scans";
   private static final String EVE_MAY_NOT = "a/eve/2/3/3/2/payroll";
 
+  /** Up to this feature level, two controllers can give one partition id to different streams. */
+  private static final int IDS_MAY_BE_SHARED = 3;
+
+  private int level = Feature.LEVELS.max();
+  private Runnable beforeTheCut = () -> {};
   private Simulation cluster = Simulation.ofNodes(5);
   private Operator operator = new Operator(cluster);
 
@@ -105,6 +111,7 @@ class HistoryTest {
   /** The two logs look just like those of a majority that lost power before it knew of a commit. */
   @Test
   void norDoesItIfAnOldCopyOfAnotherVotersLogVouchesForIt() {
+    level = IDS_MAY_BE_SHARED;
     recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayroll, true);
     startTheRest();
 
@@ -114,6 +121,7 @@ class HistoryTest {
 
   @Test
   void aStreamThatAnOldCopyVouchedForTakesInNoOtherStreamsMessages() {
+    level = IDS_MAY_BE_SHARED;
     recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
     recover(1);
     save("public", "notice", 3);
@@ -142,16 +150,82 @@ class HistoryTest {
   }
 
   @Test
-  @KnownBug(id = "L10", failsWith = "the stream that had committed")
   void aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes() {
     recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayroll, true);
     startTheRest();
 
     assertThat(cluster.metadata().topic("payroll")).as("the stream that had committed").isNotNull();
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+    assertThat(cluster.metadata().topic("public")).isNull();
+  }
+
+  @Test
+  void soItDoesIfTheStreamThatNeverCommittedHasSavedMessagesSince() {
+    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
+    recover(1);
+    save("public", "notice", 3);
+    startTheRest();
+
+    assertThat(cluster.readAll("public")).isEqualTo(texts("notice", 3));
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+  }
+
+  /** The change that committed has the version of the one that the recovery applied. */
+  @Test
+  void theOnlyChangeThatTookThePlaceOfAnotherIsMerged() {
+    Runnable lengthen =
+        () -> {
+          Topic first = requireNonNull(cluster.node(4).metadata().topic("first"));
+          cluster.submit(
+              cluster.node(4),
+              new Command.AlterSettings(first.id(), List.of(set(RETENTION_MS, 9_000_000_000L))));
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(1), lengthen, true);
+    startTheRest();
+
+    assertThat(topic("first").settings().retentionMillis()).isEqualTo(9_000_000_000L);
+  }
+
+  /** A large checkpoint puts the next off, so none says whose logs those nodes have. */
+  @Test
+  void nodesThatLostPowerRightAfterACreationGiveItsMessagesToNoOtherStream() {
+    Runnable saveAndLosePower =
+        () -> {
+          nodes(4, 5, 6).forEach(node -> node.disk().thaw());
+          cluster.runFor(seconds(1));
+          cluster.submit(cluster.node(4), creation("payroll", List.of(4, 5, 6)));
+          operator.save("payroll", "salary");
+          nodes(4, 5, 6).forEach(SimNode::cutPower);
+        };
+    beforeTheCut = this::enlargeTheMetadataWhileThreeDisksAreFrozen;
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), saveAndLosePower, true);
+    start(4, 5, 6);
+    assertThat(nodes(4, 5, 6)).allMatch(node -> node.metadata().topic("payroll") == null);
+    cluster.runFor(seconds(10));
+
+    if (cluster.metadata().topic("public") != null) {
+      assertThat(cluster.readAll("public")).isEmpty();
+    }
+    assertThat(nodes(4, 5, 6)).anyMatch(node -> setAsideOn(node).contains("salary"));
+  }
+
+  /** Most of its nodes were present, so the merge cannot delete it, and it was never recovered. */
+  @Test
+  void anAbsentNodesLogOfAnotherStreamIsNotTakenForAReplica() {
+    level = IDS_MAY_BE_SHARED;
+    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
+    start(3, 4, 5, 6);
+    cluster.runFor(seconds(10));
+    recover(1);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("public")).isEmpty();
+    assertThat(setAsideOn(cluster.node(4))).isEqualTo(texts("salary", 2));
   }
 
   @Test
   void aNodeThatMissedTheDeletionOfAContestedStreamUndoesNoLaterChange() {
+    level = IDS_MAY_BE_SHARED;
     Runnable changes =
         () -> {
           savePayroll();
@@ -177,6 +251,7 @@ class HistoryTest {
 
   @Test
   void aStreamThatAnOldCopyVouchedForDoesNotServeAPartitionThatWasAddedToAnother() {
+    level = IDS_MAY_BE_SHARED;
     Runnable addAndSave =
         () -> {
           SimNode via = cluster.node(4);
@@ -199,7 +274,6 @@ class HistoryTest {
 
   /** Nodes 1 and 2 take part in the recovery with empty folders, and so have saved nothing. */
   @Test
-  @KnownBug(id = "L11", failsWith = "the deleted stream")
   void aStreamThatWasDeletedStaysSoIfMostOfItsNodesWereEmptied() {
     ofNodes(7);
     create("scans", List.of(7, 4, 5));
@@ -217,6 +291,32 @@ class HistoryTest {
     cluster.runFor(seconds(40));
 
     assertThat(cluster.metadata().topic("other")).as("the deleted stream").isNull();
+  }
+
+  @Test
+  void aStreamWhoseVotersTookPartInTheRecoveryKeepsWhatItHasSavedSince() {
+    ofNodes(7);
+    create("other", List.of(7, 6, 4));
+    cluster.runFor(seconds(2));
+    crash(6, 7);
+    cluster.submit(new Command.DeleteTopics(List.of(topic("other").id())));
+    cluster.runFor(seconds(30));
+    nodes(1, 2, 3).forEach(SimNode::wipe);
+    crash(4, 5);
+    start(6, 7);
+    recover(7);
+    save("other", "parcel", 3);
+    startTheRest();
+
+    assertThat(cluster.readAll("other")).isEqualTo(texts("parcel", 3));
+  }
+
+  private void enlargeTheMetadataWhileThreeDisksAreFrozen() {
+    nodes(4, 5, 6).forEach(node -> node.disk().freeze());
+    for (int i = 0; i < 25; i++) {
+      cluster.submit(new Command.PutValue("large/" + i, ByteBuffer.allocate(16_000), false));
+    }
+    cluster.runFor(seconds(1));
   }
 
   private void savePayroll() {
@@ -238,6 +338,7 @@ class HistoryTest {
       create("first", List.of(4, 5, 6));
       cluster.runFor(seconds(60));
     }
+    beforeTheCut.run();
     SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     List<SimNode> rest = cluster.nodes().stream().filter(node -> !node.equals(cutOff)).toList();
     WatchedLog log = requireNonNull(cutOff.log(Cluster.CONTROLLER_PARTITION));
@@ -570,7 +671,10 @@ class HistoryTest {
   }
 
   private void ofNodes(int count) {
-    cluster = Simulation.ofNodes(count);
+    cluster =
+        Simulation.setup(count)
+            .releases(_ -> Release.ofThisBuild("simulated").limitedTo(level))
+            .start();
     operator = new Operator(cluster);
     cluster.runFor(seconds(5));
   }
