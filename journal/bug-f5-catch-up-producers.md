@@ -18,10 +18,26 @@ and `PartitionStateTest.followerThatForgetsAhead…`.
 
 **Cost.** One small message with wire version 3. A node can still be over its bound by what it replays in a fraction of a second.
 
-**What remains.** Replicas that are moved to a node bring their producers along, whatever its room. It then refuses new producers, but one with several
-times too many can run out of heap (`ProducerRoomTest.replicasThatMoveToANodeBringNoMoreProducersThanItHasRoomFor`, expected to fail). The controller would have to
-place replicas by their producers.
+## A relative: replicas that move bring their producers
 
-A follower that has forgotten ahead can also come to differ from the other replicas: if it restarts midway through a log from before level 3, or if a recovery gives up the entries
-that it was told of (`PartitionStateTest.soItDoesIfItRestartsOnTheWay` and `followerThatForgotAheadOfARecoveryAgreesWithOneThatDidNot`, expected to fail). If one leader then tells a producer
-to begin again and the next still remembers it, a new message can be called a duplicate.
+**How it showed.** Three partitions were moved to one node, which then held twice the producers that it had room for. With several times too many it would run out of heap.
+
+**Fix.** Before a leader adds a newcomer, it asks that node to set room aside for the partition's producers (`MovingProducers`). The node decides, so moves from many leaders cannot add up.
+It holds the room until the newcomer votes, or is deleted.
+
+**Test.** `ProducerRoomTest.replicasThatMoveToANodeBringNoMoreProducersThanItHasRoomFor`, and the two after it.
+
+**Cost.** A request with wire version 4, before each move of a partition that has producers. A move, and so a drain, waits for as long as there is no room.
+To keep repairs going in a cluster that is nearly full, one may take a node to twice its room. A recovery does not ask, nor does a node that comes back with an empty disk.
+
+## A relative: a follower that forgot ahead differs from the others
+
+**How it showed.** By reading, and then in tests. Such a follower keeps too many producers if it restarts midway through a log from before level 3, and too few if a recovery gives up
+the entries that it was told of. If one leader then told a producer to begin again and the next still remembered it, a new message was called a duplicate.
+
+**Fix.** What is forgotten cannot be brought back, so the replicas agree on a producer at the moment when that matters. A leader that has ever forgotten anybody commits
+`ForgetProducer` before it says that it does not know a producer. Until then replicas may differ, but only in producers that any of them was free to forget.
+
+**Test.** `ForgottenProducerTest.itsNewMessageIsNotCalledADuplicateByAReplicaThatHadKeptIt`, and `PartitionStateTest`.
+
+**Cost.** One small entry for each such answer. It needs feature level 4.

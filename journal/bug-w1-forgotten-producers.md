@@ -29,5 +29,16 @@ After a recovery, a partition may give no room back for a day. An idle producer'
 Level 3 has a new entry and a new layout of producers in snapshots, and wire version 3 two new messages and two new refusals.
 
 **What remains.** Once a producer is forgotten, a retry of its sequence number 0 looks like a new producer's first message, and is stored again
-(`ForgottenProducerTest.itsFirstMessageIsNotStoredAgain`, expected to fail). To tell them apart, something must be kept of every producer for ever.
-Timestamps do not help, since clients choose them, and a filter that takes a few bits for each would in time refuse every new producer.
+(`ForgottenProducerTest.itsFirstMessageIsNotStoredAgain`, expected to fail). No fix fits in bounded space.
+
+Take two runs in which the same crowd of producers comes and goes, except that device D is among them in only one. In both, D then sends sequence 0. It must be refused in the first run and saved in the second,
+so the partition's state must differ for every set of producers that it has ever had. A bounded state cannot. That leaves three choices, and each is worse:
+
+| choice | why not |
+|---|---|
+| Never forget, or never forget a producer that has sent only one batch | Short-lived clients fill the room, and then no new producer is ever taken again. |
+| Keep a few bits of each in a filter | It fills too, and refuses more and more devices that never wrote. |
+| Refuse a first batch that has an old timestamp | Clients choose timestamps: a mirror's are old, and an HTTP retry's is new. |
+
+Keeping forgotten producers on disk would put the limit off, for as long as the disk has room. That needs a replicated index that is larger than a snapshot may be, and was not built.
+A stock Kafka client gives a batch up after minutes, so this takes an HTTP device, or a client with no timeout, that retries after more than a day.

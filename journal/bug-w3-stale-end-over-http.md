@@ -6,11 +6,15 @@ A description could be stale with no fault too, since it came from a cached repo
 **Cause.** Only a read beyond the end was confirmed by ReadIndex.
 
 **Fix.** `FetchRouter` confirms the leadership before every read and search. `ConfirmedEnds` does so for each partition in a description, and takes the offsets afterwards.
-A Kafka fetch's high watermark was stale in the same way, and `kcat -e` takes it for the end. `FetchCursor` now confirms the leader before it first gives one, and after each standstill of the node. It gives none once the leadership has ended.
-The first two give up after 2 s, on the asking loop. [Confirmed answers](confirmed-answers.md) lists the other routes.
+Both give up after 2 s, on the asking loop. [Confirmed answers](confirmed-answers.md) lists the other routes.
 
-**Test.** `StaleAnswersTest`, and `UnconfirmedAnswersTest` for fetches. The simulator now checks the end offset of every such read in its random runs.
+A Kafka fetch's high watermark was stale in the same way, and `kcat -e` takes it for the end. It is now -1 unless a round that began after the fetch arrived has confirmed the leader.
+Confirming only a connection's first fetch, and the first after a standstill, was not enough: a leader that had just been cut off gave its readers too low an end until it noticed.
 
-**Cost.** A round trip to one follower for each HTTP page or burst of events. Describing a stream wakes its idle partitions for a moment. A Kafka fetch waits for a round trip, and 50 ms at most, when it names a partition that the connection's last fetch did not.
+**Test.** `StaleAnswersTest`, and `UnconfirmedAnswersTest` for fetches, such as `leaderThatIsCutOffDoesNotTellItsReadersOfTheEnd`. The simulator now checks the end offset of every such read in its random runs.
 
-**Left.** A leader that has just been cut off gives the consumers that are already reading from it too low a high watermark, until it notices (`leaderThatIsCutOffDoesNotTellItsReadersOfTheEnd`).
+**Cost.** A round trip to one follower for each HTTP page or burst of events. Describing a stream wakes its idle partitions for a moment.
+
+Each answer to a Kafka fetch takes a round for each partition that it lists. A consumer with no fetch session, such as librdkafka, lists all its partitions, and so keeps the idle ones awake.
+The rounds of those partitions, and of a session's partitions that had messages in the last answer, begin as the fetch arrives. For any other, messages wait a round trip and are copied once more.
+A fetch waits 50 ms for rounds that do not end. What this costs at the highest rates has not been measured.

@@ -17,7 +17,7 @@ The leader judges that. When a forwarding node guessed, 5 of 6 producers with ol
 
 **Test.** `SequenceErrorsTest`, and `ForgottenProducerTest` for the partition's part.
 
-**Cost.** A real gap, and an unknown producer, take one more retry: about 0.3 s. See below for librdkafka.
+**Cost.** A real gap, and an unknown producer, take one more retry: about 0.3 s. See below for librdkafka, which takes more.
 
 ## A relative: one resend proves nothing during a split
 
@@ -28,16 +28,25 @@ followed, but a new epoch renumbers batches whose outcome is unknown.
 a batch was refused on the smaller side, and 0.2 s later, which is how long a leader waits for a missing batch, the next one failed on the larger.
 That node saw only the later batch, twice, and took the gap for real.
 
-**Fix.** A client that gives a name other than the Java client's must go back to the same batch eight times, and to no other in between.
-A false gap needs that race each time, whereas a real one comes back without end.
+The same race could save a new producer's second batch as its first. librdkafka takes that answer for the answer to the first batch too, which is then lost.
 
-**Test.** `SequenceErrorsTest.otherClientsTooMayHaveSentTheMissingBatchThroughAnotherNode`, and the two after it. The race has not been forced on the real client.
+**Fix.** No count of resends is a proof, since a node cannot see what the client has sent to another. So for a client that gives a name other than the Java client's,
+the node asks how the earlier batch can be missing for good. There are two ways.
 
-**Cost.** Such a client hears of a real gap seven retries later. One that is allowed fewer than eight retries fails the batch without hearing of it.
-librdkafka 2.0.2 does not wait to hear of a gap that it made itself: after a batch that was too large, it went on within 0.4 s.
+- The client gave it up. librdkafka then raises its epoch by itself, unless the batch ran out of retries. A client resends its oldest batch first and has at most ten outstanding,
+  so it is told of the gap at the tenth different batch behind it.
+- The partition lost it: by a recovery since the producer last wrote, by forgetting producers, or because an earlier stream had the name. Only then do eight resends of one batch
+  count, and the client is told of the gap or, if it is unknown, begins there. The metadata keeps a mark for each of 1,024 hashes of deleted streams' names.
+  Every name counts as used once the controller has been recovered, or a stream was deleted below feature level 4.
 
-**What remains.** No count is a proof: a node cannot see what the client has sent to another. And a partition that does not know the producer still
-takes a batch as its first after one resend, so the same race on a producer's very first batch could save its second before it.
-The count also starts again each time if one connection has gaps in 256 partitions and waits over 10 s between retries, so that client never hears of them.
-`SequenceErrorsTest` shows the three, as expected failures: `batchBehindOneThatKeepsGoingToAnotherNodeIsNeverToldOfAGap`,
-`newProducerWhoseFirstBatchWentToAnotherNodeDoesNotStartAtItsSecond` and `fullTableKeepsCountingForAClientThatWaitsOverTenSeconds`.
+A connection's table of gaps was also emptied when it was full and idle for 10 s, so a client that retried more slowly was never counted. That time now doubles whenever it runs out.
+
+**Test.** `SequenceErrorsTest`, from `otherClientsTooMayHaveSentTheMissingBatchThroughAnotherNode` on; `ForgottenProducerTest.secondBatchDoesNotBeginAProducerThatThePartitionCannotHaveLost` and the test after it;
+and `DeletionTest.nameOfADeletedStreamIsKnownToHaveBeenUsed`. The race has not been forced on the real client.
+
+**Cost.** An unknown producer begins after eight resends, about 2.5 s, where it took one. A client that runs out of retries fails nine more batches before it hears of the gap,
+as does one with fewer than eight retries whose stream was made again. A producer that comes from another cluster with its sequence numbers waits until its messages time out.
+
+**What remains.** Where the partition can have lost batches, two cases look the same to it. In one, batch 0 was saved in the stream that was deleted, and the client sends batch 1 again and again.
+In the other, batch 0 goes to the far side of a split each time. Any answer but "try again" either fails the batch or kills the first client, or makes the second skip or renumber batch 0.
+And "try again" for ever stops the first. So the count decides there, and a race that repeats nine times beats it (`norDoesItInAStreamThatWasMadeAgain`, expected to fail).

@@ -68,7 +68,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | W1 | [A replica that a recovery cut back forgets producers](bug-w1-forgotten-after-recovery.md) | **in part** |
 | W1 | [A retry is stored twice once its producer is forgotten](bug-w1-forgotten-producers.md) | **in part** |
 | W2 | [A majority that was given up confirms stale offsets](bug-w2-read-index-after-recovery.md) | fixed |
-| W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | **in part** |
+| W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | fixed |
 | W4 | [A replaced leader with a stuck thread says "nothing new" for good](bug-w4-stuck-thread-says-nothing-new.md) | fixed |
 | W5 | [Group requests that were given up are obeyed later](bug-w5-late-group-requests.md) | fixed |
 | W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | fixed |
@@ -83,7 +83,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F2 | [A full follower is flooded with its backlog](bug-f2-full-follower-flooded.md) | **in part** |
 | F3 | [A full follower never frees what has been deleted](bug-f3-full-follower-frees-nothing.md) | fixed |
 | F4 | [With full disks no consumer can join a group](bug-f4-full-disks-stop-groups.md) | fixed |
-| F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | **in part** |
+| F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | fixed |
 | F6 | [Snapshots ignore credit](bug-f6-snapshots-ignore-credit.md) | fixed |
 | F7 | [A node never catches up on a large compacted stream](bug-f7-copy-needs-room.md) | fixed |
 | F8 | [A leader whose disk hangs only on reads keeps leading](bug-f8-hung-reads.md) | fixed |

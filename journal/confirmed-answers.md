@@ -9,7 +9,7 @@ A node may have been paused or cut off at any moment before it answers. This pag
 | "duplicate", or a gap in a producer's numbers | ReadIndex |
 | ListOffsets, OffsetForLeaderEpoch, DescribeProducers, DeleteRecords, "out of range" beyond the end | ReadIndex |
 | an HTTP page, event or search by time; the offsets in a stream's description and in a group's lag | ReadIndex |
-| a fetch's high watermark | ReadIndex, when a connection begins to read the partition from this leader, and again after the node has stood still for 100 ms. Until then it is -1. See below for later fetches. |
+| a fetch's high watermark | ReadIndex, begun after the fetch arrived. If that takes over 50 ms, it is -1. |
 | a group's offsets, members or absence | ReadIndex of its coordinator, or a commit made after the request |
 | "no such topic" or "no such partition", in HTTP, Metadata, Produce, Fetch, ListOffsets, the calls on a group's offsets and the admin calls | the controller |
 | a topic's settings in DescribeConfigs | the controller |
@@ -21,7 +21,6 @@ A node may have been paused or cut off at any moment before it answers. This pag
 | answer that is not confirmed | why it cannot mislead, or how it can |
 |---|---|
 | the messages in a fetch | Only committed ones are served, and those never change. |
-| the high watermark in a connection's later fetches | It is never too high, and covers all that was saved before the first fetch, so reading "to the end" misses nothing older than the reader. It can be too low while a leader that is cut off has yet to notice, for under half a second. A round for every fetch would keep all idle partitions awake. |
 | "out of range" below the start | The start only moves forward, by a committed entry. |
 | leaders, in Metadata, hints and FindCoordinator | They are advice. A wrong one costs a redirect. |
 | in-sync replicas, DescribeCluster, DescribeLogDirs, the status and the metrics | They are reports of a moment ago, and the status says which node was asked. |

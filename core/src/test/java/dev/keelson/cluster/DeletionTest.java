@@ -23,6 +23,7 @@ import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -317,12 +318,22 @@ class DeletionTest {
   }
 
   @Test
+  void idsThatANewControllerSkipsAreNoDeletions() {
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.awaitReady().withStream("later");
+
+    assertThat(cluster.metadata().mayHaveUsed("later")).isFalse();
+  }
+
+  @Test
   void anyNameMayHaveBeenUsedOnceAnEarlierReleaseHasDeletedAStream() {
     Metadata metadata = cluster.metadata();
-    metadata.apply(metadata.version() + 1, List.of(new Change.TopicDeleted(topic.id())));
+    var changes = new ArrayList<Change>(List.of(new Change.TopicDeleted(topic.id())));
+    metadata.values("used/").keySet().forEach(key -> changes.add(new Change.ValueDeleted(key)));
+    metadata.apply(metadata.version() + 1, changes);
     assertThat(metadata.mayHaveUsed(topic.name())).isTrue();
 
-    metadata.apply(metadata.version() + 1, metadata.markAsUsed("another"));
+    metadata.apply(metadata.version() + 1, metadata.firstMarkOfUsedNames());
 
     assertThat(metadata.mayHaveUsed(topic.name())).isTrue();
   }

@@ -40,6 +40,7 @@ final class PartitionIds {
       boolean isFirst = claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
       proposed = Math.max(claimIn(metadata), metadata.nextPartitionId()) + (isFirst ? 0 : GAP);
       delta.add(new Change.ValuePut(CLAIM, ByteBuffer.allocate(Long.BYTES).putLong(0, proposed)));
+      metadata.firstMarkOfUsedNames().forEach(delta::add);
     }
   }
 

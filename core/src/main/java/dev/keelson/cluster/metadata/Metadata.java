@@ -287,6 +287,14 @@ public final class Metadata {
         : List.of();
   }
 
+  /** Begins the marks. That must come before ids are skipped, which count as deleted. */
+  public List<Change> firstMarkOfUsedNames() {
+    String key = deletedPartitions > 0 ? ANY_NAME : USED_NAMES;
+    return hasValues(USED_NAMES)
+        ? List.of()
+        : List.of(new Change.ValuePut(key, ByteBuffer.allocate(0)));
+  }
+
   private boolean hasUnmarkedDeletions() {
     return deletedPartitions > 0 && !hasValues(USED_NAMES);
   }
