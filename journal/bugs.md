@@ -23,7 +23,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 
 - 9013996 breaks `ONE_LEADER_PER_TERM`. A cluster's first node went back to before any other had joined, which is an open case of [L2](bug-l2-old-disk-votes.md).
 - 9002995 stalls for 2.85 s. That is [N9](bug-n9-frozen-disks-take-turns.md).
-- 9001320 stalls for 2.05 s beside a node that loses 18% of its packets. It looks like [N7](bug-n7-lossy-leader-stalls.md), and was not traced.
+- 9001320 stalls for 2.05 s beside a node that loses 18% of its packets. That is [N7](bug-n7-lossy-leader-stalls.md).
 
 ## The bugs
 
@@ -108,6 +108,6 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
 | N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | **open** |
 | N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
-| N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | **open** |
+| N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | fixed |
 | N8 | [Displaced connections use up the files](bug-n8-displaced-connections-keep-files.md) | fixed |
 | N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | fixed |

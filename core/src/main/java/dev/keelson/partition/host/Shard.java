@@ -74,6 +74,7 @@ final class Shard {
       Consumer<NodeEvent> events,
       Consumer<LeaderHandle> onLeadership,
       Runnable onReplicaCreated,
+      Runnable onStreamHeldUp,
       LongConsumer onSetAside) {}
 
   private static final int TICKS_PER_RECONFIGURATION = 8;
@@ -341,8 +342,14 @@ final class Shard {
       all.stream().filter(hosted -> hosted.replica.raft().isLeader()).forEach(active::wake);
     }
     reviewSomeCleanups();
+    boolean anyHeldUp = false;
     for (int i = 0; i < active.due().size(); i++) {
-      active.due().get(i).tick();
+      Hosted hosted = active.due().get(i);
+      hosted.tick();
+      anyHeldUp |= hosted.replica.raft().isStalled() && !hosted.replica.isController();
+    }
+    if (anyHeldUp) {
+      node.onStreamHeldUp.run();
     }
     balancer.tick(toBalance, active.ticksPerRotation());
     toBalance.clear();

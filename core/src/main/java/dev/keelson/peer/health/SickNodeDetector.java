@@ -46,6 +46,7 @@ public final class SickNodeDetector {
   private int mostPeers;
   private long sinceNewPeerNanos;
   private long sinceNewReplicaNanos;
+  private long sinceHeldUpNanos = WARM_UP_NANOS;
   private long wellAtNanos;
   private long wellForNanos;
 
@@ -70,6 +71,7 @@ public final class SickNodeDetector {
     mostPeers = Math.max(mostPeers, links.size());
 
     sinceNewReplicaNanos += periodNanos;
+    sinceHeldUpNanos += periodNanos;
     Sickness found = judge(nowNanos, links);
     // Links that are down lose no time, which is no sign of recovery.
     boolean mostAreDown = 2 * wanted.stream().filter(LinkWatch::isDown).count() > wanted.size();
@@ -114,11 +116,22 @@ public final class SickNodeDetector {
     sinceNewReplicaNanos = 0;
   }
 
-  /** A machine that shares its cores stalls while it opens many replicas, and that passes. */
+  /** A stream that this node leads has waited a tick for a commit. */
+  public void onStreamHeldUp() {
+    sinceHeldUpNanos = 0;
+  }
+
+  /**
+   * Late links are excused only while they hold up no stream. A machine that shares its cores
+   * stalls while it opens many replicas, and that passes.
+   */
   private boolean isExcused(Sickness found, long nowNanos) {
-    return sinceNewPeerNanos <= WARM_UP_NANOS
-        || (found == Sickness.STALLING
-            && sinceNewReplicaNanos <= WARM_UP_NANOS
+    boolean isWarmingUp = sinceNewPeerNanos <= WARM_UP_NANOS;
+    if (found != Sickness.STALLING) {
+      return isWarmingUp && sinceHeldUpNanos > WARM_UP_NANOS;
+    }
+    return isWarmingUp
+        || (sinceNewReplicaNanos <= WARM_UP_NANOS
             && nowNanos - wellAtNanos <= LONGEST_EXCUSE_NANOS);
   }
 

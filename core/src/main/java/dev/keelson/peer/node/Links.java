@@ -271,6 +271,11 @@ public final class Links implements Peers {
     sickNode.onReplicaCreated();
   }
 
+  /** See {@link SickNodeDetector#onStreamHeldUp}. */
+  public void onStreamHeldUp() {
+    sickNode.onStreamHeldUp();
+  }
+
   @Override
   public void onNewMemberRegistered() {
     sickNode.onNewMemberRegistered();

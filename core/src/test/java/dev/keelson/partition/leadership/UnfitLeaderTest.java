@@ -106,7 +106,6 @@ class UnfitLeaderTest {
   }
 
   @Test
-  @KnownBug(id = "N7", failsWith = "nothing saved for 2 s")
   void newLeaderThatLosesPacketsDoesNotStallAHealthyMajority() {
     for (long seed = 1; seed <= 1_000; seed++) {
       Simulation cluster = Simulation.setup(3).seed(seed).start().withStream("scans");
