@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param lateness null from a release that does not report it
  * @param heard the nodes that the sender has heard of since it was away, for as long as it may have
  *     missed a recovery. Null afterwards.
- * @param busy whether the sender's links together carry so much that their backlogs are no fault
+ * @param busyLinks how many links share the sender's network, if together they carry so much that
+ *     it may be full; otherwise 0
  */
 record Heartbeat(
     long durablePosition,
@@ -40,7 +41,10 @@ record Heartbeat(
     long lastRecoveryVersion,
     @Nullable Lateness lateness,
     @Nullable List<Integer> heard,
-    boolean busy) {
+    int busyLinks) {
+
+  /** Assumed of a busy node whose release does not count its links. */
+  private static final int MANY_LINKS = 10_000;
 
   /**
    * In the field where earlier releases expect a verdict on their lateness, this says "unknown".
@@ -54,7 +58,8 @@ record Heartbeat(
     out.ignorable(1, lastRecoveryVersion, 0L, out::number);
     out.ignorable(2, lateness, null, report -> report.write(out));
     out.ignorable(9, heard, null, nodes -> out.list(nodes, out::number));
-    return out.ignorable(10, busy, false, out::flag).end();
+    out.ignorable(10, busyLinks > 0, false, out::flag);
+    return out.ignorable(11, busyLinks, 0, out::number).end();
   }
 
   static Heartbeat read(Decoder in) {
@@ -72,7 +77,12 @@ record Heartbeat(
             in.tagged(1, in::number, 0L),
             in.tagged(2, () -> Lateness.read(in)),
             in.tagged(9, () -> in.list(in::integer)),
-            in.tagged(10, in::flag, false)));
+            readBusyLinks(in)));
+  }
+
+  private static int readBusyLinks(Decoder in) {
+    boolean busy = in.tagged(10, in::flag, false);
+    return Math.clamp(in.tagged(11, in::integer, busy ? MANY_LINKS : 0), 0, MANY_LINKS);
   }
 
   private static Decoder skipVerdict(Decoder in) {

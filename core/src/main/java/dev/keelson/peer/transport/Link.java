@@ -44,7 +44,7 @@ final class Link {
   private volatile long promisedGapNanos = HEARTBEAT_NANOS;
   private volatile long usedAtNanos;
   private boolean saidWanted = true;
-  private boolean saidBusy;
+  private int saidBusyLinks;
   private long takenCarriedBytes;
   private long echoOffsetNanos;
   private long arrivedBytesAtTick;
@@ -54,7 +54,11 @@ final class Link {
   // A recent heartbeat's count of the data sent, and when that heartbeat came.
   private long announcedBytes;
   private long announcedAtNanos;
-  private long arrivedBytesWhenAnnounced;
+
+  /** The time that the data which has come since then may take. */
+  private long allowedNanos;
+
+  private long arrivedBytesAtHeartbeat;
 
   // A frame counts as hearing from the other end too, so the shard that reads them updates these.
   private final AtomicLong heardAtNanos = new AtomicLong();
@@ -120,7 +124,7 @@ final class Link {
 
   void send(Heartbeat heartbeat) {
     saidWanted = heartbeat.wanted();
-    saidBusy = heartbeat.busy();
+    saidBusyLinks = heartbeat.busyLinks();
     control.send(heartbeat.encode());
   }
 
@@ -254,19 +258,20 @@ final class Link {
   /**
    * How long data that an earlier heartbeat announced has been awaited, beyond the time that any
    * sound network needs for what has come meanwhile. So a narrow link is late, and a busy one is
-   * not. Nor is one that must share a busy node's network with its other links.
+   * not. One that shares a busy node's network with other links need carry only a quarter of its
+   * share of what makes that node busy.
    */
   private long backlogNanos(Heartbeat heartbeat) {
-    if (data.receivedBytes() >= announcedBytes || saidBusy || heartbeat.busy()) {
+    long arrivedBytes = data.channel().arrivedBytes();
+    int slowdown = Math.max(1, 2 * Math.max(saidBusyLinks, heartbeat.busyLinks()));
+    allowedNanos += (arrivedBytes - arrivedBytesAtHeartbeat) * SLOWEST_NANOS_PER_BYTE * slowdown;
+    arrivedBytesAtHeartbeat = arrivedBytes;
+    if (data.receivedBytes() >= announcedBytes) {
       announcedBytes = heartbeat.sentBytes();
       announcedAtNanos = loop.nanos();
-      arrivedBytesWhenAnnounced = data.channel().arrivedBytes();
+      allowedNanos = 0;
     }
-    long arrivedBytes = data.channel().arrivedBytes() - arrivedBytesWhenAnnounced;
-    return loop.nanos()
-        - announcedAtNanos
-        - arrivedBytes * SLOWEST_NANOS_PER_BYTE
-        - TICK_SLACK_NANOS;
+    return loop.nanos() - announcedAtNanos - allowedNanos - TICK_SLACK_NANOS;
   }
 
   /** A heartbeat or a frame has come. Any loop may call. */

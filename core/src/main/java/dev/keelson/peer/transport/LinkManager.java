@@ -328,7 +328,7 @@ public final class LinkManager implements Relays.Dialer {
         identity.lastRecoveryVersion(),
         Lateness.NONE,
         identity.heardSoFar(),
-        false);
+        0);
   }
 
   private Heartbeat heartbeat(Peer peer, Link link) {
@@ -345,7 +345,7 @@ public final class LinkManager implements Relays.Dialer {
         identity.lastRecoveryVersion(),
         sickNode.report(peer.watch()),
         identity.heardSoFar(),
-        loop.nanos() < busyUntilNanos);
+        loop.nanos() < busyUntilNanos ? table.up().size() : 0);
   }
 
   /**

@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.peer.transport.PeerRpc;
@@ -80,9 +79,8 @@ class UnfitLeaderTest {
     assertThat(load.partitionsLedBy(narrow)).as("led by the narrow node").isEmpty();
   }
 
-  /** Its peers send each other 25 MB/s, and so take the backlog for their own doing. */
+  /** Its peers send each other 25 MB/s, which explains a backlog, but not on links so narrow. */
   @Test
-  @KnownBug(id = "F13", failsWith = "led by the narrow node")
   void leaderWhoseConnectionsAreTooNarrowIsReplacedThoughItsPeersAreBusy() {
     OpenLoad load = OpenLoad.on(Simulation.setup(3), 3, 900);
     load.runFor(seconds(16));
