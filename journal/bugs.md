@@ -91,7 +91,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F10 | [Forwarding overfills a link](bug-f10-forwarding-overfills-link.md) | fixed |
 | F11 | [A node that drops out every ten seconds keeps getting its partitions back](bug-f11-flapping.md) | fixed |
 | F12 | [A slow disk drives producers to nodes that refuse them](bug-f12-full-successor.md) | **in part** |
-| F13 | [A leader whose connections are too narrow was never replaced](bug-f13-narrow-connections.md) | **in part** |
+| F13 | [A leader whose connections are too narrow was never replaced](bug-f13-narrow-connections.md) | fixed |
 | F14 | [Partitions that cannot elect delay one that can](bug-f14-elections-behind-stuck-partitions.md) | fixed |
 | F15 | [A stream that is created on lost disks never gets a leader](bug-f15-created-on-lost-disks.md) | fixed |
 | F16 | [One failure stops a partition that grows from one replica](bug-f16-growth-from-one.md) | fixed |
@@ -107,7 +107,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N3 | [A repair stops a node whose disk is full](bug-n3-repair-on-a-full-disk.md) | fixed |
 | N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
 | N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | **open** |
-| N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
+| N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | fixed |
 | N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | fixed |
 | N8 | [Displaced connections use up the files](bug-n8-displaced-connections-keep-files.md) | fixed |
 | N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | fixed |

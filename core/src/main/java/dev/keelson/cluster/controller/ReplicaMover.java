@@ -17,6 +17,7 @@ import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.cluster.placement.Rebalance;
 import dev.keelson.cluster.placement.Rebalance.Move;
+import dev.keelson.cluster.placement.StalledRepairs;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayList;
@@ -39,6 +40,9 @@ final class ReplicaMover implements TrafficBalancer.Mover {
    */
   private static final long QUIET_NANOS = Nanos.seconds(3);
 
+  /** How long a repair waits for a node that does not keep up. The copy itself may be the cause. */
+  private static final long REPAIR_PATIENCE_NANOS = Nanos.seconds(60);
+
   private static final long CHECK_GAP_NANOS = Nanos.millis(200);
   private static final int MOVES_AT_ONCE_PER_NODE = 8;
   private static final int CONTROLLER_REPLICAS = 3;
@@ -51,7 +55,9 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private final List<Move> planned = new ArrayList<>();
   private final Set<Long> moving = new TreeSet<>();
   private final Map<Integer, Long> graceUntilNanos = new HashMap<>();
+  private final Map<Integer, Long> unfitSinceNanos = new HashMap<>();
   private List<Integer> unfit = List.of();
+  private List<Integer> stalled = List.of();
   private long planAtNanos;
   private long checkAtNanos;
 
@@ -150,7 +156,25 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       replanSoon();
     }
     unfit = unfitNow;
+    findStalledNodes();
     markLongDownNodesAway(delta);
+  }
+
+  /** A node that is down is left to {@link #markLongDownNodesAway}. */
+  private void findStalledNodes() {
+    List<Integer> lagging = unfit.stream().filter(health::isUp).toList();
+    unfitSinceNanos.keySet().retainAll(lagging);
+    lagging.forEach(id -> unfitSinceNanos.putIfAbsent(id, loop.nanos()));
+    List<Integer> stalledNow =
+        lagging.stream()
+            .filter(
+                id ->
+                    loop.nanos() - requireNonNull(unfitSinceNanos.get(id)) >= REPAIR_PATIENCE_NANOS)
+            .toList();
+    if (!stalled.containsAll(stalledNow) && !(planned.isEmpty() && moving.isEmpty())) {
+      replanSoon();
+    }
+    stalled = stalledNow;
   }
 
   /**
@@ -192,6 +216,13 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     for (int replicas : replicaCounts) {
       planned.addAll(Rebalance.plan(placer.layout(replicas, delta), health::isUp, health::keepsUp));
     }
+    if (!stalled.isEmpty()) {
+      List<Move> rerouted =
+          new StalledRepairs(delta.committed(), health::keepsUp, stalled::contains)
+              .reroute(planned);
+      planned.clear();
+      planned.addAll(rerouted);
+    }
   }
 
   /**
@@ -225,13 +256,13 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   }
 
   private void startMoves(MetadataDelta delta) {
-    var busy = new Int2IntCounterMap(0);
+    var busy = new Workload();
     moving.removeIf(partitionId -> !isMoving(delta, partitionId));
     for (long partitionId : moving) {
       Placement placement = requireNonNull(delta.placement(partitionId));
       // A move that cannot finish is no load on anybody, and must not hold up the others.
       if (canFinish(placement)) {
-        placement.allSlots().forEach(slot -> busy.incrementAndGet(slot.node()));
+        busy.add(placement);
       }
     }
     var racks = new Racks(delta.committed().nodes());
@@ -251,7 +282,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       if (fitted == null || next == null) {
         later.add(move);
       } else {
-        next.allSlots().forEach(slot -> busy.incrementAndGet(slot.node()));
+        busy.add(next);
         moving.add(partitionId);
         delta.add(new Change.Placed(next));
         if (!next.replicas().equals(fitted.to())) {
@@ -263,12 +294,36 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     planned.addAll(later);
   }
 
+  /**
+   * The moves under way on each node. Those that involve a stalled node may never end, so they are
+   * counted apart, and do not hold up the others.
+   */
+  private final class Workload {
+    private final Int2IntCounterMap sound = new Int2IntCounterMap(0);
+    private final Int2IntCounterMap doubtful = new Int2IntCounterMap(0);
+
+    void add(Placement placement) {
+      Int2IntCounterMap moves = countsFor(placement);
+      placement.allSlots().forEach(slot -> moves.incrementAndGet(slot.node()));
+    }
+
+    boolean hasRoomFor(Placement placement) {
+      Int2IntCounterMap moves = countsFor(placement);
+      return placement.allSlots().stream()
+          .allMatch(slot -> moves.get(slot.node()) < MOVES_AT_ONCE_PER_NODE);
+    }
+
+    private Int2IntCounterMap countsFor(Placement placement) {
+      boolean isDoubtful =
+          placement.allSlots().stream().anyMatch(slot -> stalled.contains(slot.node()));
+      return isDoubtful ? doubtful : sound;
+    }
+  }
+
   /** The placement with which the move begins, or null if it must wait. */
-  private @Nullable Placement firstStep(
-      Move move, Racks racks, long version, Int2IntCounterMap busy) {
+  private @Nullable Placement firstStep(Move move, Racks racks, long version, Workload busy) {
     Placement whole = move.stepTo(move.to(), version);
-    if (!canFinish(whole)
-        || whole.allSlots().stream().anyMatch(s -> busy.get(s.node()) >= MOVES_AT_ONCE_PER_NODE)) {
+    if (!canFinish(whole) || !busy.hasRoomFor(whole)) {
       return null;
     } else if (move.from().isMoving()) {
       return whole;

@@ -5,8 +5,8 @@ import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignments;
 import dev.keelson.raft.Membership;
@@ -91,7 +91,6 @@ class MoveTest {
   }
 
   @Test
-  @KnownBug(id = "N6", failsWith = "the dead node still votes")
   void repairGoesToAnotherNodeIfItsNewcomersDiskFreezes() {
     cluster.addNode();
     cluster.awaitReady();
@@ -109,6 +108,28 @@ class MoveTest {
     assertThat(cluster.votersOf(cluster.partitionOf("scans")))
         .as("the dead node still votes")
         .noneMatch(voters -> voters.contains(lost.id()));
+  }
+
+  @Test
+  void repairDoesNotWaitForANodeWhoseDiskWasFrozenBefore() {
+    SimNode frozen = cluster.addNode();
+    cluster.awaitReady().withStreams("other", 20);
+    cluster.runFor(seconds(30));
+    SimNode lost = cluster.node(1);
+    List<Long> repairable =
+        cluster.metadata().placements().stream()
+            .filter(placement -> !placement.replicas().contains(frozen.id()))
+            .map(Placement::partitionId)
+            .toList();
+    frozen.disk().freeze();
+    cluster.runFor(seconds(5));
+
+    lost.crash();
+    cluster.runFor(seconds(120));
+
+    for (long partitionId : repairable) {
+      assertThat(cluster.votersOf(partitionId)).noneMatch(voters -> voters.contains(lost.id()));
+    }
   }
 
   @Test

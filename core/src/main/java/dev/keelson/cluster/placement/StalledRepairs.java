@@ -1,0 +1,92 @@
+package dev.keelson.cluster.placement;
+
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.placement.Rebalance.Move;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * Finds another node for a replica that must leave its own, if the node that was chosen for it has
+ * long been unable to keep up. A node that the partition is already leaving is never the
+ * substitute, so the replica cannot go to and fro.
+ */
+public final class StalledRepairs {
+  private final Metadata metadata;
+  private final IntPredicate keepsUp;
+  private final IntPredicate hasStalled;
+  private final Racks racks;
+  private final List<Node> active;
+  private final Int2IntCounterMap added = new Int2IntCounterMap(0);
+
+  public StalledRepairs(Metadata metadata, IntPredicate keepsUp, IntPredicate hasStalled) {
+    this.metadata = metadata;
+    this.keepsUp = keepsUp;
+    this.hasStalled = hasStalled;
+    racks = new Racks(metadata.nodes());
+    active = Placer.active(metadata);
+  }
+
+  /** The planned moves with their substitutes, and new moves for the repairs under way. */
+  public List<Move> reroute(List<Move> planned) {
+    var moves = new ArrayList<Move>();
+    var seen = new HashSet<Long>();
+    for (Move move : planned) {
+      seen.add(move.from().partitionId());
+      moves.add(new Move(move.from(), withSubstitutes(move.from(), move.to()), move.origin()));
+    }
+    for (Placement placement : metadata.placements()) {
+      boolean isByHand = !placement.movingFrom().isEmpty();
+      if (placement.isMoving() && !isByHand && !seen.contains(placement.partitionId())) {
+        List<Integer> to = withSubstitutes(placement, placement.replicas());
+        if (!to.equals(placement.replicas())) {
+          moves.add(new Move(placement, to));
+        }
+      }
+    }
+    return moves;
+  }
+
+  private List<Integer> withSubstitutes(Placement from, List<Integer> to) {
+    var nodes = new ArrayList<>(to);
+    for (int chosen : to) {
+      boolean isNew = from.slotOf(chosen) == null || from.joining().contains(chosen);
+      if (isNew && hasStalled.test(chosen) && isRepair(from)) {
+        List<Integer> others = nodes.stream().filter(node -> node != chosen).toList();
+        active.stream()
+            .filter(node -> from.replicas().contains(node.id()) || canJoin(node, from))
+            .map(Node::id)
+            .filter(id -> keepsUp.test(id) && !nodes.contains(id))
+            .min(
+                Comparator.comparingInt((Integer id) -> racks.rackMates(id, others))
+                    .thenComparing(id -> from.slotOf(id) == null)
+                    .thenComparingInt(this::replicasOn))
+            .ifPresent(
+                substitute -> {
+                  nodes.set(nodes.indexOf(chosen), substitute);
+                  added.addAndGet(substitute, from.slotOf(substitute) == null ? 1 : 0);
+                });
+      }
+    }
+    return List.copyOf(nodes);
+  }
+
+  private boolean canJoin(Node node, Placement placement) {
+    return placement.slotOf(node.id()) == null && replicasOn(node.id()) < node.maxReplicas();
+  }
+
+  private boolean isRepair(Placement placement) {
+    return placement.allSlots().stream()
+        .map(slot -> metadata.node(slot.node()))
+        .anyMatch(node -> node == null || node.state() != Node.State.ACTIVE);
+  }
+
+  private int replicasOn(int node) {
+    return metadata.partitionsOn(node) + added.get(node);
+  }
+}
