@@ -7,11 +7,16 @@
 **Fix.** A node that cannot supply an entry from its replica looks in the files that it has set aside. The caller takes an entry only if its own log has that term at that index, which by Raft's log matching makes it the same entry.
 Only entries up to the end of the survivor's log are offered. An overruled node brings its term ceiling along, so a later entry can have the index and the term of a rival's.
 
+Compacted data has no terms, so it is taken by offset. The recovery records how far the survivor knew the log to be committed. A log that is of the same history, and committed as far, has the same messages below that offset.
+Only such a log is set aside under the recovery's own version, and only those files are offered. The survivor rebuilds the damaged segment from what it can still read itself, and takes the rest from them.
+
 To keep the old replica alive until the new ones vote was not taken: the new replica needs its place, and cannot be filled while the survivor is damaged.
 
-**Test.** `LastCopyTest.replicasThatAreSetAsideWholeRepairTheSurvivor` and `entriesThatWereGivenUpAreNotOfferedForARepair`.
+**Test.** `LastCopyTest.replicasThatAreSetAsideWholeRepairTheSurvivor` and `entriesThatWereGivenUpAreNotOfferedForARepair`; for compacted data, `replicasThatHaveCompactedBeyondTheRecoveryRepairTheSurvivor` and the three after it.
 
-**Cost.** Such a request steps through a file's headers on the maintenance thread.
+**Cost.** Such a request steps through a file's headers on the maintenance thread. Compacted data needs feature level 4 at the time of the recovery.
 
-**Still open.** Compacted data is not repaired from these files. It has no terms, so nothing shows that it is of the survivor's log. It may also lack a value that only a lost message had replaced, and then an older value of that key would be served as the latest.
-Reads stop at the damage with an error, and the messages stay in the files. `replicasThatHaveCompactedBeyondTheRecoveryRepairTheSurvivor` shows it, and is expected to fail.
+**Still open.** The repair stops at an offset that the survivor cannot read, and that compaction has removed from the other copies. The survivor cannot read the damaged entries, nor those between them and the next slot of the segment's index.
+For a damaged record no fix is safe. If a saved message replaced it, nothing is lost by going on. If only a given-up message did, it was its key's last value or tombstone, and an older value would pass for the latest.
+Its key is on no disk, so the two cases look the same. Going on was tried, and broke the simulator's `LATEST_VALUE_SURVIVES`. Reads stop with an error instead, and the partition gets no new voters.
+`aDamagedValueThatASavedMessageReplacedStopsNothing` is the expected failure.
