@@ -20,7 +20,7 @@ and between 8 and 1,000 for each replica. Beyond its share, a replica keeps the 
 Consumers read only what has committed, so no other epoch's end can lie behind one.
 
 **Still open.** Nothing bounds the packed terms, until retention passes them (`RoomTest.electionsDoNotAddUpOnTheHeap`). With 10,500 partitions that keep all their messages, each restart of the cluster takes about 40 kB of heap.
-A bound would mean reading old terms from the segments, and Raft and recoveries both need them at once. Remembering fewer would keep a replica from noticing that its log has diverged.
+A bound would mean reading old terms from the segments, and Raft and recoveries both need them at once. A repair even needs the term of an entry that its segment has lost. Remembering fewer would keep a replica from noticing that its log has diverged.
 
 **Test.** `RoomTest.startsAddNoSegments`, `damageThatASnapshotCovers...`, `norDoesItWhenPartsOfTheIndexAreLost` and `electionsTakeOnly...`; `LeaderEpochsTest`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
 
