@@ -10,7 +10,7 @@ deleted all of a stream's messages, a new stream was gone, and an undone deletio
 - A recovery of the controller needs each node's answer, or the operator's word that it is lost (`--lost`).
 - If such a node returns after all, with a version beyond the point at which the histories forked, it holds back and offers its metadata to the new controller. `HistoryMerge` takes over each stream, setting, placement
   and value that only the old history has changed. For that the recovery stores a hash of each as of the fork, and each merge moves the fork forward, so nodes can return in any order.
-- So does a node with the fork's own version and other facts: the recovery may have applied a change that never committed, in the place of that node's.
+- So does a node with the fork's own version and other facts: the recovery may have applied a change that never committed, in the place of that node's. A controller of an earlier release does not merge that, so the node holds back until the controller is upgraded.
 - A command since the recovery can leave a fact as it was at the fork: a user who is created and deleted, or a retention that is set back. The merge would undo it. So if the receipts show a command for that stream or user,
   or no longer reach back, no change is taken that deletes more or allows more.
 - A deletion is repeated only if the stream cannot have saved anything since. The fork lists the partitions in which the nodes that took part had no majority, counting none that had lost its folder. If a recovered partition may have expired messages by settings that the merge replaces, the returning replicas are set aside whole.
