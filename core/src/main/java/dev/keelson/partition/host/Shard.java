@@ -74,6 +74,7 @@ final class Shard {
       Consumer<NodeEvent> events,
       Consumer<LeaderHandle> onLeadership,
       Runnable onReplicaCreated,
+      Runnable onStreamHeldUp,
       LongConsumer onSetAside) {}
 
   private static final int TICKS_PER_RECONFIGURATION = 8;
@@ -341,8 +342,14 @@ final class Shard {
       all.stream().filter(hosted -> hosted.replica.raft().isLeader()).forEach(active::wake);
     }
     reviewSomeCleanups();
+    boolean anyHeldUp = false;
     for (int i = 0; i < active.due().size(); i++) {
-      active.due().get(i).tick();
+      Hosted hosted = active.due().get(i);
+      hosted.tick();
+      anyHeldUp |= hosted.replica.raft().isStalled() && !hosted.replica.isController();
+    }
+    if (anyHeldUp) {
+      node.onStreamHeldUp.run();
     }
     balancer.tick(toBalance, active.ticksPerRotation());
     toBalance.clear();
@@ -428,7 +435,7 @@ final class Shard {
     /** A follower that only appends has no use for ticks, so a routine message does not wake it. */
     void receive(int from, RaftCodec.Envelope envelope) {
       if (linkChangeSeen == latestLinkChange && replica.isRoutine(from, envelope)) {
-        replica.receive(from, envelope);
+        replication.deliver(replica, from, envelope);
       } else if (replica.accepts(envelope)) {
         active.wake(this);
         catchUpOnLinks();
@@ -436,7 +443,7 @@ final class Shard {
         if (envelope.message() instanceof Message.PreVoteResponse vote && !vote.granted()) {
           elections.onRefused(this);
         }
-        replica.receive(from, envelope);
+        replication.deliver(replica, from, envelope);
       }
     }
 

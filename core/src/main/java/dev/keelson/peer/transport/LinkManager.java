@@ -328,7 +328,7 @@ public final class LinkManager implements Relays.Dialer {
         identity.lastRecoveryVersion(),
         Lateness.NONE,
         identity.heardSoFar(),
-        false);
+        0);
   }
 
   private Heartbeat heartbeat(Peer peer, Link link) {
@@ -338,14 +338,14 @@ public final class LinkManager implements Relays.Dialer {
         link.data().grantCredit(),
         identity.votingCeiling(),
         identity.highestTerm(),
-        health.report(),
+        health.report().forWireVersion(link.hello().release().wireVersions().max()),
         peer.isWanted(loop.nanos()),
         loop.nanos(),
         link.echoNanos(),
         identity.lastRecoveryVersion(),
         sickNode.report(peer.watch()),
         identity.heardSoFar(),
-        loop.nanos() < busyUntilNanos);
+        loop.nanos() < busyUntilNanos ? table.up().size() : 0);
   }
 
   /**
