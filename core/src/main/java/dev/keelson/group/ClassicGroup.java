@@ -8,7 +8,6 @@ import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupStateLog;
-import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -47,19 +46,17 @@ final class ClassicGroup implements Group {
 
   private final String id;
   private final GroupMembers members;
-  private final Loop loop;
   private final GroupStateLog state;
   private Summary summary;
   private long phaseBeganNanos;
   private long initialDelayEndNanos;
 
-  ClassicGroup(Loop loop, GroupStateLog state, GroupMembers members) {
+  ClassicGroup(GroupStateLog state, GroupMembers members) {
     this.id = members.group();
-    this.loop = loop;
     this.state = state;
     this.members = members;
     this.summary = members.savedSummary();
-    this.phaseBeganNanos = loop.nanos();
+    this.phaseBeganNanos = members.nanos();
   }
 
   @Override
@@ -81,11 +78,11 @@ final class ClassicGroup implements Group {
     boolean undisturbed = known != null && fitsGeneration(known.membership(), applicant, restarted);
     if (known != null) {
       known.interrupt(
-          restarted ? Errors.FENCED_INSTANCE_ID : Errors.REBALANCE_IN_PROGRESS, loop.nanos());
+          restarted ? Errors.FENCED_INSTANCE_ID : Errors.REBALANCE_IN_PROGRESS, members.nanos());
     }
     if (isEmpty()) {
       summary = summary.asClassic(protocolType);
-      initialDelayEndNanos = loop.nanos() + INITIAL_REBALANCE_DELAY_NANOS;
+      initialDelayEndNanos = members.nanos() + INITIAL_REBALANCE_DELAY_NANOS;
     }
     if (!undisturbed) {
       beginRebalance();
@@ -93,7 +90,7 @@ final class ClassicGroup implements Group {
     GroupMember member = members.put(applicant);
     member.awaitJoin(reply);
     if (undisturbed) {
-      member.answerJoin(joinResponse(member), loop.nanos());
+      member.answerJoin(joinResponse(member), members.nanos());
     } else {
       advance();
     }
@@ -129,10 +126,10 @@ final class ClassicGroup implements Group {
         || differs(request.protocolName(), summary.protocol())) {
       reply.refuse(Errors.INCONSISTENT_GROUP_PROTOCOL);
     } else {
-      member.interrupt(Errors.REBALANCE_IN_PROGRESS, loop.nanos());
+      member.interrupt(Errors.REBALANCE_IN_PROGRESS, members.nanos());
       member.awaitSync(reply);
       if (summary.phase() == Phase.STABLE) {
-        member.answerSync(syncResponse(member), loop.nanos());
+        member.answerSync(syncResponse(member), members.nanos());
       } else if (leads(member.membership())) {
         assign(member, request);
         setAlarm();
@@ -152,13 +149,13 @@ final class ClassicGroup implements Group {
             .toList();
     if (shares.values().stream().anyMatch(share -> share.remaining() > GroupLimits.MEMBER_BYTES)
         || !state.table().hasRoom(id, assigned.stream().mapToLong(members::growthBytes).sum())) {
-      leader.interrupt(Errors.GROUP_MAX_SIZE_REACHED, loop.nanos());
+      leader.interrupt(Errors.GROUP_MAX_SIZE_REACHED, members.nanos());
       beginRebalance();
       return;
     }
     assigned.forEach(members::put);
     enter(summary.entering(Phase.STABLE, state.nowMillis()));
-    members.all().forEach(member -> member.answerSync(syncResponse(member), loop.nanos()));
+    members.all().forEach(member -> member.answerSync(syncResponse(member), members.nanos()));
   }
 
   @Override
@@ -195,7 +192,7 @@ final class ClassicGroup implements Group {
     if (generation != summary.generation() && !changing) {
       return Errors.ILLEGAL_GENERATION;
     }
-    member.heard(loop.nanos());
+    member.heard(members.nanos());
     return Errors.NONE;
   }
 
@@ -208,7 +205,7 @@ final class ClassicGroup implements Group {
 
   @Override
   public void tick() {
-    evict(member -> member.sessionEndNanos(loop.nanos()) <= loop.nanos());
+    evict(member -> member.sessionEndNanos(members.nanos()) <= members.nanos());
     if (summary.phase() == Phase.SYNCING && isOverdue()) {
       evict(member -> !member.isWaiting());
     }
@@ -217,7 +214,7 @@ final class ClassicGroup implements Group {
   }
 
   private void setAlarm() {
-    long nowNanos = loop.nanos();
+    long nowNanos = members.nanos();
     long nextNanos = Long.MAX_VALUE;
     for (GroupMember member : members.all()) {
       nextNanos = Math.min(nextNanos, member.sessionEndNanos(nowNanos));
@@ -244,14 +241,16 @@ final class ClassicGroup implements Group {
   private void beginRebalance() {
     if (summary.phase() != Phase.JOINING) {
       enter(summary.entering(Phase.JOINING, state.nowMillis()));
-      members.all().forEach(member -> member.interrupt(Errors.REBALANCE_IN_PROGRESS, loop.nanos()));
+      members
+          .all()
+          .forEach(member -> member.interrupt(Errors.REBALANCE_IN_PROGRESS, members.nanos()));
     }
   }
 
   /** Starts the next generation, if every member has joined or the rebalance timeout has passed. */
   private void advance() {
     if (summary.phase() != Phase.JOINING
-        || (!members.isEmpty() && loop.nanos() < initialDelayEndNanos)
+        || (!members.isEmpty() && members.nanos() < initialDelayEndNanos)
         || !(members.all().stream().allMatch(GroupMember::isWaiting) || isOverdue())) {
       return;
     }
@@ -263,14 +262,14 @@ final class ClassicGroup implements Group {
     }
     if (leader != null) {
       enterNextGeneration(Phase.SYNCING, members.selectProtocol(), leader.membership().slot());
-      members.all().forEach(member -> member.answerJoin(joinResponse(member), loop.nanos()));
+      members.all().forEach(member -> member.answerJoin(joinResponse(member), members.nanos()));
     } else if (members.isEmpty()) {
       enterNextGeneration(Phase.EMPTY, "", "");
     }
   }
 
   private boolean isOverdue() {
-    return loop.nanos() >= phaseEndNanos();
+    return members.nanos() >= phaseEndNanos();
   }
 
   /** A rebalance timeout may be 0 or less, but the members need a moment in which to answer. */
@@ -298,7 +297,7 @@ final class ClassicGroup implements Group {
 
   private void enter(Summary next) {
     summary = next;
-    phaseBeganNanos = loop.nanos();
+    phaseBeganNanos = members.nanos();
     state.put(GroupRecordKey.summary(id), next);
   }
 

@@ -11,7 +11,6 @@ import dev.keelson.group.state.GroupRecord.Protocol;
 import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.group.state.Subscription;
-import dev.keelson.loop.Loop;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,15 +48,12 @@ final class ConsumerGroup implements Group {
   private static final byte CLASSIC_MEMBER = 0;
   private static final byte CONSUMER_MEMBER = 1;
 
-  private final Loop loop;
   private final Cluster cluster;
   private final int sessionMillis;
   private final GroupMembers members;
   private final Reconciler reconciler;
 
-  ConsumerGroup(
-      Loop loop, Cluster cluster, int sessionMillis, GroupMembers members, Reconciler reconciler) {
-    this.loop = loop;
+  ConsumerGroup(Cluster cluster, int sessionMillis, GroupMembers members, Reconciler reconciler) {
     this.cluster = cluster;
     this.sessionMillis = sessionMillis;
     this.members = members;
@@ -130,7 +126,7 @@ final class ConsumerGroup implements Group {
       return;
     }
     if (known != null) {
-      known.interrupt(Errors.FENCED_INSTANCE_ID, loop.nanos());
+      known.interrupt(Errors.FENCED_INSTANCE_ID, members.nanos());
     }
     var applicant =
         new Membership(
@@ -169,7 +165,7 @@ final class ConsumerGroup implements Group {
       GroupMember member,
       ConsumerGroupHeartbeatRequestData beat,
       GroupReply<? super ConsumerGroupHeartbeatResponseData> reply) {
-    member.heard(loop.nanos());
+    member.heard(members.nanos());
     Membership now = member.membership();
     Subscription subscription = updated(member.consumer().subscription(), beat);
     int rebalanceMillis =
@@ -251,7 +247,7 @@ final class ConsumerGroup implements Group {
       GroupReply<? super ConsumerGroupHeartbeatResponseData> reply) {
     if (beat.memberEpoch() == ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH
         && member.membership().instance() != null) {
-      member.heard(loop.nanos());
+      member.heard(members.nanos());
       reconciler.markAway(member);
     } else {
       remove(member);
@@ -298,7 +294,7 @@ final class ConsumerGroup implements Group {
     boolean returns = known != null && known.membership().memberId().equals(applicant.memberId());
     if (known != null) {
       known.interrupt(
-          returns ? Errors.REBALANCE_IN_PROGRESS : Errors.FENCED_INSTANCE_ID, loop.nanos());
+          returns ? Errors.REBALANCE_IN_PROGRESS : Errors.FENCED_INSTANCE_ID, members.nanos());
     }
     GroupMember member;
     if (known != null && returns) {
@@ -324,7 +320,7 @@ final class ConsumerGroup implements Group {
     Set<PartitionKey> owned = ConsumerBytes.owned(offered, cluster.metadata());
     Errors error = reconciler.reconcileStopped(member, owned);
     if (error != Errors.NONE) {
-      member.interrupt(error, loop.nanos());
+      member.interrupt(error, members.nanos());
       return;
     }
     var response =
@@ -333,7 +329,7 @@ final class ConsumerGroup implements Group {
             .setGenerationId(member.consumer().epoch())
             .setProtocolType(ConsumerBytes.PROTOCOL_TYPE)
             .setProtocolName(protocol);
-    member.answerJoin(response, loop.nanos());
+    member.answerJoin(response, members.nanos());
   }
 
   @Override
@@ -371,7 +367,7 @@ final class ConsumerGroup implements Group {
     if (generation != member.consumer().epoch()) {
       return Errors.ILLEGAL_GENERATION;
     }
-    member.heard(loop.nanos());
+    member.heard(members.nanos());
     return Errors.NONE;
   }
 

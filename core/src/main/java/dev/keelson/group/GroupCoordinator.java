@@ -232,13 +232,13 @@ final class GroupCoordinator {
   private Group open(GroupType type, GroupMembers members) {
     if (members.savedSummary().phase() != Phase.EMPTY) {
       // The first tick finishes whatever was left half done, and sets the alarm.
-      members.wakeBy(loop.nanos());
+      members.wakeBy(members.nanos());
     }
     return switch (type) {
-      case CLASSIC -> new ClassicGroup(loop, state, members);
+      case CLASSIC -> new ClassicGroup(state, members);
       case CONSUMER -> {
-        var reconciler = new Reconciler(loop, cluster, consumers.assignor(), state, members);
-        yield new ConsumerGroup(loop, cluster, consumers.sessionMillis(), members, reconciler);
+        var reconciler = new Reconciler(cluster, consumers.assignor(), state, members);
+        yield new ConsumerGroup(cluster, consumers.sessionMillis(), members, reconciler);
       }
     };
   }

@@ -38,12 +38,20 @@ final class GroupMembers {
     this.loop = loop;
     this.state = state;
     for (Membership saved : state.table().memberships(group)) {
-      bySlot.put(saved.slot(), new GroupMember(saved, loop.nanos()));
+      bySlot.put(saved.slot(), new GroupMember(saved, nanos()));
     }
   }
 
   String group() {
     return group;
+  }
+
+  /**
+   * The clock for sessions and rebalances. A member is not to blame for time in which its
+   * coordinator could not hear it, or which has passed only by a jump of the clock.
+   */
+  long nanos() {
+    return state.awakeNanos();
   }
 
   /** The group's summary, or that of a new group if there is none. */
@@ -62,7 +70,7 @@ final class GroupMembers {
       alarmNanos = nanos;
       alarm =
           loop.schedule(
-              Math.max(0, nanos - loop.nanos()),
+              Math.max(0, nanos - nanos()),
               () -> {
                 alarm = null;
                 onAlarm.run();
@@ -126,7 +134,7 @@ final class GroupMembers {
       state.put(GroupRecordKey.membership(group, membership.slot()), membership);
     }
     if (member == null) {
-      member = new GroupMember(membership, loop.nanos());
+      member = new GroupMember(membership, nanos());
       bySlot.put(membership.slot(), member);
     }
     member.update(membership);
@@ -136,7 +144,7 @@ final class GroupMembers {
   void remove(GroupMember member) {
     bySlot.remove(member.membership().slot());
     state.put(GroupRecordKey.membership(group, member.membership().slot()), null);
-    member.interrupt(Errors.UNKNOWN_MEMBER_ID, loop.nanos());
+    member.interrupt(Errors.UNKNOWN_MEMBER_ID, nanos());
   }
 
   /**

@@ -15,7 +15,6 @@ import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.group.state.Subscription;
-import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +63,6 @@ final class Reconciler {
     }
   }
 
-  private final Loop loop;
   private final Cluster cluster;
   private final TargetAssignor assignor;
   private final GroupStateLog state;
@@ -86,13 +84,7 @@ final class Reconciler {
   private boolean assignmentFailed;
   private boolean closed;
 
-  Reconciler(
-      Loop loop,
-      Cluster cluster,
-      TargetAssignor assignor,
-      GroupStateLog state,
-      GroupMembers members) {
-    this.loop = loop;
+  Reconciler(Cluster cluster, TargetAssignor assignor, GroupStateLog state, GroupMembers members) {
     this.cluster = cluster;
     this.assignor = assignor;
     this.state = state;
@@ -148,8 +140,8 @@ final class Reconciler {
     }
     write(replaced == null ? Phase.RECONCILING : summary.phase(), epoch);
     GroupMember member = save(admitted);
-    member.heard(loop.nanos());
-    members.wakeBy(member.sessionEndNanos(loop.nanos()));
+    member.heard(members.nanos());
+    members.wakeBy(member.sessionEndNanos(members.nanos()));
     return member;
   }
 
@@ -166,7 +158,7 @@ final class Reconciler {
       invalidate(progressOf(member));
     }
     save(next);
-    members.wakeBy(member.sessionEndNanos(loop.nanos()));
+    members.wakeBy(member.sessionEndNanos(members.nanos()));
     return true;
   }
 
@@ -201,8 +193,8 @@ final class Reconciler {
   void tick() {
     for (GroupMember member : List.copyOf(members.all())) {
       long deadlineNanos =
-          Math.min(member.sessionEndNanos(loop.nanos()), progressOf(member).deadlineNanos);
-      if (deadlineNanos <= loop.nanos()) {
+          Math.min(member.sessionEndNanos(members.nanos()), progressOf(member).deadlineNanos);
+      if (deadlineNanos <= members.nanos()) {
         remove(member);
       } else {
         members.wakeBy(deadlineNanos);
@@ -363,7 +355,8 @@ final class Reconciler {
   private void startDeadline(GroupMember member) {
     Progress progress = progressOf(member);
     if (progress.deadlineNanos == NEVER) {
-      progress.deadlineNanos = loop.nanos() + Nanos.millis(member.membership().rebalanceMillis());
+      progress.deadlineNanos =
+          members.nanos() + Nanos.millis(member.membership().rebalanceMillis());
       members.wakeBy(progress.deadlineNanos);
     }
   }

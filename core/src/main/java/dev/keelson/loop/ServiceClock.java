@@ -13,9 +13,9 @@ public final class ServiceClock {
   /** A busy loop is late for some ticks, and that time should still count. */
   private static final long MAX_STEP_NANOS = 2 * TICK_NANOS;
 
-  private record Reading(long serviceNanos, long loopNanos) {
-    long serviceNanosAt(long nowNanos) {
-      return serviceNanos + Math.clamp(nowNanos - loopNanos, 0, MAX_STEP_NANOS);
+  private record Reading(long serviceNanos, long awakeNanos, long loopNanos) {
+    long stepNanos(long nowNanos) {
+      return Math.clamp(nowNanos - loopNanos, 0, MAX_STEP_NANOS);
     }
   }
 
@@ -35,13 +35,23 @@ public final class ServiceClock {
   public ServiceClock(Loop loop, long savedMillis) {
     this.loop = loop;
     this.savedMillis = savedMillis;
-    last = new Reading(0, loop.nanos());
+    last = new Reading(0, 0, loop.nanos());
     wallMillis = loop.wallMillis();
     loop.every(TICK_NANOS, () -> advance(0));
   }
 
   public long millis() {
-    return savedMillis + Nanos.toMillis(last.serviceNanosAt(loop.nanos()));
+    Reading from = last;
+    return savedMillis + Nanos.toMillis(from.serviceNanos + from.stepNanos(loop.nanos()));
+  }
+
+  /**
+   * The same short steps since this clock was made, whatever the wall clock says. This is for
+   * timeouts, which must still pass if that clock stands still.
+   */
+  public long awakeNanos() {
+    Reading from = last;
+    return from.awakeNanos + from.stepNanos(loop.nanos());
   }
 
   /** Counts the present step, and {@code extraNanos} more, by which a test makes days pass. */
@@ -53,8 +63,12 @@ public final class ServiceClock {
         spareWallNanos
             + Nanos.millis(
                 Math.clamp(wallMillis - earlierWallMillis, 0, Nanos.toMillis(MAX_STEP_NANOS)));
-    long stepNanos = Math.min(last.serviceNanosAt(nowNanos) - last.serviceNanos, wallNanos);
+    long stepNanos = Math.min(last.stepNanos(nowNanos), wallNanos);
     spareWallNanos = Math.min(wallNanos - stepNanos, TICK_NANOS);
-    last = new Reading(last.serviceNanos + stepNanos + extraNanos, nowNanos);
+    last =
+        new Reading(
+            last.serviceNanos + stepNanos + extraNanos,
+            last.awakeNanos + last.stepNanos(nowNanos),
+            nowNanos);
   }
 }

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,20 @@ class RebalanceTest {
     rig.cluster.runFor(seconds(10) - millis(20));
     assertThat(rig.describe().members()).hasSize(1);
     rig.cluster.runFor(millis(20));
+    assertThat(rig.describe().members()).isEmpty();
+  }
+
+  @Test
+  void jumpOfTheMonotonicClockEndsNoSession() {
+    rig.form(north);
+    rig.cluster.runFor(seconds(5));
+    rig.await(north.heartbeat());
+
+    rig.jumpMonotonicClocks(Duration.ofDays(9));
+
+    rig.cluster.runFor(seconds(9));
+    assertThat(rig.describe().members()).hasSize(1);
+    rig.cluster.runFor(seconds(1));
     assertThat(rig.describe().members()).isEmpty();
   }
 

@@ -75,6 +75,11 @@ public final class GroupStateLog {
     return clock.millis() + clockOffsetMillis;
   }
 
+  /** See {@link ServiceClock#awakeNanos}. */
+  public long awakeNanos() {
+    return clock.awakeNanos();
+  }
+
   /** For reading. Changes go through {@link #put}. */
   public GroupRecordTable table() {
     return table;
