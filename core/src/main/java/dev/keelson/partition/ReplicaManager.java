@@ -36,6 +36,9 @@ public interface ReplicaManager {
     /** The nodes that the metadata gives a replica of the partition. */
     List<Integer> replicasOf(long partitionId);
 
+    /** The cluster's nodes, but for those that are down for so long that they are replaced. */
+    List<Integer> nodesNotAway();
+
     /** Null if the metadata has no such partition. */
     @Nullable Versions versionsOf(long partitionId);
 

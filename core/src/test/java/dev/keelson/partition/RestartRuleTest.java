@@ -48,17 +48,11 @@ class RestartRuleTest extends OnePartition {
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
-  @Test
-  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED")
-  void peerOfAnEarlierReleaseHasItsLogComparedToo() {
-    var earlier = new Release("earlier", new Range(1, 2), new Range(1, 2));
-    cluster =
-        Simulation.setup(3).releases(id -> id == 1 ? earlier : Release.ofThisBuild("new")).start();
-    cluster.withTopics(
-        List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)))));
-    leader = cluster.node(1);
-    stale = cluster.node(2);
-    suspect = cluster.node(3);
+  /** Over a quick link the parcel reaches the suspect before the leader has died again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void peerOfAnEarlierReleaseHasItsLogComparedToo(boolean isQuick) {
+    formWithEarlierReleaseOn(List.of(1));
     stale.crash();
     cluster.runFor(seconds(3));
     SimDisk.Backup backup = suspect.disk().backup();
@@ -68,13 +62,54 @@ class RestartRuleTest extends OnePartition {
     leader.cutFrom(stale);
     stale.start();
     cluster.runFor(seconds(3));
+    leader.host().setLagNanos(isQuick ? 0 : millis(5));
     leader.start();
     cluster.await("the comparison", () -> !suspect.core().isWaitingAfterRestart(partitionId()));
     leader.crash();
 
     cluster.runFor(seconds(60));
 
-    assertThat(leaderNow()).isNull();
+    if (!isQuick) {
+      assertThat(leaderNow()).isNull();
+      leader.start();
+    }
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  /** The suspect's peers are a leader and its follower, or have no leader, or one has no data. */
+  @ParameterizedTest
+  @ValueSource(strings = {"run on", "restart", "lose a disk"})
+  void rebootAmongPeersOfAnEarlierReleaseEndsInNoDoubt(String peers) {
+    formWithEarlierReleaseOn(List.of(1, 2));
+    saveParcelVia(leader);
+    cluster.runFor(seconds(2));
+    suspect.cutPower();
+    if (!peers.equals("run on")) {
+      leader.restart();
+      stale.crash();
+      if (peers.equals("lose a disk")) {
+        stale.wipe();
+      }
+      stale.start();
+    }
+
+    suspect.start();
+
+    assertThat(cluster.runUntil(() -> !suspect.replicas().isAnyInDoubt(), seconds(2))).isTrue();
+    new Operator(cluster).awaitWhole();
+    leader.crash();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  private void formWithEarlierReleaseOn(List<Integer> nodes) {
+    var earlier = new Release("earlier", new Range(1, 2), new Range(1, 2));
+    var newer = Release.ofThisBuild("new");
+    cluster = Simulation.setup(3).releases(id -> nodes.contains(id) ? earlier : newer).start();
+    cluster.withTopics(
+        List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)))));
+    leader = cluster.node(1);
+    stale = cluster.node(2);
+    suspect = cluster.node(3);
   }
 
   @Test
@@ -190,19 +225,87 @@ class RestartRuleTest extends OnePartition {
     suspect = cluster.node(1);
     cluster.runFor(seconds(3));
     SimDisk.Backup backup = suspect.disk().backup();
-    cluster.addNode();
-    cluster.addNode();
-    cluster.awaitReady();
-    cluster.submit(
-        new Command.Reassign(List.of(new Command.Reassignment(partitionId(), List.of(1, 2, 3)))));
-    cluster.runFor(seconds(10));
-    saveParcelVia(suspect);
+    growToThreeAndSave();
     suspect.host().isolate();
 
     suspect.restartOnSnapshot(backup);
     cluster.runFor(seconds(5));
 
     assertThat(suspect.leadership(partitionId())).as("it leads alone").isNull();
+  }
+
+  /** The controller was still on one node, and the second node is the only trace of the others. */
+  @Test
+  void firstNodeThatGoesBackToBeforeTheControllerHadOthersWaitsForTheNodesThatItKnows() {
+    cluster = Simulation.ofNodes(1).withStream("scans", 1);
+    suspect = cluster.node(1);
+    cluster.addNode();
+    cluster.awaitReady();
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    growToThreeAndSave();
+    suspect.host().isolate();
+
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(seconds(40));
+
+    assertThat(suspect.leadership(partitionId())).isNull();
+    assertThat(suspect.leadership(CONTROLLER_PARTITION)).isNull();
+    assertThat(suspect.replicas().waiting().awaitedNodes()).containsExactly(2);
+    suspect.host().rejoin();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  /** They have only met a later incarnation, so their handshakes prove nothing. */
+  @Test
+  void firstNodeThatGoesBackToBeforeAnyOtherJoinedAsksThoseThatCall() {
+    cluster = Simulation.ofNodes(1).withStream("scans", 1);
+    suspect = cluster.node(1);
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    growToThreeAndSave();
+    for (int copies = 0; copies < 5; copies++) {
+      suspect.crash();
+      suspect.restartOnCopyOf(suspect.disk().backup());
+      new Operator(cluster).awaitWhole();
+    }
+
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+    new Operator(cluster).awaitWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void firstOfTwoNodesServesAfterARebootOnceTheSecondIsBackOrGivenUp(boolean returns) {
+    cluster = Simulation.ofNodes(1).withStream("scans", 1);
+    cluster.addNode();
+    cluster.awaitReady();
+    cluster.runFor(seconds(3));
+    cluster.nodes().forEach(SimNode::cutPower);
+    cluster.node(1).start();
+    cluster.runFor(seconds(5));
+
+    if (returns) {
+      cluster.node(2).start();
+    } else {
+      new Operator(cluster).recover(cluster.node(1));
+    }
+
+    saveParcelVia(cluster.node(1));
+  }
+
+  private void growToThreeAndSave() {
+    while (cluster.nodes().size() < 3) {
+      cluster.addNode();
+    }
+    cluster.awaitReady();
+    cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(partitionId(), List.of(1, 2, 3)))));
+    cluster.runFor(seconds(10));
+    saveParcelVia(suspect);
   }
 
   /** Nobody remembers the disk, and the replica is deleted only after a slow write. */

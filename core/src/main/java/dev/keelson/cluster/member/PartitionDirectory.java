@@ -5,6 +5,7 @@ import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
@@ -53,6 +54,14 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   public List<Integer> replicasOf(long partitionId) {
     Placement placement = cluster.metadata().placement(partitionId);
     return placement == null ? List.of() : placement.replicas();
+  }
+
+  @Override
+  public List<Integer> nodesNotAway() {
+    return cluster.metadata().nodes().stream()
+        .filter(node -> node.state() != Node.State.AWAY)
+        .map(Node::id)
+        .toList();
   }
 
   @Override

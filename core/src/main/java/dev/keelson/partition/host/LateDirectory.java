@@ -33,6 +33,11 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public List<Integer> nodesNotAway() {
+    return real == null ? List.of() : real.nodesNotAway();
+  }
+
+  @Override
   public @Nullable Versions versionsOf(long partitionId) {
     return real == null ? null : real.versionsOf(partitionId);
   }

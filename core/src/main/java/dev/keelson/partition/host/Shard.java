@@ -429,7 +429,10 @@ final class Shard {
     void receive(int from, RaftCodec.Envelope envelope) {
       if (linkChangeSeen == latestLinkChange && replica.isRoutine(from, envelope)) {
         replica.receive(from, envelope);
-      } else if (replica.accepts(envelope)) {
+        return;
+      }
+      replica.overhear(from, envelope);
+      if (replica.accepts(envelope)) {
         active.wake(this);
         catchUpOnLinks();
         handedLeadership |= envelope.message() instanceof Message.TimeoutNow;

@@ -1,6 +1,7 @@
 package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+import static java.util.Objects.requireNonNull;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
@@ -13,13 +14,17 @@ import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Membership;
+import dev.keelson.raft.Message;
+import dev.keelson.raft.Raft;
 import dev.keelson.store.StoredLog;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +53,7 @@ public final class LogComparison {
   private final LoopLinks links;
   private final Directory directory;
   private final Map<Integer, LogReport> reports = new TreeMap<>();
+  private final InferredReports inferred;
   private boolean inDoubt = true;
   private @Nullable End floor;
   private boolean hasAskedController;
@@ -60,6 +66,7 @@ public final class LogComparison {
     this.directory = directory;
     this.replica = replica;
     this.links = links;
+    inferred = new InferredReports(replica);
   }
 
   public boolean isInDoubt() {
@@ -82,11 +89,35 @@ public final class LogComparison {
     if (isInDoubt() && replica.nanos() >= askAtNanos && canReport()) {
       askAtNanos = replica.nanos() + retryNanos;
       retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
-      IntStream.concat(
-              assignment().slotsAndLeaving().mapToInt(ReplicaSlot::node),
-              nodesOf(best().membership().members()))
+      IntStream.concat(assignedAndBystanders(), nodesOf(best().membership().members()))
           .distinct()
           .forEach(node -> send(links, node, ownReport(true, versions())));
+      // A pre-vote has a leader start again with its sender, which would hinder catching up.
+      if (replica.raft().leader() == Raft.NOBODY) {
+        membersOnEarlierReleases().forEach(inferred::ask);
+      }
+    }
+  }
+
+  private LongStream membersOnEarlierReleases() {
+    LongStream assigned =
+        assignment()
+            .slotsAndLeaving()
+            .filter(slot -> links.isUp(slot.node()))
+            .mapToLong(slot -> slot.member(requireNonNull(links.incarnationOf(slot.node()))));
+    return LongStream.concat(assigned, best().membership().members().stream().mapToLong(id -> id))
+        .filter(member -> runsEarlierRelease(nodeOf(member)))
+        .distinct();
+  }
+
+  /** Sees each of Raft's messages to this replica, even while it takes no part. */
+  void overhear(long from, Message message) {
+    if (isInDoubt() && canReport()) {
+      LogReport report = inferred.from(from, message, assignment().recovery().version());
+      if (report != null && runsEarlierRelease(nodeOf(from))) {
+        reports.put(nodeOf(from), report);
+        review();
+      }
     }
   }
 
@@ -135,7 +166,6 @@ public final class LogComparison {
     }
   }
 
-  /** Such a node has no report to give. All that it can say, it has said in its handshake. */
   private boolean runsEarlierRelease(int node) {
     return links.isUp(node) && links.wireVersionWith(node) < LogReport.WIRE_VERSION;
   }
@@ -178,6 +208,7 @@ public final class LogComparison {
     }
     if (links.restartWait().hasWaitedForReachablePeers()
         && !needsController()
+        && (links.restartWait().hasWaitedForCallers() || !isControllersOnlyReplica())
         && unreported().isEmpty()) {
       End best = best().end();
       if (floor == null) {
@@ -226,6 +257,28 @@ public final class LogComparison {
     return !assignmentIsCurrent && !replica.isController() && isOnlyVoter();
   }
 
+  /** It has no controller to ask whether it has been given others. */
+  private boolean isControllersOnlyReplica() {
+    return replica.isController() && assignment().slots().size() == 1 && isOnlyVoter();
+  }
+
+  /**
+   * The controller's only replica also asks every other node that it knows of, or that has called.
+   * Their metadata shows if the controller has grown since.
+   */
+  private IntStream assignedAndBystanders() {
+    IntStream assigned = assignment().slotsAndLeaving().mapToInt(ReplicaSlot::node);
+    if (!isControllersOnlyReplica()) {
+      return assigned;
+    }
+    IntStream bystanders =
+        Stream.of(directory.nodesNotAway(), links.up(), reports.keySet())
+            .flatMap(Collection::stream)
+            .mapToInt(node -> node)
+            .filter(node -> !runsEarlierRelease(node));
+    return IntStream.concat(assigned, bystanders);
+  }
+
   private boolean isOnlyVoter() {
     return best().membership().voters().equals(List.of(replica.raft().self()));
   }
@@ -244,14 +297,12 @@ public final class LogComparison {
         || membership.isMajority(this::hasReportedWithoutDoubt)) {
       return List.of();
     }
-    Assignment assignment = assignment();
-    IntStream nodes = assignment.slotsAndLeaving().mapToInt(ReplicaSlot::node);
-    if (assignment.version() < membership.version()) {
+    IntStream nodes = assignedAndBystanders();
+    if (assignment().version() < membership.version()) {
       nodes = IntStream.concat(nodes, nodesOf(membership.members()));
     }
     return nodes
-        .filter(node -> node != links.self() && !runsEarlierRelease(node))
-        .filter(node -> !hasReportedOnThisAssignment(node))
+        .filter(node -> node != links.self() && !hasReportedOnThisAssignment(node))
         .distinct()
         .boxed()
         .toList();
@@ -283,7 +334,8 @@ public final class LogComparison {
 
   /**
    * This replica's own report, and those of the members that any of them takes for a voter. No
-   * other member would ever campaign, so its log must not set the floor.
+   * other member would ever campaign, so its log must not set the floor. An inferred report names
+   * no voters, but the end in it is this replica's, a candidate's or a leader's.
    */
   private List<LogReport> ofVoters() {
     var all = new ArrayList<>(List.of(ownReport(false, versions())));
@@ -292,6 +344,7 @@ public final class LogComparison {
         .filter(
             report ->
                 report.member() == replica.raft().self()
+                    || report.isInferred()
                     || all.stream()
                         .anyMatch(any -> any.membership().voters().contains(report.member())))
         .toList();
@@ -306,7 +359,7 @@ public final class LogComparison {
   }
 
   private Assignment assignment() {
-    return Objects.requireNonNull(replica.assignment());
+    return requireNonNull(replica.assignment());
   }
 
   private static IntStream nodesOf(List<Long> members) {

@@ -28,6 +28,8 @@ public record LogReport(
   /** The first wire version that has this message. */
   static final int WIRE_VERSION = 3;
 
+  private static final long UNKNOWN = -1;
+
   /** The last entry of a log. The greater one is the more up to date (thesis 3.6.1). */
   public record End(long term, long index) {
     boolean isBefore(End other) {
@@ -46,6 +48,17 @@ public record LogReport(
         0,
         new End(0, 0),
         Membership.NONE);
+  }
+
+  /** See {@link InferredReports}. The peer's assignment and membership are not known. */
+  static LogReport inferred(
+      long partitionId, long member, long recoveryVersion, long term, End end) {
+    return new LogReport(
+        partitionId, false, true, member, recoveryVersion, UNKNOWN, term, end, Membership.NONE);
+  }
+
+  boolean isInferred() {
+    return assignmentVersion == UNKNOWN;
   }
 
   int encodedBytes() {

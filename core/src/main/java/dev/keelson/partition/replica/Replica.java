@@ -356,6 +356,13 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && (takesPart() || envelope.message() instanceof Message.RequestPreVote);
   }
 
+  /** A replica in doubt learns of its peers' logs even from messages that it does not accept. */
+  public void overhear(int fromNode, RaftCodec.Envelope envelope) {
+    if (envelope.to() == (int) raft.self()) {
+      comparison.overhear(memberOf(fromNode, envelope), envelope.message());
+    }
+  }
+
   /**
    * Whether the message is the next step of steady replication: an acknowledgment, or new messages
    * that continue this log. Such a step gives ticks nothing new to do.

@@ -31,6 +31,7 @@ public final class RestartWait {
    *
    * @param hasWaitedForReachablePeers whether every reachable peer has had time to open a link.
    *     Until then no replica takes part.
+   * @param hasWaitedForCallers whether nodes that this one does not know of have had that time too
    * @param isOverIfAlone whether the limit has passed, if time with no link is counted too. That is
    *     for an only voter, which needs no link.
    * @param trustedAbove a slot that was given at a later version of the metadata has no past that
@@ -39,6 +40,7 @@ public final class RestartWait {
    */
   public record Progress(
       boolean hasWaitedForReachablePeers,
+      boolean hasWaitedForCallers,
       boolean isOverIfAlone,
       long trustedAbove,
       Map<Long, Long> trustedAtStart) {
@@ -99,6 +101,7 @@ public final class RestartWait {
   public Progress progress() {
     return new Progress(
         waitedForReachablePeers,
+        loop.nanos() > reachableWaitEndsNanos,
         loop.nanos() - startedAtNanos >= limitNanos,
         trustedAbove,
         trustedAtStart);
