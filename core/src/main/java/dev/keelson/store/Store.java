@@ -38,6 +38,13 @@ public interface Store {
    */
   long continuity();
 
+  /**
+   * Makes the next start clean only if it finds all that has been written so far. This waits for no
+   * disk, so it serves for a write that must be either kept or missed, even while the disk is
+   * frozen.
+   */
+  void requireForCleanStart(Runnable done);
+
   /** The logs that exist. Only for start-up, since they belong to the shards. */
   Collection<StoredLog> logs();
 

@@ -217,6 +217,35 @@ class RestartRuleTest extends OnePartition {
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
+  /** The peer's disk was frozen all the while, so only its machine's memory knows of the clone. */
+  @Test
+  void peerThatIsKilledBeforeItHasSavedThatItMetACloneDoesNotHelpTheOriginal() {
+    cluster.runFor(seconds(2));
+    stale.disk().freeze();
+    suspect.crash();
+    SimDisk.Backup original = suspect.disk().backup();
+    suspect.restartOnSnapshot(original);
+    cluster.await("its link", () -> stale.isLinkedToProcess(suspect.processId()));
+    cluster.await("the comparison", () -> !suspect.replicas().isAnyInDoubt());
+    saveParcelVia(leader);
+    stale.crash();
+    stale.disk().thaw();
+    leader.pause();
+    suspect.crash();
+
+    suspect.tamper(disk -> disk.revertWithMemoryTo(original));
+    suspect.start();
+    stale.start();
+
+    assertThat(cluster.runUntil(() -> stale.leadership(partitionId()) != null, seconds(10)))
+        .isFalse();
+    assertThat(suspect.leadership(partitionId())).isNull();
+    leader.resume();
+    new Operator(cluster).awaitWhole();
+    leader.cutPower();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
   /** It sees just what a cluster of one sees after a reboot, and that must serve. */
   @Test
   @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED|COMMITTED_NEVER_CHANGES|leads alone")

@@ -158,9 +158,11 @@ public final class LogComparison {
     return new Versions(assignment().version(), assignment().recovery().version());
   }
 
+  /** A report lets its receiver take part. That may be a clone, which must not be forgotten. */
   private static void send(LoopLinks links, int node, LogReport report) {
     if (node != links.self()
         && links.isUp(node)
+        && links.hasNotedAllRuns()
         && links.wireVersionWith(node) >= LogReport.WIRE_VERSION) {
       report.encode(links.rpc().compose(node, Service.COMPARE_LOGS, report.encodedBytes()));
     }

@@ -41,6 +41,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     /** The new incarnation is durable. */
     void onNewIncarnation();
 
+    /** See {@link #hasNotedAllRuns}. */
+    void onRunNoted();
+
     /** Any link to the node must be closed, since it is of a rival history. */
     void onRival(int node);
   }
@@ -175,6 +178,11 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     rollbackDetector.save();
   }
 
+  /** Whether this node, should it start again clean, is sure to remember each peer's run. */
+  public boolean hasNotedAllRuns() {
+    return rollbackDetector.hasNotedAllRuns();
+  }
+
   /** While the node is withdrawn, no link to it comes up. */
   public void setWithdrawn(boolean value) {
     withdrawn = value;
@@ -285,7 +293,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   @Override
   public PeerProgress onLinkUp(Hello hello) {
     fence.onLinkUp(hello.node(), hello.lastRecoveryVersion());
-    DurableMark mark = rollbackDetector.open(hello.node(), hello.incarnation(), hello.boot());
+    DurableMark mark =
+        rollbackDetector.open(
+            hello.node(), hello.incarnation(), hello.boot(), listener::onRunNoted);
     return new PeerProgress() {
       @Override
       public void onDurablePosition(long position) {

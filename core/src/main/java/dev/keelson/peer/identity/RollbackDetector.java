@@ -32,7 +32,8 @@ final class RollbackDetector {
   private final List<Run> runs = new ArrayList<>();
   private final Map<Integer, List<DurableMark>> marks = new TreeMap<>();
   private boolean unsaved;
-  private boolean saving;
+  private int savesUnderWay;
+  private int runsBeingNoted;
 
   /**
    * Must be made before anything else is written, while the log still ends where recovery left it.
@@ -92,8 +93,12 @@ final class RollbackDetector {
 
   /**
    * The mark to advance for a peer whose handshake has passed. It replaces those of earlier runs.
+   *
+   * <p>A new run may be a clone's, and only this mark can then stop the original from starting
+   * clean. So it is written at once, and if it is lost this node's own next start is not clean.
+   * {@code whenNoted} runs once that holds.
    */
-  DurableMark open(int node, int incarnation, Boot boot) {
+  DurableMark open(int node, int incarnation, Boot boot, Runnable whenNoted) {
     List<DurableMark> known = marks.computeIfAbsent(node, _ -> new ArrayList<>());
     for (DurableMark mark : known) {
       if (mark.incarnation() == incarnation && mark.boot().equals(boot)) {
@@ -105,10 +110,20 @@ final class RollbackDetector {
       known.removeFirst();
     }
     known.add(new DurableMark(node, incarnation, boot, 0));
-    // This run may be a clone's, and only this mark can then stop the original from starting clean.
-    unsaved = true;
-    save();
+    write();
+    if (boot.number() > 1) {
+      runsBeingNoted++;
+      store.requireForCleanStart(
+          () -> {
+            runsBeingNoted--;
+            whenNoted.run();
+          });
+    }
     return known.getLast();
+  }
+
+  boolean hasNotedAllRuns() {
+    return runsBeingNoted == 0;
   }
 
   void heard(DurableMark mark, long position) {
@@ -119,14 +134,18 @@ final class RollbackDetector {
 
   /** Saves the marks if they have changed; one write at a time, so none pile up on a slow disk. */
   void save() {
-    if (unsaved && !saving) {
-      List<DurableMark> all = marks.values().stream().flatMap(List::stream).toList();
-      var out = ByteBuffer.allocate(DurableMark.BYTES * all.size());
-      all.forEach(mark -> mark.encode(out));
-      unsaved = false;
-      saving = true;
-      store.putNote(MARKS_NOTE, out.array(), () -> saving = false);
+    if (unsaved && savesUnderWay == 0) {
+      write();
     }
+  }
+
+  private void write() {
+    List<DurableMark> all = marks.values().stream().flatMap(List::stream).toList();
+    var out = ByteBuffer.allocate(DurableMark.BYTES * all.size());
+    all.forEach(mark -> mark.encode(out));
+    unsaved = false;
+    savesUnderWay++;
+    store.putNote(MARKS_NOTE, out.array(), () -> savesUnderWay--);
   }
 
   private ByteBuffer note(String key) {

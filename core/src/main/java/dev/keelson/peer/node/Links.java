@@ -174,7 +174,8 @@ public final class Links implements Peers {
         health.now(),
         sickness(),
         sickNode.hasRelapsed(),
-        restartWait().progress());
+        restartWait().progress(),
+        identity.hasNotedAllRuns());
   }
 
   /** Any loop may call, but only {@code owner} may use the result. */
@@ -352,6 +353,11 @@ public final class Links implements Peers {
     public void onCeilingRaised() {
       publish(false);
       manager.sendHeartbeats();
+    }
+
+    @Override
+    public void onRunNoted() {
+      publish(false);
     }
 
     @Override

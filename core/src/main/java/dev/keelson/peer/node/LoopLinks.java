@@ -6,6 +6,7 @@ import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.OwnHealth;
 import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.health.Sickness;
+import dev.keelson.peer.identity.NodeIdentity;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.identity.TermCeiling;
@@ -35,7 +36,8 @@ public final class LoopLinks {
       OwnHealth health,
       @Nullable Sickness sickness,
       boolean hasRelapsed,
-      RestartWait.Progress restartWait) {}
+      RestartWait.Progress restartWait,
+      boolean hasNotedAllRuns) {}
 
   /** Ten seconds' worth. By then the node has long since withdrawn, and closed its links. */
   private static final int MAX_TICKS_ON_THEIR_WAY = 400;
@@ -180,6 +182,11 @@ public final class LoopLinks {
 
   public RestartWait.Progress restartWait() {
     return view.restartWait;
+  }
+
+  /** See {@link NodeIdentity#hasNotedAllRuns}. */
+  public boolean hasNotedAllRuns() {
+    return view.hasNotedAllRuns;
   }
 
   /** See {@link RestartWait#trust}. */

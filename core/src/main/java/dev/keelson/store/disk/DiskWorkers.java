@@ -52,10 +52,7 @@ public final class DiskWorkers {
    */
   public final Worker maintenance;
 
-  /**
-   * Allocates memory and takes its first page faults. It uses no file, so it works while the disk
-   * is stalled.
-   */
+  /** Writes to the machine's memory. It uses no disk, so it works while that is stalled. */
   public final Worker memory;
 
   /** Compacts logs, and writes the retained data that is copied from peers. */

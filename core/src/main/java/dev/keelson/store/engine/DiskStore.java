@@ -29,6 +29,7 @@ import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Scrubber;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.wal.HighWaterMark;
 import dev.keelson.store.wal.Wal;
 import dev.keelson.store.wal.WalRecord;
 import java.io.IOException;
@@ -73,7 +74,7 @@ public final class DiskStore implements Store {
   private final SegmentFlusher flusher;
 
   private final boolean hasNewIncarnation;
-  private final long continuity;
+  private final HighWaterMark mark;
   private int incarnation;
 
   private DiskStore(
@@ -90,16 +91,9 @@ public final class DiskStore implements Store {
             .toList();
     this.incarnation = checkpoint.incarnation();
     this.hasNewIncarnation = start.hasNewIncarnation();
-    this.continuity = start.mark().continuity();
+    this.mark = start.mark();
     this.wal =
-        new Wal(
-            loop,
-            disk,
-            settings,
-            workers,
-            checkpoint.salt(),
-            checkpoint.replayFrom(),
-            start.mark());
+        new Wal(loop, disk, settings, workers, checkpoint.salt(), checkpoint.replayFrom(), mark);
     this.space = new FreeSpace(disk, settings, workers.flush.getFirst());
     var checkpointFiles = new CheckpointFiles(disk, settings, start.fingerprintNumber());
     var checkpointer =
@@ -221,7 +215,13 @@ public final class DiskStore implements Store {
 
   @Override
   public long continuity() {
-    return continuity;
+    return mark.continuity();
+  }
+
+  @Override
+  public void requireForCleanStart(Runnable done) {
+    long end = wal.end();
+    workers.memory.run(() -> mark.expect(end), done);
   }
 
   @Override

@@ -29,6 +29,10 @@ public final class HighWaterMark {
   private final Disk.@Nullable File file;
   private final ByteBuffer found = ByteBuffer.allocate(BYTES);
   private final List<ByteBuffer> slots = new ArrayList<>();
+
+  /** Follows the slots, unless an earlier release wrote the mark: see {@link #expect}. */
+  private final ByteBuffer expected = ByteBuffer.allocate(Long.BYTES);
+
   private long continuity;
 
   /** Reads the mark that the last run left, if there is one. */
@@ -36,6 +40,7 @@ public final class HighWaterMark {
     file = disk.openMark();
     if (file != null) {
       file.read(found, 0);
+      file.read(expected, BYTES);
     }
     while (slots.size() < DiskWorkers.WAL_THREADS) {
       slots.add(disk.allocate(SLOT_BYTES));
@@ -67,15 +72,25 @@ public final class HighWaterMark {
    */
   public void begin(int incarnation, long oldSalt, long newSalt, long end, LongSupplier random)
       throws IOException {
-    boolean isClean = !found.hasRemaining() && isOfRun(oldSalt) && end >= highest(0);
+    boolean isClean =
+        !found.hasRemaining()
+            && isOfRun(oldSalt)
+            && end >= Math.max(highest(0), expected.getLong(0));
     continuity = isClean ? found.getLong(0) : random.getAsLong();
-    var out = ByteBuffer.allocate(BYTES);
+    var out = ByteBuffer.allocate(BYTES + Long.BYTES);
     out.putLong(continuity).putLong(incarnation).putLong(oldSalt).putLong(newSalt);
-    while (out.hasRemaining()) {
+    while (out.position() < BYTES) {
       out.putLong(end).putLong(0); // What was recovered is not yet known to be durable.
     }
     if (file != null) {
-      file.write(out.flip(), 0);
+      file.write(out.putLong(0).flip(), 0);
+    }
+  }
+
+  /** Makes the next start clean only if the log has reached {@code end}, synced or not. */
+  public void expect(long end) throws IOException {
+    if (file != null) {
+      file.write(expected.clear().putLong(0, end), BYTES);
     }
   }
 

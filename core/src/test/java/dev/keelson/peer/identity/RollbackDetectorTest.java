@@ -22,7 +22,7 @@ class RollbackDetectorTest {
     loop.execute(() -> firstRun.recordBoot(() -> {}));
     scheduler.runFor(seconds(1));
     var peer = new RollbackDetector(2, loop, storeOf(2));
-    DurableMark mark = peer.open(1, store.incarnation(), firstRun.boot());
+    DurableMark mark = peer.open(1, store.incarnation(), firstRun.boot(), () -> {});
     var secondRun = new RollbackDetector(1, loop, store);
     peer.heard(mark, store.durablePosition());
     assertThat(secondRun.provesLoss(mark)).isFalse();

@@ -37,6 +37,7 @@ public final class WatchedStore implements Store {
   private final Map<String, List<byte @Nullable []>> notes = new TreeMap<>();
 
   private boolean renewing;
+  private long requiredPosition;
 
   WatchedStore(Store store, SimNode node) {
     this.store = store;
@@ -161,6 +162,17 @@ public final class WatchedStore implements Store {
   @Override
   public long continuity() {
     return store.continuity();
+  }
+
+  @Override
+  public void requireForCleanStart(Runnable done) {
+    requiredPosition = store.appendedPosition();
+    store.requireForCleanStart(done);
+  }
+
+  /** Whether a kill at this moment could leave the next start in doubt. */
+  public boolean lacksRequiredWrite() {
+    return store.durablePosition() < requiredPosition;
   }
 
   @Override

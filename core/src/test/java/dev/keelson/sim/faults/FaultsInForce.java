@@ -67,7 +67,7 @@ public final class FaultsInForce {
     boolean wasAway;
 
     long process;
-    int powerCuts;
+    int uncleanEnds;
     int tamperings;
     @Nullable Integer incarnation;
 
@@ -240,7 +240,7 @@ public final class FaultsInForce {
     }
     machine.wasAway |= restarted || !healthy;
     machine.unclean |=
-        machine.powerCuts != node.powerCuts() || machine.tamperings != node.tamperings();
+        machine.uncleanEnds != node.uncleanEnds() || machine.tamperings != node.tamperings();
     Integer incarnation = node.promises.incarnation();
     if (incarnation != null) {
       machine.incarnation = incarnation;
@@ -250,7 +250,7 @@ public final class FaultsInForce {
     }
     machine.healthy = healthy;
     machine.process = node.processId();
-    machine.powerCuts = node.powerCuts();
+    machine.uncleanEnds = node.uncleanEnds();
     machine.tamperings = node.tamperings();
   }
 

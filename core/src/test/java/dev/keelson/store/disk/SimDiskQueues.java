@@ -76,6 +76,9 @@ final class SimDiskQueues {
   }
 
   DiskQueue open(String name) {
+    if (name.equals("memory")) {
+      return openWithoutDisk();
+    }
     var queue = new SimDiskQueue();
     if (!name.equals("read") && !name.equals("urgent")) {
       return queue;
@@ -85,6 +88,20 @@ final class SimDiskQueues {
         queue.submit(job, completions);
       }
     };
+  }
+
+  /** Its jobs take no time, and a frozen disk does not hold them up. */
+  private DiskQueue openWithoutDisk() {
+    int owner = process;
+    return (job, completions) ->
+        world.schedule(
+            0,
+            () -> {
+              if (owner == process) {
+                DiskQueue.Completion completion = job.run();
+                completions.execute(() -> completion.run(0));
+              }
+            });
   }
 
   void hangReads() {
