@@ -27,12 +27,11 @@ public final class HighWaterMark {
   private static final int BYTES = HEADER_BYTES + DiskWorkers.WAL_THREADS * SLOT_BYTES;
 
   private final Disk.@Nullable File file;
-  private final ByteBuffer found = ByteBuffer.allocate(BYTES);
+
+  /** The slots are followed by the end given to {@link #expect}. An earlier release left none. */
+  private final ByteBuffer found = ByteBuffer.allocate(BYTES + Long.BYTES);
+
   private final List<ByteBuffer> slots = new ArrayList<>();
-
-  /** Follows the slots, unless an earlier release wrote the mark: see {@link #expect}. */
-  private final ByteBuffer expected = ByteBuffer.allocate(Long.BYTES);
-
   private long continuity;
 
   /** Reads the mark that the last run left, if there is one. */
@@ -40,7 +39,6 @@ public final class HighWaterMark {
     file = disk.openMark();
     if (file != null) {
       file.read(found, 0);
-      file.read(expected, BYTES);
     }
     while (slots.size() < DiskWorkers.WAL_THREADS) {
       slots.add(disk.allocate(SLOT_BYTES));
@@ -49,9 +47,13 @@ public final class HighWaterMark {
 
   /** Whether this very log has been durable beyond {@code end}. */
   public boolean provesLoss(int incarnation, long salt, long end) {
-    return !found.hasRemaining()
+    return isFound()
         && (found.getLong(8) == incarnation || isOfRun(salt))
         && end < highest(Long.BYTES);
+  }
+
+  private boolean isFound() {
+    return found.position() >= BYTES;
   }
 
   private boolean isOfRun(long salt) {
@@ -73,9 +75,7 @@ public final class HighWaterMark {
   public void begin(int incarnation, long oldSalt, long newSalt, long end, LongSupplier random)
       throws IOException {
     boolean isClean =
-        !found.hasRemaining()
-            && isOfRun(oldSalt)
-            && end >= Math.max(highest(0), expected.getLong(0));
+        isFound() && isOfRun(oldSalt) && end >= Math.max(highest(0), found.getLong(BYTES));
     continuity = isClean ? found.getLong(0) : random.getAsLong();
     var out = ByteBuffer.allocate(BYTES + Long.BYTES);
     out.putLong(continuity).putLong(incarnation).putLong(oldSalt).putLong(newSalt);
@@ -90,7 +90,7 @@ public final class HighWaterMark {
   /** Makes the next start clean only if the log has reached {@code end}, synced or not. */
   public void expect(long end) throws IOException {
     if (file != null) {
-      file.write(expected.clear().putLong(0, end), BYTES);
+      file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, end), BYTES);
     }
   }
 
