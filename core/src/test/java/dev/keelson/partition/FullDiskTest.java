@@ -13,6 +13,8 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.SimDisk;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,39 @@ class FullDiskTest {
     cluster.runFor(seconds(2));
 
     assertThat(publish("scans")).isSavedAt(0);
+  }
+
+  /** Flushes are as far apart here as on a real node, and room comes at any time between two. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1_000, 1_500})
+  void writesResumeSoonAfterRoomIsMade(int phaseMillis) {
+    Simulation real =
+        Simulation.setup(3).store(FullDiskTest::withRealFlushes).start().withStream("scans");
+    real.nodes().forEach(node -> node.disk().setCapacityBytes(node.disk().usedBytes() + (1 << 20)));
+    real.runFor(seconds(6) + millis(phaseMillis));
+    assertThat(real.nodes()).allMatch(node -> fitnessOf(node) == Fitness.FULL);
+
+    real.nodes().forEach(node -> node.disk().setCapacityBytes(10 * CAPACITY_BYTES));
+    real.runFor(millis(500));
+
+    Publish publish = real.publish("scans", MESSAGE);
+    real.runFor(millis(100));
+    assertThat(publish).isSaved();
+    assertThat(real.nodes()).noneMatch(node -> fitnessOf(node) == Fitness.FULL);
+  }
+
+  private static StoreSettings withRealFlushes(int node) {
+    StoreSettings small = SimDisk.settings(node, 1 << 20);
+    return new StoreSettings(
+        node,
+        small.memoryBytes(),
+        small.chunkBytes(),
+        small.walFileBytes(),
+        small.segmentBytes(),
+        small.indexStrideBytes(),
+        small.checkpointBytes(),
+        small.reserveBytes(),
+        StoreSettings.of(node, 64 << 20).flushIntervalNanos());
   }
 
   @Test

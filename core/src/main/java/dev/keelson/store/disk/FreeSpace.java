@@ -3,6 +3,7 @@ package dev.keelson.store.disk;
 import dev.keelson.store.StoreSettings;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * The file system's free bytes and inodes, as last seen by a disk thread. Any loop may claim some.
@@ -98,6 +99,11 @@ public final class FreeSpace {
         });
   }
 
+  /** Tells whether a {@link #refresh} would find the disk full, and forgets no claim. */
+  public void peek(Consumer<Boolean> isFull) {
+    worker.call(this::look, seen -> isFull.accept(isFull(seen)));
+  }
+
   /**
    * A full disk stays full until it has a quarter more than the reserve, so that the state does not
    * flap.
@@ -106,7 +112,11 @@ public final class FreeSpace {
     freeBytes.set(seen.bytes);
     freeFiles.set(seen.files);
     wasShort = false;
-    full = isBelow(seen.bytes, reserveBytes) || isBelow(seen.files, RESERVE_FILES);
+    full = isFull(seen);
+  }
+
+  private boolean isFull(Seen seen) {
+    return isBelow(seen.bytes, reserveBytes) || isBelow(seen.files, RESERVE_FILES);
   }
 
   private boolean isBelow(long free, long reserve) {

@@ -25,6 +25,9 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   /** An entry can be in the write-ahead log, in both checkpoints and in both their drafts. */
   private static final int COPIES_UNTIL_COMMITTED = 5;
 
+  /** How often a full disk is looked at between two flushes. */
+  private static final int LOOKS_PER_INTERVAL = 8;
+
   private final Loop loop;
   private final StoreSettings settings;
   private final Disk disk;
@@ -37,6 +40,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   private final @Nullable ByteBuffer[] buffers = new ByteBuffer[DiskWorkers.FLUSH_THREADS];
 
   private boolean running;
+  private boolean watchesForRoom;
   private boolean wasComplete;
   private long startedAtNanos;
   private long targetPosition;
@@ -164,12 +168,31 @@ final class SegmentFlusher implements ShardFlusher.Pace {
                   && loop.nanos() - startedAtNanos < settings.flushIntervalNanos() / 4);
       startedAtNanos = loop.nanos();
       space.refresh(
-          () ->
-              loop.loops()
-                  .askShards(
-                      (shard, reply) -> shards.get(shard.index()).flush(target, isPartial, reply),
-                      this::onFlushed));
+          () -> {
+            watchForRoom();
+            loop.loops()
+                .askShards(
+                    (shard, reply) -> shards.get(shard.index()).flush(target, isPartial, reply),
+                    this::onFlushed);
+          });
     }
+  }
+
+  /** Only a flush reads the free space, and publishes must not wait for the next that is due. */
+  private void watchForRoom() {
+    if (space.isFull() && !watchesForRoom) {
+      watchesForRoom = true;
+      loop.schedule(
+          settings.flushIntervalNanos() / LOOKS_PER_INTERVAL, () -> space.peek(this::onPeeked));
+    }
+  }
+
+  private void onPeeked(boolean isStillFull) {
+    watchesForRoom = false;
+    if (!isStillFull) {
+      flush();
+    }
+    watchForRoom();
   }
 
   /** How much is durable and not yet flushed, in units of the amount that starts a flush. */
