@@ -8,13 +8,17 @@ and when the rest returned, the stream that had never been created served the ot
 **Fix.** Entries beyond the survivor's commit index are applied only if a majority of the voters have answered with their own logs, or copies of them. Then Raft's election rule holds, and no other entry can have
 been committed in their place. So it is if the survivor was the only voter. Otherwise they stay in the old log, which is [set aside](bug-l11-recovery-undoes-changes.md).
 
-Those logs may be old copies, which nothing can tell from those of a power cut. So a returning node also holds back if one of its partition ids now belongs to another stream, whatever its version.
+Those logs may be old copies, which nothing can tell from those of a power cut. So no two controllers give out the same partition id (`PartitionIds`). Each first commits a claim to ids a million beyond any that an earlier one can have used.
+A creation that never committed is then just another stream, and the one that did commit comes back with its nodes by the [usual merge](bug-l11-recovery-undoes-changes.md). To settle the ids afterwards was not enough:
+only one of two streams can keep an id, and a node that lost power before the creation was in its checkpoint cannot tell whose log it has. It then served that log under the other stream's name.
+
+Below feature level 4 there are no claims. There a returning node holds back if one of its partition ids now belongs to another stream, whatever its version.
 The merge deletes that stream if it can have saved nothing. Otherwise it gives the absent nodes new slots in it. Either way their logs are set aside whole.
 So it is with the id of a partition that was added to a stream. A node that is older than the fork has only its ids settled, since to merge its metadata would undo later changes.
 
-**Test.** `HistoryTest.aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs`, the three tests after it, `aNodeThatMissedTheDeletionOfAContestedStreamUndoesNoLaterChange` and the test after that. `RecoveryTest.aChangeThatIsOnlyInTheControllersLogIsKept` holds the other side.
+**Test.** In `HistoryTest`: `aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs`, `aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes` and the two after it, and for level 3 those that set `IDS_MAY_BE_SHARED`.
+`RecoveryTest.aChangeThatIsOnlyInTheControllersLogIsKept` holds the other side.
 
 **Cost.** If most of the controller's disks are lost, and the survivor crashed within a moment of the last change, that change may be dropped though the survivor has it.
-
-**Still open.** If old copies have vouched for a creation that never committed, the stream that had committed with the same ids does not come back with its nodes. Its messages are only set aside.
-`HistoryTest.aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes` is the expected failure. A node that lost power before that stream was in its checkpoint could not tell whose log it has. No test has reached that: the creation is its controller's first change, which is normally saved at once.
+Partition ids, which name files and appear in logs, jump by a million with each new controller. Its first creation takes one more commit, unless it has changed something else before.
+Until the level is raised to 4, a stream whose ids were given away is only set aside, and a node that lost power as above is not protected.

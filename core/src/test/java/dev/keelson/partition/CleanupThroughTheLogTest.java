@@ -14,8 +14,10 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
@@ -76,7 +78,7 @@ class CleanupThroughTheLogTest {
     create(set(RETENTION_MS, 10_000));
     writeKeys();
     cluster.cutOff(cluster.replicasOf("parcels"));
-    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+    alter(set(RETENTION_MS, -1));
     assertThat(requireNonNull(cluster.metadata().topic("parcels")).settings().retentionMillis())
         .isEqualTo(-1);
     cluster.runFor(seconds(60));
@@ -91,8 +93,7 @@ class CleanupThroughTheLogTest {
   void leaderThatMissesTheChangeRefusesPublishesRatherThanExpire() {
     create(set(RETENTION_MS, 5_000));
     writeKeys();
-    fillDisksOutOfTheControllersReach(
-        () -> assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING));
+    fillDisksOutOfTheControllersReach(() -> alter(set(RETENTION_MS, -1)));
 
     assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).allowed().startOffset() == 0);
   }
@@ -113,7 +114,7 @@ class CleanupThroughTheLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 3, 4})
   void longerRetentionIsNotCalledDoneWhileAnExpiryWaitsToBeCommitted(int level) {
     cluster =
         Simulation.setup(6).releases(_ -> Release.ofThisBuild("new").limitedTo(level)).start();
@@ -152,13 +153,71 @@ class CleanupThroughTheLogTest {
     assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
   }
 
-  @Test
-  @KnownBug(id = "L20", failsWith = "EXPIRY_PENDING")
-  void norWhileANodeRunsAnEarlierRelease() {
-    runEarlierReleaseOn(3);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6})
+  void norWhileANodeRunsAnEarlierRelease(int earlier) {
+    runEarlierReleaseOn(earlier);
     freezeFollowersJustBeforeAnExpiry();
 
     assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+  }
+
+  @Test
+  void longerRetentionIsDoneThoughANodeThatDoesNotLeadRunsAnEarlierRelease() {
+    runEarlierReleaseOn(6);
+    create(set(RETENTION_MS, 60_000));
+
+    alter(set(RETENTION_MS, -1));
+  }
+
+  @Test
+  void raiseOfTheFeatureLevelGrantsToEveryPartitionUntilItHasSettled() {
+    var release = new AtomicReference<>(Release.ofThisBuild("new").limitedTo(3));
+    cluster = Simulation.setup(6).releases(_ -> release.get()).start();
+    release.set(Release.ofThisBuild("new"));
+    for (SimNode node : cluster.nodes()) {
+      node.restart();
+      cluster.runFor(seconds(2));
+    }
+    create();
+
+    cluster.submit(new Command.SetFeatureLevel(4));
+    cluster.await("the raise", () -> cluster.metadata().isOn(Feature.MORE_SAFEGUARDS));
+    assertThat(cluster.metadata().cleanupGrants()).containsKey(cluster.partitionOf("parcels"));
+
+    cluster.await("the end of the grants", () -> cluster.metadata().cleanupGrants().isEmpty());
+  }
+
+  @Test
+  void longerRetentionIsDoneOutOfReachOnceTheLastExpiryIsOver() {
+    create(set(RETENTION_MS, 8_000));
+    writeKeys();
+    cluster.await("the expiry", () -> logOn(4).allowed().startOffset() == KEYS);
+    writeKeys();
+    cluster.runFor(seconds(1));
+    cluster.cutOff(cluster.replicasOf("parcels"));
+
+    alter(set(RETENTION_MS, -1));
+    cluster.runFor(seconds(20));
+    cluster.network().heal();
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.readAll("parcels")).hasSize(KEYS);
+  }
+
+  @Test
+  void grantOutlastsTheControllerAndIsEndedByTheNextLeader() {
+    freezeFollowersJustBeforeAnExpiry();
+    cluster.node(4).crash();
+    for (int id : List.of(1, 2, 3)) {
+      cluster.node(id).restart();
+      cluster.runFor(seconds(3));
+    }
+    assertThat(submit(set(RETENTION_MS, -1))).isEqualTo(PENDING);
+
+    Stream.of(5, 6).forEach(node -> cluster.node(node).disk().thaw());
+
+    cluster.await("the end of the grant", () -> cluster.metadata().cleanupGrants().isEmpty());
   }
 
   @Test
@@ -339,7 +398,7 @@ class CleanupThroughTheLogTest {
 
   @Test
   void holeThatAnEarlierReleaseLeftIsCopiedBackBeforeItCanSpread() {
-    leaveHolesOnTheFollowers(Feature.LEVELS);
+    leaveHolesOnTheFollowers(new Range(1, 3));
     cluster.runFor(seconds(5));
 
     replaceDiskOf(4);
@@ -454,7 +513,7 @@ class CleanupThroughTheLogTest {
 
   @Test
   void holeIsCopiedFromALogThatHasBeenCompactedSince() {
-    leaveHolesUnderAnEarlierRelease(Feature.LEVELS);
+    leaveHolesUnderAnEarlierRelease(new Range(1, 3));
     Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(seconds(600)));
     upgradeTheLeader();
     alter(set(SEGMENT_MS, 100));
@@ -474,9 +533,72 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
-  @KnownBug(id = "L18", failsWith = "messages that only one replica had")
   void lastCopyOutlivesASnapshotFromALeaderWithAHole() {
-    create();
+    strandTheLastCopy(-1);
+
+    assertThat(logOn(6).startOffset())
+        .as("the start of the messages that only one replica had")
+        .isZero();
+
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+    assertEveryReplicaHasTheFirstKeys();
+  }
+
+  @Test
+  void lastCopyFromBeforeAGapWaitsForTheFeatureLevel() {
+    var release = new AtomicReference<>(Release.ofThisBuild("new").limitedTo(1));
+    cluster = Simulation.setup(6).releases(_ -> release.get()).start();
+    strandTheLastCopy(-1);
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+    assertThat(logOn(4).startOffset()).isEqualTo(2 * KEYS);
+    assertThat(logOn(6).startOffset()).isZero();
+
+    release.set(Release.ofThisBuild("new"));
+    for (SimNode node : cluster.nodes()) {
+      node.restart();
+      cluster.runFor(seconds(3));
+    }
+    assertThat(cluster.submit(new Command.SetFeatureLevel(2))).isEqualTo(DONE);
+    cluster.runFor(seconds(10));
+
+    assertEveryReplicaHasTheFirstKeys();
+  }
+
+  @Test
+  @KnownBug(id = "L18", failsWith = "messages that only one replica had")
+  void lastCopyFromBeforeAGapIsKeptUnderALongerRetention() {
+    strandTheLastCopy(3_600_000);
+
+    assertThat(logOn(6).startOffset())
+        .as("the start of the messages that only one replica had")
+        .isZero();
+  }
+
+  @Test
+  void retentionGivesUpALastCopyFromBeforeAGap() {
+    strandTheLastCopy(-1);
+
+    submit(set(RETENTION_MS, 3_600_000));
+
+    save("later");
+  }
+
+  private void assertEveryReplicaHasTheFirstKeys() {
+    save("the last");
+    cluster.runFor(seconds(1));
+    assertThat(List.of(4, 5, 6))
+        .allMatch(id -> logOn(id).startOffset() == 0 && logOn(id).endOffset() > 2 * KEYS);
+    replaceDiskOf(4);
+    assertThatThrownBy(() -> cluster.readAll("parcels"))
+        .as("the first message that the simulator's reader misses, which was gone everywhere")
+        .hasMessageMatching("LATEST_VALUE_SURVIVES: .* at offset " + KEYS);
+  }
+
+  /** Node 6 alone has the first keys, nobody has the second, and node 5 is down. */
+  private void strandTheLastCopy(long retentionMillis) {
+    create(set(RETENTION_MS, retentionMillis));
     writeKeys();
     cluster.runFor(seconds(1));
     cluster.node(6).crash();
@@ -489,10 +611,6 @@ class CleanupThroughTheLogTest {
 
     cluster.node(6).start();
     cluster.runFor(seconds(10));
-
-    assertThat(logOn(6).startOffset())
-        .as("the start of the messages that only one replica had")
-        .isZero();
   }
 
   @Test
@@ -513,7 +631,6 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
-  @KnownBug(id = "L18", failsWith = "the answer for messages that an absent follower has")
   void norDoesItUnderARetention() {
     leaveHolesUnderAnEarlierRelease(new Range(1, 1));
     cluster.node(4).crash();
@@ -558,7 +675,13 @@ class CleanupThroughTheLogTest {
     cluster.runFor(seconds(2));
     logOn(4).retain(-1, -1);
     cluster.await("two holes", () -> logOn(5).startOffset() + logOn(6).startOffset() == 2 * KEYS);
-    alter(set(RETENTION_MS, -1));
+    // The answer is "pending", and comes later than a copy of the holes would begin.
+    var id = requireNonNull(cluster.metadata().topic("parcels")).id();
+    var lift = new Command.AlterSettings(id, List.of(set(RETENTION_MS, -1)));
+    cluster.node(1).core().cluster().submit(Actor.KEELSON, lift, _ -> {});
+    cluster.await(
+        "the change",
+        () -> requireNonNull(cluster.metadata().topic(id)).settings().retentionMillis() < 0);
   }
 
   private void upgradeTheLeader() {
@@ -735,7 +858,7 @@ class CleanupThroughTheLogTest {
   }
 
   private void runEarlierReleaseOn(int node) {
-    Release present = Release.ofThisBuild("new");
+    Release present = Release.ofThisBuild("new").limitedTo(3);
     var earlier = new Release("old", new Range(1, 1), present.featureLevels());
     cluster = Simulation.setup(6).releases(id -> id == node ? earlier : present).start();
   }

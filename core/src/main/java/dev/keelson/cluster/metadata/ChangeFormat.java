@@ -26,7 +26,9 @@ public final class ChangeFormat {
     PENDING_DELETION,
     CHECKPOINTED,
     FEATURE_LEVEL,
-    PREPARED
+    PREPARED,
+    CLEANUP_GRANTED,
+    CLEANUP_ENDED
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -68,6 +70,10 @@ public final class ChangeFormat {
           out.constant(Kind.PREPARED).number(node).number(incarnation);
       case Change.Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
+      case Change.CleanupGranted(long version, var partitionIds) ->
+          out.constant(Kind.CLEANUP_GRANTED).number(version).list(partitionIds, out::number);
+      case Change.CleanupEnded(long version, var partitionIds) ->
+          out.constant(Kind.CLEANUP_ENDED).number(version).list(partitionIds, out::number);
     }
     out.end();
   }
@@ -114,7 +120,8 @@ public final class ChangeFormat {
     out.number(point.commitIndex()).number(point.lastIndex()).number(point.lastTerm());
     out.number(point.term()).number(point.epoch()).number(point.minVoters());
     out.tagged(1, point.resumeOffset(), 0L, out::number);
-    out.ignorable(2, point.generations(), List.<Long>of(), all -> out.list(all, out::number)).end();
+    out.ignorable(2, point.generations(), List.<Long>of(), all -> out.list(all, out::number));
+    out.ignorable(3, point.savedOffset(), 0L, out::number).end();
   }
 
   static Change readChange(Decoder in) {
@@ -142,6 +149,8 @@ public final class ChangeFormat {
           case FEATURE_LEVEL -> new Change.FeatureLevel(in.integer(), in.integer(), in.number());
           case PREPARED -> new Change.Prepared(in.integer(), in.integer());
           case CHECKPOINTED -> new Change.Checkpointed(in.integer(), in.number());
+          case CLEANUP_GRANTED -> new Change.CleanupGranted(in.number(), in.list(in::number));
+          case CLEANUP_ENDED -> new Change.CleanupEnded(in.number(), in.list(in::number));
         };
     return in.end(change);
   }
@@ -195,7 +204,8 @@ public final class ChangeFormat {
             in.integer(),
             in.integer(),
             in.tagged(1, in::number, 0L),
-            in.tagged(2, () -> in.list(in::number), List.of())));
+            in.tagged(2, () -> in.list(in::number), List.of()),
+            in.tagged(3, in::number, 0L)));
   }
 
   private static Placement readPlacement(Decoder in) {

@@ -38,6 +38,7 @@ public final class MetadataDelta {
   private final Int2IntCounterMap addedPartitionsByNode = new Int2IntCounterMap(0);
   private FeatureLevel featureLevel;
   private long nextPartitionId;
+  private long skippedPartitionIds;
   private long addedBytes;
   private boolean changesNodes;
   private boolean deletesTopics;
@@ -169,6 +170,16 @@ public final class MetadataDelta {
     return nextPartitionId;
   }
 
+  public void skipPartitionIdsBelow(long id) {
+    skippedPartitionIds += Math.max(0, id - nextPartitionId);
+    nextPartitionId = Math.max(nextPartitionId, id);
+  }
+
+  /** With the controller's, and those of the topics that this delta deletes. */
+  public long partitionCount() {
+    return nextPartitionId - skippedPartitionIds - committed.deletedPartitions();
+  }
+
   public void add(Change change) {
     changes.add(change);
     switch (change) {
@@ -214,6 +225,8 @@ public final class MetadataDelta {
         receipts.put(receipt.request(), receipt);
         addedBytes += receipt.verdicts().size();
       }
+      case Change.CleanupGranted(_, var partitionIds) -> addedBytes += 4L * partitionIds.size();
+      case Change.CleanupEnded(_, var partitionIds) -> addedBytes += 4L * partitionIds.size();
       case Change.PendingDeletion _,
           Change.Checkpointed _ -> {} // A name is free only once that has committed.
     }

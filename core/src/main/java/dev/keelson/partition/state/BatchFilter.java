@@ -52,6 +52,7 @@ public final class BatchFilter implements RecordFormat {
     MessageDigest digest = sha256();
     try (var records = RecordReader.ofStored(Payload.batch(payload))) {
       for (; records.next(); count++) {
+        filter.unpacked(records.recordBytes());
         if (!records.hasKey() || isKept(records, digest, filter)) {
           kept.set(count);
           maxTimeMillis = Math.max(maxTimeMillis, records.timeMillis());
@@ -162,6 +163,11 @@ public final class BatchFilter implements RecordFormat {
   @Override
   public boolean isPlaceholder(ByteBuffer payload) {
     return payload.getInt(payload.position() + COUNT) == 0;
+  }
+
+  /** Whether the batch has a record at each of its offsets. */
+  public static boolean isWhole(ByteBuffer payload) {
+    return payload.getInt(payload.position() + COUNT) == Payload.records(payload);
   }
 
   @Override
