@@ -14,5 +14,14 @@ until its metadata comes, or another recovery does. `keelson recover` and `--res
 
 **Cost.** If every running node restarts or is paused while two or more others are away, the controller and the partitions that they share with those wait for them. Heartbeats have one more field, sent only meanwhile.
 
-**Still open.** If the survivor is the *only* node that the old majority misses, and their machines have not rebooted, they still acknowledge. Two nodes of three that crash while the third is dead
-see exactly the same, and must serve at once. So it is if the only survivors are nodes that the old majority had itself replaced or given up. `GivenUpMajorityTest` has the expected failures.
+**Still open.** `GivenUpMajorityTest` has an expected failure for each of two cases. In both, the recovery happens while the old majority is stopped, so it leaves no trace on their disks or in their machines' memory.
+They return, and hear only each other. They then act just as in the run in which the nodes that they miss are dead, and no recovery was made.
+
+- The survivor is the *only* node that they miss, and their machines have not rebooted. The other run is two nodes of three that crash while the third is dead, and those must serve.
+- They miss only nodes that they had themselves replaced or given up, whether or not they have rebooted. The other run is a cluster that restarts long after it has replaced its dead.
+
+To wait for every missing node was tried. It ends the first case, and stops every cluster that restarts without one node, and every survivor that restarts after its recovery: seven tests of those fail.
+It does not even end the second, in which the partition no longer has a replica on the missing nodes. Every partition would have to wait for every node that the cluster has ever lost.
+
+To wait only after a long stop would move the line and not remove it: a recovery takes seconds, and two crashed nodes must serve however long they were down.
+So the operator must keep given-up nodes stopped until they can reach the survivor, or start them with empty folders.

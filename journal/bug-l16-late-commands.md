@@ -25,4 +25,8 @@ A command for a stream that has been made again is told to ask again, and not th
 A client must stay connected until it is answered. A request that has waited over a second may get 503 or `NOT_CONTROLLER`. The new fields are ignorable, so no feature level is needed.
 
 **Left.** A request that a proxy delivers late, on a connection that it keeps open, looks the same as a new one (`requestThatAProxyDeliversLateOnAnOpenConnectionIsNotCarriedOut`).
-Only the client could tell them apart, and Kafka's requests carry no version or deadline for that.
+In one run a client sends it, gives up, and makes a later change elsewhere, and the proxy then delivers it. In the other, the later change comes first, and a client that is waiting then sends the same bytes.
+The node receives the same at the same moments, and must carry out the second. Only the client could tell them apart, and Kafka's requests carry no version or deadline for that.
+
+A proxy cannot fake a round trip to the client, so two partial rules were considered, and not built. One refuses each change once, and carries out only its retry. The other dates a change from the connection's previous answer, and refuses it if its target has changed since.
+Both refuse ordinary requests, such as the deletion of a stream that another client has just made, and clients that do not retry would fail. Neither protects an HTTP request that is the first on its connection, unless every such request is refused.

@@ -26,9 +26,29 @@ whoever is away, and its check of progress excuses only a replica that has cause
 **Cost.** If one machine reboots while a second is away, their partitions wait until that one returns or is given up. So does a lone survivor that reboots before others have joined it, and a stream of one replica waits for the controller.
 A replica in doubt also waits for a frozen node that has the best durable log. The first start after an upgrade is not clean, nor is that of a new container. Each sync takes one more write of 16 bytes to memory, in place of one to `wal-end`. There is a new message, at wire version 3.
 
-**Still open.** `RestartRuleTest` has an expected failure for each of these. All need every peer that remembers better to be away.
+## Three more ways
 
-- A virtual machine that goes back with its memory sees just what a paused one sees. Nothing in it can tell.
-- A cluster's first node that goes back to before any other joined sees just what a cluster of one sees after a reboot, and that must serve.
-  `bin/simulate --seed 9013996` reaches this at 4624b9af. There it led a millisecond after a peer had first told it of a higher term, so the case may be narrowed.
-- A peer that runs an earlier release has no report to give. To wait for one would stop every upgrade. Its pre-votes do tell where its log ends, so a fix may be possible, and has not been tried.
+**A peer of an earlier release** has no report to give, and used to be excused. It does answer pre-votes. So a replica in doubt now asks it for one, and `InferredReports` makes a report of what comes back:
+a grant, the peer's own pre-vote, a leader's probe, or a refusal in a term whose leader has been heard. `RestartRuleTest.peerOfAnEarlierReleaseHasItsLogComparedToo`.
+The first start after an upgrade now waits for those answers. They name no voters, so if such a peer has the best log, every node of the assignment must answer.
+
+**The controller's only replica** has no controller to ask whether it has been given others, and used to ask nobody. Seed 9013996 led alone while it had a link to a node that knew better.
+It now waits a second for callers, and then for the report of each node that it lists or that has called. Their metadata shows that the controller has grown.
+`firstNodeThatGoesBackToBeforeAnyOtherJoinedAsksThoseThatCall`, `firstNodeThatGoesBackToBeforeTheControllerHadOthersWaitsForTheNodesThatItKnows`.
+The cost: if the first of two nodes reboots while the second is away, the controller waits for that one, until it is given up. It does not wait for a node that was already down for `--rebuild-after`.
+
+**The original of a clone** starts clean. But the clone took part only with the reports of all other voters, or of a majority, and each of those notes the clone's run. One that was killed before its disk had the note
+forgot it, and then elected the original. Now a node sends no report until its high-water mark says that the next start is clean only with that note. So it either remembers the clone or is in doubt itself.
+`peerThatIsKilledBeforeItHasSavedThatItMetACloneDoesNotHelpTheOriginal`. To wait for the note's fsync would have been simpler, but a frozen disk would then hold up every peer that reboots.
+The cost: a node that is killed while its disk has been stalled since a peer restarted starts as after a reboot. The mark is 8 bytes longer.
+
+## Still open
+
+`RestartRuleTest` has an expected failure for each. Both need every peer that remembers better to be out of reach. In each, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
+
+- **A virtual machine goes back with its memory.** Node 3 is cut off, and node 2 stands still at some moment. In one run node 1 then dies, and node 2 goes on from that moment. In the other, node 2 first goes on, saves a message with node 1,
+  and is put back to that moment as node 1 dies. Node 3 returns. Only node 1 saw the difference. To wait for it in the second run is to wait in the first, where one node of three has died.
+- **The first node goes back to before any other had joined, and hears nobody.** In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either.
+
+Two narrower ways are known from reading the code, and have no test. A partition that was created while a clone ran needed no comparison, so a voter that was away all that time has not met the clone.
+And a peer of an earlier release cannot say that the partition has other voters by now. The replica learns that from the metadata, which may arrive just after the peer's answer.

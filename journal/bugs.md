@@ -21,7 +21,7 @@ So a message takes about 6% more CPU, and a failover about 35 ms longer. Neither
 
 At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 30,000 ordinary seeds from 9000001, three failed:
 
-- 9013996 breaks `ONE_LEADER_PER_TERM`. A cluster's first node went back to before any other had joined, which is an open case of [L2](bug-l2-old-disk-votes.md).
+- 9013996 broke `ONE_LEADER_PER_TERM`. A cluster's first node went back to before any other had joined, and did not ask the peer that had called it. That part of [L2](bug-l2-old-disk-votes.md) is fixed.
 - 9002995 stalls for 2.85 s. That is [N9](bug-n9-frozen-disks-take-turns.md).
 - 9001320 stalls for 2.05 s beside a node that loses 18% of its packets. It looks like [N7](bug-n7-lossy-leader-stalls.md), and was not traced.
 
@@ -111,3 +111,5 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | **open** |
 | N8 | [Displaced connections use up the files](bug-n8-displaced-connections-keep-files.md) | fixed |
 | N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | fixed |
+| N10 | [A jump of the clock ends a group member's session](bug-n10-clock-jump-ends-sessions.md) | fixed |
+| N11 | [Room on a full disk is noticed late](bug-n11-room-is-noticed-late.md) | fixed |
