@@ -5,6 +5,7 @@ import dev.keelson.raft.Message;
 import dev.keelson.raft.Message.AppendEntries;
 import dev.keelson.raft.Message.PreVoteResponse;
 import dev.keelson.raft.Message.RequestPreVote;
+import dev.keelson.store.StoredLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,17 +21,17 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class InferredReports {
-  private final Replica replica;
+  private final StoredLog log;
   private @Nullable End ofLeader;
   private long highestVoterTerm;
 
-  InferredReports(Replica replica) {
-    this.replica = replica;
+  InferredReports(StoredLog log) {
+    this.log = log;
   }
 
-  void ask(long member) {
-    long term = Math.max(highestVoterTerm, replica.raft().term()) + 1;
-    replica.send(member, new RequestPreVote(term, ownEnd().index(), ownEnd().term()));
+  RequestPreVote question(long ownTerm) {
+    long term = Math.max(highestVoterTerm, ownTerm) + 1;
+    return new RequestPreVote(term, ownEnd().index(), ownEnd().term());
   }
 
   /** Must be shown the leaders of every release. Null if the message says too little. */
@@ -57,13 +58,10 @@ final class InferredReports {
       }
       default -> {}
     }
-    return end == null
-        ? null
-        : LogReport.inferred(replica.partitionId(), member, recoveryVersion, term, end);
+    return end == null ? null : LogReport.inferred(log.id(), member, recoveryVersion, term, end);
   }
 
   private End ownEnd() {
-    long last = replica.log().lastIndex();
-    return new End(replica.log().termAt(last), last);
+    return new End(log.termAt(log.lastIndex()), log.lastIndex());
   }
 }

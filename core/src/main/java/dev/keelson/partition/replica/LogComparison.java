@@ -66,7 +66,7 @@ public final class LogComparison {
     this.directory = directory;
     this.replica = replica;
     this.links = links;
-    inferred = new InferredReports(replica);
+    inferred = new InferredReports(replica.log());
   }
 
   public boolean isInDoubt() {
@@ -94,7 +94,8 @@ public final class LogComparison {
           .forEach(node -> send(links, node, ownReport(true, versions())));
       // A pre-vote has a leader start again with its sender, which would hinder catching up.
       if (replica.raft().leader() == Raft.NOBODY) {
-        membersOnEarlierReleases().forEach(inferred::ask);
+        Message question = inferred.question(replica.raft().term());
+        membersOnEarlierReleases().forEach(member -> replica.send(member, question));
       }
     }
   }
