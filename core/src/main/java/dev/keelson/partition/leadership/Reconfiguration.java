@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * replicas. It then stays until the new member swaps with it.
  */
 public final class Reconfiguration {
+  /** Says whether a new member's node has room for what the leader's replica holds. */
+  public interface RoomCheck {
+    boolean fitOn(Replica leader, long member, boolean isRepair);
+  }
+
+  private final Replica replica;
   private final Raft raft;
   private final Membership now;
   private final Assignment assignment;
@@ -33,6 +39,7 @@ public final class Reconfiguration {
   private final boolean awaitsVoters;
 
   private Reconfiguration(Replica replica, Assignment assignment, LoopLinks links) {
+    this.replica = replica;
     this.raft = replica.raft();
     this.now = raft.membership();
     this.assignment = assignment;
@@ -41,13 +48,13 @@ public final class Reconfiguration {
   }
 
   /** Takes the next step, if there is one. Returns whether a move has been completed. */
-  public static boolean advance(Replica replica, LoopLinks links) {
+  public static boolean advance(Replica replica, LoopLinks links, RoomCheck room) {
     Assignment assignment = replica.assignment();
     // A leader whose metadata is behind must not undo the changes that an earlier leader made.
     return assignment != null
         && replica.raft().canChangeMembership()
         && assignment.version() >= replica.raft().membership().version()
-        && new Reconfiguration(replica, assignment, links).advance();
+        && new Reconfiguration(replica, assignment, links).advance(room);
   }
 
   /** Whether the leader has no slot, and the next step is to remove it. */
@@ -80,8 +87,8 @@ public final class Reconfiguration {
         && new Reconfiguration(replica, assignment, links).allSlotsVote();
   }
 
-  private boolean advance() {
-    Membership next = nextStep();
+  private boolean advance(RoomCheck room) {
+    Membership next = nextStep(room);
     boolean arrived =
         assignment.moving()
             && !now.swapping()
@@ -97,7 +104,7 @@ public final class Reconfiguration {
     return next == null && arrived;
   }
 
-  private @Nullable Membership nextStep() {
+  private @Nullable Membership nextStep(RoomCheck room) {
     if (now.swapping()) {
       return endSwap();
     }
@@ -109,7 +116,9 @@ public final class Reconfiguration {
     }
     for (ReplicaSlot slot : assignment.slots()) {
       Integer incarnation = links.incarnationOf(slot.node());
-      if (incarnation != null && !now.contains(slot.member(incarnation))) {
+      if (incarnation != null
+          && !now.contains(slot.member(incarnation))
+          && mayJoin(slot.member(incarnation), room)) {
         return now.withLearner(slot.member(incarnation));
       }
     }
@@ -127,6 +136,18 @@ public final class Reconfiguration {
   private boolean isReplacedAndSpare(long voter) {
     return now.learners().stream().anyMatch(learner -> sameNode(learner, voter))
         && now.voters().size() > RecoveryPoint.minVotersOf(assignment.slots().size());
+  }
+
+  /** A node that has lost its disk had room before, and a recovery cannot wait for any. */
+  private boolean mayJoin(long member, RoomCheck room) {
+    return !assignment.moving()
+        || awaitsVoters
+        || now.voters().stream().anyMatch(voter -> sameNode(voter, member))
+        || room.fitOn(replica, member, now.voters().stream().anyMatch(this::isLost));
+  }
+
+  private boolean isLost(long voter) {
+    return !hasSlot(voter) && nodeOf(voter) != links.self() && !links.isUp(nodeOf(voter));
   }
 
   private @Nullable Membership promote(long learner) {
