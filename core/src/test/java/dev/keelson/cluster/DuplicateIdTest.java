@@ -2,6 +2,7 @@ package dev.keelson.cluster;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.peer.node.Peers;
@@ -155,6 +156,27 @@ class DuplicateIdTest {
     assertThat(replacement.core().cluster().isReady()).isTrue();
     assertThat(changes).isEmpty();
     assertThat(cluster.metadata().version()).isEqualTo(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 50, 100, 200, 500})
+  void founderThatWakesJustAfterItWasReplacedDoesNotStopItsReplacement(int millis) {
+    var cluster = settled(5);
+    SimNode old = cluster.node(2);
+    old.pause();
+    cluster.runFor(seconds(5));
+    int incarnation = requireNonNull(cluster.metadata().node(2)).incarnation();
+    SimNode replacement = cluster.replaceOnMachine(old, OTHER_MACHINE);
+    cluster.await(
+        "the registration",
+        () -> requireNonNull(cluster.metadata().node(2)).incarnation() != incarnation);
+
+    cluster.runFor(millis(millis));
+    old.resume();
+    cluster.runFor(seconds(15));
+
+    assertThat(replacement.exitReason()).isNull();
+    assertThat(old.exitReason()).contains("another process is running as node 2, at n99");
   }
 
   @Test

@@ -36,6 +36,8 @@ public abstract class RootCommand {
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setDefaultValueProvider(new SettingSources(System.getenv()))
+        // Otherwise a flag means the opposite of its setting, and so turns off what that turns on.
+        .setToggleBooleanFlags(true)
         .setParameterExceptionHandler((misuse, _) -> explainMisuse(misuse))
         .setExecutionExceptionHandler((failure, command, _) -> explainFailure(failure, command));
   }

@@ -53,6 +53,16 @@ class SettingSourcesTest {
   }
 
   @Test
+  void aFlagThatIsAlsoInTheSettingsStaysOn() throws IOException {
+    String open = LEAST + "listen=0.0.0.0:5000\nadvertise=n1\nid=1\n";
+
+    assertThat(server(open + "insecure=true\n", Map.of(), "--insecure").id()).isEqualTo(1);
+    assertThat(server(open, Map.of("KEELSON_INSECURE", "true"), "--insecure").id()).isEqualTo(1);
+    assertThat(server(open + "insecure=false\n", Map.of(), "--insecure").id()).isEqualTo(1);
+    assertThat(server(open + "insecure=true\n", Map.of(), "--id=1").id()).isEqualTo(1);
+  }
+
+  @Test
   void theExampleForDeploymentIsValid() throws IOException {
     String example = Files.readString(Path.of("deploy/keelson.conf"));
 

@@ -10,6 +10,9 @@ import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.Quantities;
 import dev.keelson.cli.common.TextTable;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.status.StreamList;
@@ -21,6 +24,7 @@ import dev.keelson.status.StreamView.Replica;
 import dev.keelson.status.StreamView.Role;
 import dev.keelson.status.Words;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +43,15 @@ import picocli.CommandLine.Parameters;
 final class StreamCommand {
   private static final Set<String> SHOWN_AS_LIMITS =
       Set.of("retention.ms", "retention.bytes", "max.message.bytes");
+
+  /** The settings that decide which messages go. */
+  private static final Set<String> CLEANUP =
+      Set.of(
+          "cleanup.policy",
+          "retention.ms",
+          "retention.bytes",
+          "delete.retention.ms",
+          "min.compaction.lag.ms");
 
   static final class Limits {
     @Option(
@@ -78,6 +91,15 @@ final class StreamCommand {
         words.add(Quantities.Bytes.format(retentionBytes) + " for each partition");
       }
       return words.toString();
+    }
+
+    List<SettingEdit> cleanupEdits(List<String> resets) {
+      var edits = new ArrayList<>(SettingEdit.ofLimits(retentionMillis, retentionBytes, null));
+      edits.addAll(cleanupEditsOf(settings));
+      resets.stream()
+          .filter(CLEANUP::contains)
+          .forEach(name -> edits.add(SettingEdit.reset(TopicSetting.named(name))));
+      return edits;
     }
 
     ObjectNode asJson() {
@@ -196,14 +218,16 @@ final class StreamCommand {
     if (changes.valueStream().allMatch(JsonNode::isNull)) {
       throw api.misuse("Give a limit to change");
     }
+    List<SettingEdit> edits = limits.cleanupEdits(resets == null ? List.of() : resets);
+    if (edits.stream().map(SettingEdit::setting).distinct().count() < edits.size()) {
+      throw api.misuse("Give each setting only once");
+    }
     ApiClient client = api.client();
-    if (confirmation.canAsk()
-        && (limits.retentionMillis != null || limits.retentionBytes != null)) {
+    if (confirmation.canAsk() && !edits.isEmpty()) {
       StreamView now = ApiClient.as(StreamView.class, client.get(ApiClient.streamPath(name)));
-      if (now.mayBeStale()
-          || isLower(limits.retentionMillis, now.retentionMillis())
-          || isLower(limits.retentionBytes, now.retentionBytes())) {
-        confirmation.requireFor("delete what " + name + " holds beyond " + limits.retention());
+      if (now.mayBeStale() || keepsLess(now.settings(), edits)) {
+        String limit = limits.retention().isEmpty() ? "its new settings" : limits.retention();
+        confirmation.requireFor("delete what " + name + " holds beyond " + limit);
       }
     }
     client.send("PATCH", ApiClient.streamPath(name), changes);
@@ -213,8 +237,20 @@ final class StreamCommand {
         JsonNodeFactory.instance.objectNode().put("changed", name), "Changed " + name + "." + kept);
   }
 
-  private static boolean isLower(@Nullable Long wanted, long present) {
-    return wanted != null && wanted >= 0 && (present < 0 || wanted < present);
+  static boolean keepsLess(Map<String, String> present, List<SettingEdit> edits) {
+    TopicSettings before = TopicSettings.DEFAULT.with(cleanupEditsOf(present));
+    return !before.with(edits).cleanupPolicy().keepsAsMuchAs(before.cleanupPolicy());
+  }
+
+  private static List<SettingEdit> cleanupEditsOf(Map<String, String> settings) {
+    try {
+      return settings.entrySet().stream()
+          .filter(setting -> CLEANUP.contains(setting.getKey()))
+          .map(setting -> SettingEdit.set(TopicSetting.named(setting.getKey()), setting.getValue()))
+          .toList();
+    } catch (IllegalArgumentException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e);
+    }
   }
 
   @Command(

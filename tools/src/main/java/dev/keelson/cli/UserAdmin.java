@@ -64,12 +64,21 @@ final class UserAdmin extends Output implements AutoCloseable {
             .toList());
   }
 
+  /** A password that is gone already is no failure: the client repeats unanswered requests. */
   void deletePassword(String user, List<ScramMechanism> mechanisms) {
-    alter(mechanisms.stream().map(m -> new UserScramCredentialDeletion(user, m)).toList());
+    for (ScramMechanism mechanism : mechanisms) {
+      try {
+        evenIfPending(() -> alter(List.of(new UserScramCredentialDeletion(user, mechanism))));
+      } catch (CommandFailure failure) {
+        if (mechanismsOf(user).contains(mechanism)) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Runs a step whose failure to hold everywhere is reported by a later one. */
-  static void evenIfPending(Runnable step) {
+  private static void evenIfPending(Runnable step) {
     try {
       step.run();
     } catch (CommandFailure failure) {

@@ -8,6 +8,7 @@ import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.Output;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.command.CommandFailure;
+import dev.keelson.security.StoredAccounts;
 import dev.keelson.security.setup.Keyring;
 import dev.keelson.status.Words;
 import java.nio.file.Path;
@@ -58,11 +59,22 @@ final class UserCommand {
           boolean sha512,
       @Mixin NewPassword password,
       @Mixin Grants grants,
+      @Mixin Confirmation confirmation,
       @Mixin UserAdmin admin) {
+    if (!StoredAccounts.isUserName(user)) {
+      throw new CommandFailure(StoredAccounts.USER_NAME_RULE);
+    }
     try (admin) {
       if (!admin.mechanismsOf(user).isEmpty()) {
         throw new CommandFailure(
             user + " exists. Use `keelson user password` or `keelson user grant`.");
+      }
+      var earlier = new ArrayList<>(admin.rules(user));
+      earlier.removeAll(grants.rulesFor(user));
+      if (!earlier.isEmpty()) {
+        confirmation.requireFor(
+            "give %s the rules that this name has already, such as '%s'"
+                .formatted(user, Grants.describe(earlier.getFirst())));
       }
       var mechanism = sha512 ? ScramMechanism.SCRAM_SHA_512 : ScramMechanism.SCRAM_SHA_256;
       String chosen = password.choose();
@@ -133,9 +145,13 @@ final class UserCommand {
         admin.confirmRevocations(user);
       }
       var rules = admin.rules(user);
-      List<ScramMechanism> mechanisms = existing(admin, user);
+      // An earlier attempt may have deleted only the password.
+      List<ScramMechanism> mechanisms =
+          rules.isEmpty() || !StoredAccounts.isUserName(user)
+              ? existing(admin, user)
+              : admin.mechanismsOf(user);
       confirmation.require("the user " + user + ", with " + Words.count(rules.size(), "rule"));
-      UserAdmin.evenIfPending(() -> admin.deletePassword(user, mechanisms));
+      admin.deletePassword(user, mechanisms);
       admin.revokeAll(user);
       admin.print(about(user), "Deleted " + user + ".");
     }

@@ -281,6 +281,24 @@ class SecureClusterIT {
   }
 
   @Test
+  void rulesThatAnInterruptedDeletionLeftGoWithTheNextAndToNoNewUser() throws Exception {
+    cluster.keelson("user grant gone --manage payroll");
+
+    assertThat(cluster.attempt("user add gone --read news").err()).contains("payroll", "--yes");
+    cluster.keelson("user delete gone --yes");
+
+    assertThat(cluster.keelson("user list")).doesNotContain("gone");
+    assertThat(cluster.attempt("user delete gone --yes").err()).contains("there is no user");
+  }
+
+  @Test
+  void aUserThatCannotBeAddedIsGrantedNothing() throws Exception {
+    assertThat(cluster.attempt("user add * --read salaries").err()).contains("A user's name");
+
+    assertThat(cluster.keelson("user list")).doesNotContain("salaries");
+  }
+
+  @Test
   void aWrongPasswordAndAnUnknownUserLookAlike() throws IOException {
     for (String user : List.of("admin", "nobody")) {
       try (var admin = Admin.create(cluster.kafkaSettings(cluster.access(user, "guess")))) {

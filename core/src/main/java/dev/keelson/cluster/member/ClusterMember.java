@@ -133,6 +133,7 @@ public final class ClusterMember implements Cluster {
     var grants = new CleanupGrants(loop, cache, client, barrier, partitions);
     replicaManager.setDirectory(
         new PartitionDirectory(loop, this, gossip, client, barrier, grants));
+    peers.duplicateIds().setRegistration(this::isRegisteredHere);
     peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
@@ -358,6 +359,13 @@ public final class ClusterMember implements Cluster {
 
   private boolean isCutOffFrom(Set<Integer> nodes) {
     return 2 * nodes.stream().filter(peers::isUp).count() <= nodes.size();
+  }
+
+  private boolean isRegisteredHere() {
+    Node registered = metadata().node(self());
+    return registered != null
+        && registered.incarnation() == peers.incarnation()
+        && registered.peer().equals(settings.peer());
   }
 
   private void leadershipBegan(LeaderHandle leadership) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -48,6 +49,7 @@ public final class DuplicateIds {
   private final Predicate<Hello> isInSameCluster;
   private final Set<Integer> probing = new HashSet<>();
   private final Map<Integer, Address> calledFrom = new HashMap<>();
+  private BooleanSupplier isRegistered = () -> false;
 
   DuplicateIds(
       Loop loop,
@@ -72,6 +74,11 @@ public final class DuplicateIds {
             + " and an address of its own, and an empty folder. If one of the two replaces the"
             + " other, keep the replaced one stopped.")
         .formatted(node, holder);
+  }
+
+  /** Sets who knows whether the metadata has this process's incarnation and address. */
+  public void setRegistration(BooleanSupplier isRegistered) {
+    this.isRegistered = isRegistered;
   }
 
   /** Stops this process, because the one at {@code holder} has its id. */
@@ -113,14 +120,26 @@ public final class DuplicateIds {
     Stream.concat(Stream.of(settings.address()), asFounder).distinct().forEach(this::checkOwnIdAt);
   }
 
+  /**
+   * The founder may be a process that this one has replaced. If it was slow to answer, the
+   * controller may have just decided so, and this process gets time to hear of that.
+   */
   private void checkOwnIdAt(Address address) {
+    long startNanos = loop.nanos();
+    Runnable giveWay =
+        () -> {
+          if (address.equals(settings.address()) || !isRegistered.getAsBoolean()) {
+            giveWayTo(address);
+          }
+        };
     probe(
         settings.node(),
         address,
         PROBE_TIMEOUT_NANOS,
         holder -> {
           if (holder != null && !holder.boot().equals(boot)) {
-            giveWayTo(address);
+            boolean wasSlow = loop.nanos() - startNanos >= SHORT_PROBE_TIMEOUT_NANOS;
+            loop.schedule(wasSlow ? PROBE_TIMEOUT_NANOS : 0, giveWay);
           }
         });
   }
