@@ -269,7 +269,8 @@ final class HoleRepair {
                 boolean isEmpty = needsSnapshot && copy.entries().isEmpty();
                 heard(peer, new Range(startOffset, 0, isEmpty ? startOffset : holeEndOffset));
               } else {
-                heardNothing(peer, reply != null);
+                // One that has just started says for a while that it has no replica.
+                heardNothing(peer, reply instanceof Compacted);
               }
             });
         return;
@@ -309,12 +310,16 @@ final class HoleRepair {
       return !needsSnapshot(follower) && !replica.hasLostItsDisk(follower.member());
     }
 
+    private void allowSnapshot(int peer) {
+      followersOn(peer)
+          .filter(this::needsSnapshot)
+          .forEach(each -> mayTakeSnapshot.add(each.member()));
+    }
+
     private void heardNothing(int peer, boolean hasNothingToGive) {
       allHaveAnswered = false;
       if (hasNothingToGive) {
-        followersOn(peer)
-            .filter(this::needsSnapshot)
-            .forEach(each -> mayTakeSnapshot.add(each.member()));
+        allowSnapshot(peer);
       }
       onFinished();
     }
@@ -322,7 +327,7 @@ final class HoleRepair {
     private void heard(int peer, Range range) {
       boolean holdsSome = range.firstOffset() < Math.min(range.endOffset, holeEndOffset);
       if (!holdsSome) {
-        followersOn(peer).forEach(each -> mayTakeSnapshot.add(each.member()));
+        allowSnapshot(peer);
       }
       if (range.endOffset < holeEndOffset) {
         if (!takesMessagesFromBeforeAGap(replica)
