@@ -21,9 +21,9 @@ So a message takes about 6% more CPU, and a failover about 35 ms longer. Neither
 
 At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 30,000 ordinary seeds from 9000001, three failed:
 
-- 9013996 breaks `ONE_LEADER_PER_TERM`. A cluster's first node went back to before any other had joined, which is an open case of [L2](bug-l2-old-disk-votes.md).
+- 9013996 broke `ONE_LEADER_PER_TERM`. A cluster's first node went back to before any other had joined, and did not ask the peer that had called it. That part of [L2](bug-l2-old-disk-votes.md) is fixed.
 - 9002995 stalls for 2.85 s. That is [N9](bug-n9-frozen-disks-take-turns.md).
-- 9001320 stalls for 2.05 s beside a node that loses 18% of its packets. It looks like [N7](bug-n7-lossy-leader-stalls.md), and was not traced.
+- 9001320 stalls for 2.05 s beside a node that loses 18% of its packets. That is [N7](bug-n7-lossy-leader-stalls.md).
 
 ## The bugs
 
@@ -68,7 +68,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | W1 | [A replica that a recovery cut back forgets producers](bug-w1-forgotten-after-recovery.md) | **in part** |
 | W1 | [A retry is stored twice once its producer is forgotten](bug-w1-forgotten-producers.md) | **in part** |
 | W2 | [A majority that was given up confirms stale offsets](bug-w2-read-index-after-recovery.md) | fixed |
-| W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | **in part** |
+| W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | fixed |
 | W4 | [A replaced leader with a stuck thread says "nothing new" for good](bug-w4-stuck-thread-says-nothing-new.md) | fixed |
 | W5 | [Group requests that were given up are obeyed later](bug-w5-late-group-requests.md) | fixed |
 | W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | fixed |
@@ -83,7 +83,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F2 | [A full follower is flooded with its backlog](bug-f2-full-follower-flooded.md) | fixed |
 | F3 | [A full follower never frees what has been deleted](bug-f3-full-follower-frees-nothing.md) | fixed |
 | F4 | [With full disks no consumer can join a group](bug-f4-full-disks-stop-groups.md) | fixed |
-| F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | **in part** |
+| F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | fixed |
 | F6 | [Snapshots ignore credit](bug-f6-snapshots-ignore-credit.md) | fixed |
 | F7 | [A node never catches up on a large compacted stream](bug-f7-copy-needs-room.md) | fixed |
 | F8 | [A leader whose disk hangs only on reads keeps leading](bug-f8-hung-reads.md) | fixed |
@@ -91,7 +91,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F10 | [Forwarding overfills a link](bug-f10-forwarding-overfills-link.md) | fixed |
 | F11 | [A node that drops out every ten seconds keeps getting its partitions back](bug-f11-flapping.md) | fixed |
 | F12 | [A slow disk drives producers to nodes that refuse them](bug-f12-full-successor.md) | **in part** |
-| F13 | [A leader whose connections are too narrow was never replaced](bug-f13-narrow-connections.md) | **in part** |
+| F13 | [A leader whose connections are too narrow was never replaced](bug-f13-narrow-connections.md) | fixed |
 | F14 | [Partitions that cannot elect delay one that can](bug-f14-elections-behind-stuck-partitions.md) | fixed |
 | F15 | [A stream that is created on lost disks never gets a leader](bug-f15-created-on-lost-disks.md) | fixed |
 | F16 | [One failure stops a partition that grows from one replica](bug-f16-growth-from-one.md) | fixed |
@@ -107,7 +107,9 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N3 | [A repair stops a node whose disk is full](bug-n3-repair-on-a-full-disk.md) | fixed |
 | N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
 | N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | fixed |
-| N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
-| N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | **open** |
+| N6 | [A dead node's replica is not rebuilt while its new node's disk is frozen](bug-n6-repair-waits-for-a-frozen-disk.md) | fixed |
+| N7 | [A leader that loses packets stalls a healthy majority for over 2 s](bug-n7-lossy-leader-stalls.md) | fixed |
 | N8 | [Displaced connections use up the files](bug-n8-displaced-connections-keep-files.md) | fixed |
 | N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | fixed |
+| N10 | [A jump of the clock ends a group member's session](bug-n10-clock-jump-ends-sessions.md) | fixed |
+| N11 | [Room on a full disk is noticed late](bug-n11-room-is-noticed-late.md) | fixed |

@@ -74,6 +74,7 @@ final class Shard {
       Consumer<NodeEvent> events,
       Consumer<LeaderHandle> onLeadership,
       Runnable onReplicaCreated,
+      Runnable onStreamHeldUp,
       LongConsumer onSetAside) {}
 
   private static final int TICKS_PER_RECONFIGURATION = 8;
@@ -341,8 +342,14 @@ final class Shard {
       all.stream().filter(hosted -> hosted.replica.raft().isLeader()).forEach(active::wake);
     }
     reviewSomeCleanups();
+    boolean anyHeldUp = false;
     for (int i = 0; i < active.due().size(); i++) {
-      active.due().get(i).tick();
+      Hosted hosted = active.due().get(i);
+      hosted.tick();
+      anyHeldUp |= hosted.replica.raft().isStalled() && !hosted.replica.isController();
+    }
+    if (anyHeldUp) {
+      node.onStreamHeldUp.run();
     }
     balancer.tick(toBalance, active.ticksPerRotation());
     toBalance.clear();
@@ -429,7 +436,10 @@ final class Shard {
     void receive(int from, RaftCodec.Envelope envelope) {
       if (linkChangeSeen == latestLinkChange && replica.isRoutine(from, envelope)) {
         replication.deliver(replica, from, envelope);
-      } else if (replica.accepts(envelope)) {
+        return;
+      }
+      replica.overhear(from, envelope);
+      if (replica.accepts(envelope)) {
         active.wake(this);
         catchUpOnLinks();
         handedLeadership |= envelope.message() instanceof Message.TimeoutNow;
@@ -494,7 +504,7 @@ final class Shard {
     void reconfigure(boolean reportDue) {
       Assignment assignment = replica.assignment();
       if (replica.raft().isLeader()
-          && Reconfiguration.advance(replica, links)
+          && Reconfiguration.advance(replica, links, producers.moving()::fitOn)
           && assignment != null
           && reportDue) {
         node.directory.settled(replica.partitionId(), assignment.version());

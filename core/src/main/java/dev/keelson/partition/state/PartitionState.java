@@ -57,6 +57,8 @@ public final class PartitionState {
 
   private record Forgot(long index, int kept) implements Summary {}
 
+  private record ForgotOne(long index, long key) implements Summary {}
+
   private record Declared(long index, int user) implements Summary {}
 
   private record Published(
@@ -85,6 +87,7 @@ public final class PartitionState {
   private long logEndOffset;
   private long uncommittedBytes;
   private long forgettingIndex;
+  private long forgettingIdleIndex;
   private long forgetsAheadBelow;
   private Epoch logEpoch = epochs.last();
 
@@ -208,7 +211,7 @@ public final class PartitionState {
   public @Nullable PartitionCommand forgetIdle(long idleMillis, int recoveryEpoch) {
     indexUncommitted();
     long below = producers.idleBelow(idleMillis);
-    if (recoveryEpoch > 0 && below < epochs.endOf(recoveryEpoch - 1, endOffset).endOffset()) {
+    if (below < startOf(recoveryEpoch)) {
       return null;
     }
     int kept = producers.countFrom(below);
@@ -216,6 +219,19 @@ public final class PartitionState {
       kept += producers.hasWrittenFrom(key, below) ? 0 : 1;
     }
     return kept < producerCount() ? new PartitionCommand.ForgetProducers(kept) : null;
+  }
+
+  /** Whether the batch's producer is known, and has written nothing from this leader epoch on. */
+  public boolean lastWroteBefore(ByteBuffer payload, int epoch) {
+    long key = Payload.producerKey(payload);
+    indexUncommitted();
+    return producers.get(key) != null
+        && newestUncommitted(key) == null
+        && !producers.hasWrittenFrom(key, startOf(epoch));
+  }
+
+  private long startOf(int epoch) {
+    return epoch == 0 ? 0 : epochs.endOf(epoch - 1, endOffset).endOffset();
   }
 
   /** See {@link ProducerStates#lastOffsets}. */
@@ -226,6 +242,11 @@ public final class PartitionState {
   /** Whether a command to forget producers is in the log, and has yet to commit. */
   public boolean isForgetting() {
     return forgettingIndex > appliedIndex;
+  }
+
+  /** As {@link #isForgetting}, for a command from {@link #forgetIdle}. */
+  public boolean isForgettingIdle() {
+    return forgettingIdleIndex > appliedIndex;
   }
 
   /**
@@ -253,6 +274,7 @@ public final class PartitionState {
       case PartitionCommand.Purge(long offset) ->
           new Allowed(index, new CleanupOffsets(0, 0, Math.min(offset, logEndOffset)));
       case PartitionCommand.ForgetProducers(int kept) -> new Forgot(index, kept);
+      case PartitionCommand.ForgetProducer(long key) -> new ForgotOne(index, key);
       case PartitionCommand.ProducersOf(int user) -> new Declared(index, user);
     };
   }
@@ -277,7 +299,11 @@ public final class PartitionState {
         uncommittedBytes += batch.bytes;
       }
       case EpochStarted opened -> logEpoch = opened.epoch;
-      case Forgot forgot -> forgettingIndex = forgot.index;
+      case Forgot forgot -> {
+        forgettingIndex = forgot.index;
+        forgettingIdleIndex = forgot.index;
+      }
+      case ForgotOne forgot -> forgettingIndex = forgot.index;
       case Allowed _, Declared _ -> {}
     }
   }
@@ -295,6 +321,7 @@ public final class PartitionState {
     logEndOffset = endOffset;
     uncommittedBytes = 0;
     forgettingIndex = 0;
+    forgettingIdleIndex = 0;
     logEpoch = epochs.last();
     kept.forEach(this::add);
   }
@@ -354,6 +381,7 @@ public final class PartitionState {
         case Published batch -> apply(batch);
         case EpochStarted opened -> epochs.add(opened.epoch);
         case Forgot forgot -> producers.keepNewest(forgot.kept);
+        case ForgotOne forgot -> producers.forget(forgot.key);
         case Declared declared -> producers.declare(declared.user);
         case Allowed allowed -> cleanup = cleanup.max(allowed.offsets);
       }
