@@ -13,6 +13,8 @@ no more than two from a fleet of devices.
 With the fix, none of the 270 producers waited a second.
 
 **Left.** If the other nodes are full of *busy* clients, a producer is still sent to one that refuses it, though the slow node could have gone on forwarding for it.
-`FullSuccessorIT.slowDiskDoesNotSendAProducerToANodeThatIsFullOfBusyClients` shows that, and is expected to fail. Not yet tried: a node could say in its heartbeat that it is full, and be passed over in hints and as a successor.
+`FullSuccessorIT.slowDiskDoesNotSendAProducerToANodeThatIsFullOfBusyClients` shows that, and is expected to fail. Two fixes were weighed, and neither was built.
+A full node could be passed over as a successor. But a node that is only nearly full is filled by the hand-off itself, and a leader with a frozen disk that stays cannot serve old messages.
+Or Metadata could name the node that is asked, which would forward. But that is a wrong answer about who leads, and would draw off clients that the leader already serves.
 
 **Cost.** Two volatile writes for each Kafka request, and a new connection for a client that was displaced.

@@ -39,7 +39,7 @@ Leaving outliers out whenever the median link has had only one stall was tried. 
 
 A loss of 5% on one node is still sometimes not found in 2.5 s, and a loss that all nodes share still sometimes makes one sick.
 `RareLossTest.lossOnOneNodeIsNeverMissed` and `lossThatAllShareNeverMakesOneSick` count 300 runs each, and are expected to fail.
-In one run of `SickNodeTest` at seed 1, with 5% loss on six nodes, hardly a heartbeat was late between 0.6 and 2.2 s. It passes by about one tick, and would not with a limit of 250 ms. **So a change elsewhere can still make these tests fail.**
+**So a change elsewhere, which deals the simulator's dice anew, can still make `SickNodeTest` fail**: about one time in eight, by the second table below.
 
 The evidence is thin. A lost packet on a busy connection is repaired within the 10 ms that are allowed, and so, most often, is a lost ping. That leaves 0.7 late heartbeats a second on each link.
 These rules were tried on the same recorded runs. A miss is no verdict on 5% loss in 2.25 s (3 s on eleven nodes). The equal losses were of 0.2 to 2%.
@@ -57,5 +57,23 @@ These rules were tried on the same recorded runs. A miss is no verdict on 5% los
 To count no period as more than 75 ms late changed little. A heartbeat at each tick on busy links would give three times the events. It was not tried:
 it costs packets and wake-ups, and a lost heartbeat would then be only 25 ms late, which a noisy host also is.
 
-**Cost.** The simulator loses only the packets that a node sends, as in all the figures above. A loss in both directions used to count twice, and now is found little sooner than a loss in one.
+Later, the lateness of every link was recorded in whole simulated clusters, and about a hundred rules were judged on those records. Nearly every false verdict came while the median peer still reported no noise at all.
+So the other peers' noise now counts too, up to 25 ms each. That leaves room for a limit of 150 ms where a node has five peers or more (`RareLossTest.lossOnOneNodeOfSixIsFoundInFourRunsOfFive`).
+A miss is no verdict in 2.275 s under load. The equal losses were of 0.2, 0.5, 1 and 2%, for 40 s. The rule was chosen on the runs of three and six nodes.
+
+| rule | 3 nodes: misses in 300 | false in 400 | 6 nodes: misses in 300 | false in 400 | 9 nodes: misses in 150 | false in 240 |
+|---|---|---|---|---|---|---|
+| the median's noise, 200 ms | 13 | 10 | 7 | 2 | 0 | 0 |
+| the median's noise, 150 ms | 8 | 38 | 3 | 15 | 0 | 6 |
+| all peers' noise, 200 ms | **13** | **7** | 7 | 0 | | |
+| all peers' noise, 150 ms | 8 | 29 | **3** | **1** | **0** | **0** |
+
+A shorter window did no better. To leave out the worst half second only if three quarters of the links share it did, but one short cut from most of its peers would then make a node sick.
+
+**Why heartbeats cannot end it.** In 2.5 s a node of six sends 165. With 5% loss, it loses two or fewer in one run of a hundred. A rule that never misses must therefore act on two lost heartbeats, while no other node has lost any.
+With a loss of 0.2% on all six, some node shows just that in the first 2.5 s in one run of twenty. Only more evidence, such as the kernel's count of retransmissions, could tell these apart.
+One stall beside one lossy link is alike: on three nodes it leaves the same record as a loss on both links, of which one has so far had a single long retransmission.
+To count a stall of the median link as one lost heartbeat mends that test, and raised the misses from 20 to 45 in 600.
+
+**Cost.** Each noisy peer raises a node's limit by up to 75 ms, for a minute or two after its noise has ended. The simulator loses only the packets that a node sends, as in all the figures above. A loss in both directions used to count twice, and now is found little sooner than a loss in one.
 On idle links, 5% both ways was found within 2.5 s in 123 of 300 runs on three nodes and 294 on six, and now is in 20 and 267. None of this was measured on real processes.

@@ -2,6 +2,7 @@ package dev.keelson.peer.health;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -21,6 +22,13 @@ public final class SickNodeDetector {
   // heartbeats in one direction.
   private static final long STALL_LIMIT_NANOS = Nanos.millis(100);
   private static final long LINK_LIMIT_NANOS = Nanos.millis(200);
+
+  // With this many peers the noise is known well enough for three lost heartbeats to be too much.
+  private static final int MANY_PEERS = 5;
+  private static final long LINK_LIMIT_AMONG_MANY_NANOS = Nanos.millis(150);
+
+  /** How far above the median one peer's noise on its links can count. That peer may be sick. */
+  private static final long LINK_NOISE_SPREAD_NANOS = Nanos.millis(25);
 
   /** How many times as late as others is far worse, for a node and for a link. */
   private static final int FAR_WORSE = 3;
@@ -150,13 +158,14 @@ public final class SickNodeDetector {
     stallNoiseNanos = remember(stallNoiseNanos, stallsNanos);
     linkNoiseNanos = remember(linkNoiseNanos, linksNanos / (all.size() - 1));
 
-    if (isTooLate(stalls, STALL_LIMIT_NANOS, peersNoise(links, Lateness::stallNoiseNanos))) {
+    if (isTooLate(stalls, STALL_LIMIT_NANOS, peersNoise(links, Lateness::stallNoiseNanos, 0))) {
       return Sickness.STALLING;
     }
     // Noise that all nodes share is spread over both directions, and a fault shows in full in one.
-    long noiseNanos = peersNoise(links, Lateness::linkNoiseNanos);
-    if (isTooLate(evidence(links, link -> link.inbound), LINK_LIMIT_NANOS, noiseNanos)
-        || isTooLate(evidence(links, link -> link.outbound), LINK_LIMIT_NANOS, noiseNanos)) {
+    long noiseNanos = peersNoise(links, Lateness::linkNoiseNanos, LINK_NOISE_SPREAD_NANOS);
+    long limitNanos = links.size() < MANY_PEERS ? LINK_LIMIT_NANOS : LINK_LIMIT_AMONG_MANY_NANOS;
+    if (isTooLate(evidence(links, link -> link.inbound), limitNanos, noiseNanos)
+        || isTooLate(evidence(links, link -> link.outbound), limitNanos, noiseNanos)) {
       boolean isAlwaysLate = links.stream().allMatch(link -> link.lastLateNanos() > 0);
       return isAlwaysLate ? Sickness.FAR_AWAY : Sickness.LOSING_PACKETS;
     }
@@ -200,8 +209,13 @@ public final class SickNodeDetector {
     return Math.max((long) (KEPT_EACH_PERIOD * (double) noiseNanos), latestNanos);
   }
 
-  /** The median. Of two peers that is the better, since the worse may be sick as well. */
-  private static long peersNoise(List<LinkWatch> links, ToLongFunction<Lateness> kind) {
+  /**
+   * The median, which of two peers is the better, since the worse may be sick as well. Rare losses
+   * leave the median at nothing for seconds, so what others report beyond it is averaged in, up to
+   * {@code spreadNanos} each.
+   */
+  private static long peersNoise(
+      List<LinkWatch> links, ToLongFunction<Lateness> kind, long spreadNanos) {
     long[] all =
         links.stream()
             .filter(link -> !link.isDown())
@@ -209,7 +223,13 @@ public final class SickNodeDetector {
             .mapToLong(kind)
             .sorted()
             .toArray();
-    return all.length == 0 ? 0 : all[(all.length - 1) / 2];
+    if (all.length == 0) {
+      return 0;
+    }
+    long medianNanos = all[(all.length - 1) / 2];
+    return medianNanos
+        + Arrays.stream(all).map(nanos -> Math.clamp(nanos - medianNanos, 0, spreadNanos)).sum()
+            / all.length;
   }
 
   private static boolean isTooLate(List<LateTime> bestFirst, long limitNanos, long noiseNanos) {

@@ -63,6 +63,14 @@ class RareLossTest {
     assertThat(falseVerdicts()).isLessThan(RUNS / 12);
   }
 
+  /** Heartbeats are all the evidence here. Under load, halts of the data add to it. */
+  @Test
+  void lossOnOneNodeOfSixIsFoundInFourRunsOfFive() {
+    long found = runsWithVerdict(6, millis(2_500), sender -> sender == 0 ? 0.05 : 0);
+
+    assertThat(found).isGreaterThan(RUNS * 4 / 5);
+  }
+
   @Test
   @KnownBug(id = "F17", failsWith = "runs with no verdict in 2.5 s")
   void lossOnOneNodeIsNeverMissed() {
