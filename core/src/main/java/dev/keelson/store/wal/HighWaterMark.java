@@ -27,7 +27,10 @@ public final class HighWaterMark {
   private static final int BYTES = HEADER_BYTES + DiskWorkers.WAL_THREADS * SLOT_BYTES;
 
   private final Disk.@Nullable File file;
-  private final ByteBuffer found = ByteBuffer.allocate(BYTES);
+
+  /** The slots are followed by the end given to {@link #expect}. An earlier release left none. */
+  private final ByteBuffer found = ByteBuffer.allocate(BYTES + Long.BYTES);
+
   private final List<ByteBuffer> slots = new ArrayList<>();
   private long continuity;
 
@@ -44,9 +47,13 @@ public final class HighWaterMark {
 
   /** Whether this very log has been durable beyond {@code end}. */
   public boolean provesLoss(int incarnation, long salt, long end) {
-    return !found.hasRemaining()
+    return isFound()
         && (found.getLong(8) == incarnation || isOfRun(salt))
         && end < highest(Long.BYTES);
+  }
+
+  private boolean isFound() {
+    return found.position() >= BYTES;
   }
 
   private boolean isOfRun(long salt) {
@@ -67,15 +74,23 @@ public final class HighWaterMark {
    */
   public void begin(int incarnation, long oldSalt, long newSalt, long end, LongSupplier random)
       throws IOException {
-    boolean isClean = !found.hasRemaining() && isOfRun(oldSalt) && end >= highest(0);
+    boolean isClean =
+        isFound() && isOfRun(oldSalt) && end >= Math.max(highest(0), found.getLong(BYTES));
     continuity = isClean ? found.getLong(0) : random.getAsLong();
-    var out = ByteBuffer.allocate(BYTES);
+    var out = ByteBuffer.allocate(BYTES + Long.BYTES);
     out.putLong(continuity).putLong(incarnation).putLong(oldSalt).putLong(newSalt);
-    while (out.hasRemaining()) {
+    while (out.position() < BYTES) {
       out.putLong(end).putLong(0); // What was recovered is not yet known to be durable.
     }
     if (file != null) {
-      file.write(out.flip(), 0);
+      file.write(out.putLong(0).flip(), 0);
+    }
+  }
+
+  /** Makes the next start clean only if the log has reached {@code end}, synced or not. */
+  public void expect(long end) throws IOException {
+    if (file != null) {
+      file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, end), BYTES);
     }
   }
 
