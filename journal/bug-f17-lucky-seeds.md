@@ -73,7 +73,7 @@ A shorter window did no better. To leave out the worst half second only if three
 **Why heartbeats cannot end it.** In 2.5 s a node of six sends 165. With 5% loss, it loses two or fewer in one run of a hundred. A rule that never misses must therefore act on two lost heartbeats, while no other node has lost any.
 With a loss of 0.2% on all six, some node shows just that in the first 2.5 s in one run of twenty. Only more evidence, such as the kernel's count of retransmissions, could tell these apart.
 One stall beside one lossy link is alike: on three nodes it leaves the same record as a loss on both links, of which one has so far had a single long retransmission.
-To count a stall of the median link as one lost heartbeat mends that test, and raised the misses from 20 to 45 in 600.
+To count a stall of the median link as one lost heartbeat would mend that test, but it raised the misses from 20 to 45 in 600.
 
 **Cost.** Each noisy peer raises a node's limit by up to 75 ms, for a minute or two after its noise has ended. The simulator loses only the packets that a node sends, as in all the figures above. A loss in both directions used to count twice, and now is found little sooner than a loss in one.
 On idle links, 5% both ways was found within 2.5 s in 123 of 300 runs on three nodes and 294 on six, and now is in 20 and 267. None of this was measured on real processes.
