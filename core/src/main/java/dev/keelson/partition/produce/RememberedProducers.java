@@ -51,6 +51,8 @@ public final class RememberedProducers {
   /** What leaders have told the replicas here that are catching up. */
   private final Map<Replica, ForgottenProducers> forgottenAhead = new LinkedHashMap<>();
 
+  private final MovingProducers moving;
+
   private long ticks;
   private boolean mayHaveChanged = true;
   private boolean anyCrowded;
@@ -72,7 +74,12 @@ public final class RememberedProducers {
     this.room = room;
     this.replicas = replicas;
     this.byPartition = byPartition;
+    this.moving = new MovingProducers(loop, links, room, byPartition);
     links.rpc().receive(Service.FORGOTTEN_PRODUCERS, ForgottenProducers::decode, this::receive);
+  }
+
+  public MovingProducers moving() {
+    return moving;
   }
 
   /** Any loop may ask. */
@@ -88,6 +95,11 @@ public final class RememberedProducers {
   /** Whether leaders may append {@link PartitionCommand.ProducersOf}. */
   boolean mayDeclare() {
     return directory.isOn(Feature.SAFEGUARDS);
+  }
+
+  /** Whether leaders may append {@link PartitionCommand.ForgetProducer}. */
+  boolean mayForgetOne() {
+    return directory.isOn(Feature.MORE_SAFEGUARDS);
   }
 
   /** Takes room for a producer that is new to a partition which is led here, if there is any. */
@@ -116,7 +128,8 @@ public final class RememberedProducers {
 
   /** Counting takes a walk over the replicas, so the more there are, the rarer it is. */
   public void tick(boolean anyReplicaIsActive) {
-    mayHaveChanged |= anyReplicaIsActive;
+    mayHaveChanged |= anyReplicaIsActive || moving.holdsRoom();
+    moving.tick();
     if (!forgottenAhead.isEmpty() && ticks % TICKS_PER_COUNT == 0) {
       forgetAhead();
     }
@@ -152,6 +165,7 @@ public final class RememberedProducers {
     mayHaveChanged = false;
     lastCount = count;
     lastWeight = weight;
+    moving.onCounted();
   }
 
   Census census() {
@@ -185,7 +199,7 @@ public final class RememberedProducers {
         || assignment == null
         || !replica.raft().isAccepting()
         || !replica.raft().isEstablished()
-        || state.isForgetting()) {
+        || state.isForgettingIdle()) {
       return;
     }
     state.setTime(replica.log().serviceMillis());
