@@ -113,3 +113,14 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | fixed |
 | N10 | [A jump of the clock ends a group member's session](bug-n10-clock-jump-ends-sessions.md) | fixed |
 | N11 | [Room on a full disk is noticed late](bug-n11-room-is-noticed-late.md) | fixed |
+| N12 | [Two disks of five acknowledge while emptied replicas catch up](bug-n12-two-disks-of-five.md) | fixed |
+| N13 | [The backup of a deleted stream gets the default retention](bug-n13-backup-gets-the-defaults.md) | fixed |
+| N14 | [A member that was removed commits once its group is empty](bug-n14-departed-member-commits.md) | fixed |
+| N15 | [One message stops the backup of every stream](bug-n15-one-message-stops-the-backup.md) | **in part** |
+| N16 | [A deleted user's rules stay, and go to the next of that name](bug-n16-deleted-users-rules-stay.md) | fixed |
+| N17 | [A replacement stops for the founder that it has replaced](bug-n17-replacement-gives-way.md) | fixed |
+| N18 | [`stream set` lowers a retention without asking](bug-n18-retention-lowered-unasked.md) | fixed |
+| N19 | [A flag turns off what its setting turns on](bug-n19-flag-undoes-its-setting.md) | fixed |
+| N20 | [A pause leaves groups out of the list, with no error](bug-n20-list-of-groups-is-partial.md) | fixed |
+| N21 | [The guide to moving from Kafka leaves retention and sinks' offsets behind](bug-n21-migration-leaves-things-behind.md) | fixed |
+| N23 | [`tail --follow` skips messages of a partition that was down at its start](bug-n23-tail-skips.md) | fixed |

@@ -7,6 +7,7 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.state.Caller;
@@ -171,9 +172,22 @@ public final class Groups {
     return topic == null ? List.of() : topic.partitionIds();
   }
 
-  /** The partitions whose groups this node lists. A client asks every node, and joins the lists. */
-  public List<Long> listedPartitions() {
-    return partitionIds().stream().filter(this::isLedHere).toList();
+  /**
+   * The partitions whose groups this node lists. A client asks every node, and joins the lists.
+   *
+   * @param mayOverlap whether the client drops duplicates. Java's does. It also asks a node that
+   *     has refused again, and keeps what the others said before they took that node's partitions.
+   *     So each replica's node lists a partition for it, whoever leads.
+   */
+  public List<Long> listedPartitions(boolean mayOverlap) {
+    return partitionIds().stream()
+        .filter(id -> isLedHere(id) || (mayOverlap && hasReplicaHere(id)))
+        .toList();
+  }
+
+  private boolean hasReplicaHere(long partitionId) {
+    Placement placement = cluster.metadata().placement(partitionId);
+    return placement != null && placement.slotOf(cluster.self()) != null;
   }
 
   /**

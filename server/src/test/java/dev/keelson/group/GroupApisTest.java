@@ -147,6 +147,26 @@ class GroupApisTest {
     assertThat(listError()).isEqualTo(Errors.NONE);
   }
 
+  /**
+   * The others may have answered before they took over, and Java's client asks only this one again.
+   */
+  @Test
+  void nodeThatHasJustLostItsGroupsStillListsThemForJava() {
+    version = 5;
+    commit("", -1);
+    var hello = new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java");
+    ApiVersionsResponseData _ = ask(hello.setClientSoftwareVersion("4"));
+
+    node.disk().freeze();
+    rig.cluster.runFor(Nanos.seconds(1));
+    commit("", -1);
+    rig.cluster.runFor(Nanos.seconds(4));
+
+    assertThat(rig.coordinator()).isNotSameAs(node);
+    assertThat(listError()).isEqualTo(Errors.NONE);
+    assertThat(list()).containsExactly(GROUP);
+  }
+
   /** The other member is static, which old versions have no way to say. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10})

@@ -82,6 +82,7 @@ final class TailCommand implements Callable<Integer> {
       description = "Go on printing messages as they are saved.")
   boolean follow;
 
+  private final Instant began = Instant.now();
   private final OutputStream out = new BufferedOutputStream(System.out);
 
   /** Completed when following must stop: normally if the output was closed. */
@@ -245,6 +246,7 @@ final class TailCommand implements Callable<Integer> {
     private long nextOffset;
     private long firstEndOffset = -1;
     private boolean failing;
+    private boolean hasAsked;
 
     /** How many of the messages from its position on come before the last few. */
     private long surplus;
@@ -290,7 +292,27 @@ final class TailCommand implements Callable<Integer> {
       }
     }
 
+    /**
+     * The end may have moved on while the partition could not be read. A follower then begins no
+     * later than the time at which the command did.
+     */
     private JsonNode nextPage(int waitSeconds) throws IOException {
+      boolean isLate = hasAsked && follow && (position.equals("end") || position.startsWith("-"));
+      hasAsked = true;
+      JsonNode page = pageAtPosition(isLate ? 0 : waitSeconds);
+      if (isLate) {
+        JsonNode since = get(began.toString(), 0);
+        surplus = 0; // To print a few too many is better than to skip any.
+        return firstOffsetOf(since) < firstOffsetOf(page) ? since : page;
+      }
+      return page;
+    }
+
+    private static long firstOffsetOf(JsonNode page) {
+      return page.path("messages").path(0).path("offset").asLong(page.path("next").asLong());
+    }
+
+    private JsonNode pageAtPosition(int waitSeconds) throws IOException {
       JsonNode page = get(position, waitSeconds);
       long start = page.path("startOffset").asLong();
       long end = page.path("endOffset").asLong();
@@ -318,7 +340,7 @@ final class TailCommand implements Callable<Integer> {
         if (!e.isOutOfRange()) {
           throw e;
         }
-        return nextPage(0); // The start has moved meanwhile.
+        return pageAtPosition(0); // The start has moved meanwhile.
       }
     }
 

@@ -139,6 +139,27 @@ class OperatorIT {
   }
 
   @Test
+  void followerThatStartsWhileAPartitionIsDownMissesNothingThatComesLater() throws IOException {
+    keelson("stream create scans --partitions 4 --replicas 1").output();
+    cluster.node(4).kill();
+    Process follower = new ProcessBuilder(launched("tail scans -n 1 --follow")).start();
+    try (var lines = follower.inputReader();
+        var errors = follower.errorReader()) {
+      String down =
+          errors.lines().filter(line -> line.contains(": partition ")).findFirst().orElseThrow();
+      int partition = Integer.parseInt(down.split("[ :]+", -1)[2]);
+      Ran.program("", "bash", "-c", "kill -STOP " + follower.pid()).output();
+      cluster.node(4).start();
+      piped("publish scans --partition " + partition, "first\nsecond\n").output();
+      Ran.program("", "bash", "-c", "kill -CONT " + follower.pid()).output();
+
+      assertThat(lines.lines().takeWhile(line -> !line.equals("second"))).containsExactly("first");
+    } finally {
+      follower.destroyForcibly();
+    }
+  }
+
+  @Test
   void aSlowDiskIsSeenAndItsNodeIsRetired() {
     keelson("stream create scans --partitions 8").output();
     keelson("fault slow 4 --delay 2s").output();

@@ -120,16 +120,16 @@ class MirrorMakerIT {
   }
 
   private long offsetInKeelson() throws Exception {
-    var offsets = keelson.admin.listConsumerGroupOffsets("dispatch");
+    var offsets = keelson.admin.listConsumerGroupOffsets("connect-dispatch");
     return Objects.requireNonNull(offsets.partitionsToOffsetAndMetadata().get().get(SCANS))
         .offset();
   }
 
-  /** Reads as a member of the group, and commits. */
+  /** Reads as a member of the group, and commits. The group is named as a sink connector's is. */
   private static List<String> dispatch(TopicsOf cluster, int count) throws InterruptedException {
     var read = new ArrayList<String>();
     try (var consumer =
-        cluster.consumer(Map.of("group.id", "dispatch", "auto.offset.reset", "earliest"))) {
+        cluster.consumer(Map.of("group.id", "connect-dispatch", "auto.offset.reset", "earliest"))) {
       consumer.subscribe(List.of("scans"));
       TopicsOf.await(
           () -> {

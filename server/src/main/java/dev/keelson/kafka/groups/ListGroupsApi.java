@@ -60,11 +60,12 @@ final class ListGroupsApi implements Api<ListGroupsRequestData> {
     private final Call call;
     private final Predicate<String> wantsState;
     private final Predicate<String> wantsType;
-    private final Iterator<Long> partitionIds = groups.listedPartitions().iterator();
+    private final Iterator<Long> partitionIds;
     private final ListGroupsResponseData response = new ListGroupsResponseData();
 
     Listing(Call call, ListGroupsRequestData request) {
       this.call = call;
+      partitionIds = groups.listedPartitions(call.client().isJava()).iterator();
       wantsState = filterOf(request.statesFilter());
       wantsType = filterOf(request.typesFilter());
     }

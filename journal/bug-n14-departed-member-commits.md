@@ -1,0 +1,13 @@
+# N14: A member that was removed commits once its group is empty
+
+**Found by** a tester of the clients, on real processes.
+
+**How it showed.** A Java consumer with `group.protocol=consumer` took too long over a batch, and then committed. It took its successor's offset back from 100 to 20, and overwrote an operator's reset.
+
+**Cause.** Such a member commits with no epoch, and so passed for a tool.
+
+**Fix.** A commit that names a member is no tool's, if its version knows the consumer protocol and the group has ever had members.
+
+**Test.** `ConsumerProtocolTest.memberThatHasLeftCannotCommitInAnEmptyGroupEither`.
+
+**Cost.** A consumer of that protocol that unsubscribes and then uses `assign()` sends the same request, and is refused too. Kafka accepts both.
