@@ -25,10 +25,10 @@ and `PartitionStateTest.followerThatForgetsAhead…`.
 **Fix.** Before a leader adds a newcomer, it asks that node to set room aside for the partition's producers (`MovingProducers`). The node decides, so moves from many leaders cannot add up.
 It holds the room until the newcomer votes, or is deleted.
 
-**Test.** `ProducerRoomTest.replicasThatMoveToANodeBringNoMoreProducersThanItHasRoomFor`, and the two after it.
+**Test.** `ProducerRoomTest.replicasThatMoveToANodeBringNoMoreProducersThanItHasRoomFor`, and the three after it.
 
 **Cost.** A request with wire version 4, before each move of a partition that has producers. A move, and so a drain, waits for as long as there is no room.
-To keep repairs going in a cluster that is nearly full, one may take a node to twice its room. A recovery does not ask, nor does a node that comes back with an empty disk.
+To keep repairs going in a cluster that is nearly full, one may take a node to twice its room, and repairs have eight turns on each node beside those of other moves. A recovery does not ask, nor does a node that comes back with an empty disk.
 
 ## A relative: a follower that forgot ahead differs from the others
 

@@ -296,11 +296,13 @@ final class ReplicaMover implements TrafficBalancer.Mover {
 
   /**
    * The moves under way on each node. Those that involve a stalled node may never end, so they are
-   * counted apart, and do not hold up the others.
+   * counted apart, and do not hold up the others. So are repairs, since any other move may be
+   * waiting for its new node to have room for its producers.
    */
   private final class Workload {
     private final Int2IntCounterMap sound = new Int2IntCounterMap(0);
     private final Int2IntCounterMap doubtful = new Int2IntCounterMap(0);
+    private final Int2IntCounterMap repairs = new Int2IntCounterMap(0);
 
     void add(Placement placement) {
       Int2IntCounterMap moves = countsFor(placement);
@@ -316,7 +318,12 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     private Int2IntCounterMap countsFor(Placement placement) {
       boolean isDoubtful =
           placement.allSlots().stream().anyMatch(slot -> stalled.contains(slot.node()));
-      return isDoubtful ? doubtful : sound;
+      if (isDoubtful) {
+        return doubtful;
+      }
+      return placement.leaving().stream().allMatch(slot -> health.isUp(slot.node()))
+          ? sound
+          : repairs;
     }
   }
 

@@ -181,6 +181,34 @@ class ProducerRoomTest {
     assertThat(spare.core().replicaManager().producers()).isEqualTo(producers).isGreaterThan(100);
   }
 
+  /** Each node has turns for eight moves at once. */
+  @Test
+  void movesThatWaitForRoomDoNotHoldUpARepair() {
+    cluster = Simulation.setup(5).maxProducers(100).rebuildAfterNanos(seconds(10)).start();
+    List<String> own = List.of("a", "b", "c", "d", "e");
+    List<String> waiting = IntStream.range(0, 8).mapToObj(i -> "s" + i).toList();
+    own.forEach(name -> cluster.withStream(name, 1));
+    cluster.withStreams("s", 8).withStream("hurt");
+    move(own, 5);
+    move(waiting, 1, 2, 3);
+    move(List.of("hurt"), 1, 2, 4);
+    own.forEach(name -> fill(name, 0));
+    for (String name : waiting) {
+      IntStream.rangeClosed(1, 3).forEach(producer -> send(name, 0, producer, 0));
+    }
+    move(waiting, 1, 2, 5);
+    assertThat(waiting).allMatch(name -> isVoter(3, name));
+
+    cluster.node(4).crash();
+    cluster.runFor(seconds(120));
+
+    assertThat(isVoter(4, "hurt")).as("the dead node still votes").isFalse();
+  }
+
+  private boolean isVoter(int node, String name) {
+    return cluster.votersOf(cluster.partitionOf(name)).stream().anyMatch(ids -> ids.contains(node));
+  }
+
   private void move(List<String> names, Integer... nodes) {
     for (String name : names) {
       var move = new Command.Reassignment(cluster.partitionOf(name), List.of(nodes));
