@@ -491,6 +491,22 @@ class SickNodeTest {
     assertThat(span.leaderChanges(load.partitions)).isZero();
   }
 
+  /** A new process has measured no noise yet, which is not to say that there is none. */
+  @ParameterizedTest
+  @CsvSource({"STALL_MS, 50", "STALL_MS, 80", "LAG_MS, 15"})
+  void restartAmongEquallyNoisyNodesMakesNeitherOfTheOthersSick(Noise noise, double size) {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    cluster.nodes().forEach(node -> noise.begin(node, size));
+    cluster.runFor(seconds(60));
+    Set<Integer> found = watchForSickNodes(cluster);
+
+    cluster.node(1).restart();
+    noise.begin(cluster.node(1), size);
+    cluster.runFor(seconds(30));
+
+    assertThat(found).isEmpty();
+  }
+
   static Stream<Arguments> equalNoises() {
     return Stream.of(
             sweep(Noise.LOSS_PERCENT, 0.2, 0.5, 1, 2),
