@@ -113,3 +113,4 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N9 | [Two replicas with frozen disks take turns to lead](bug-n9-frozen-disks-take-turns.md) | fixed |
 | N10 | [A jump of the clock ends a group member's session](bug-n10-clock-jump-ends-sessions.md) | fixed |
 | N11 | [Room on a full disk is noticed late](bug-n11-room-is-noticed-late.md) | fixed |
+| N24 | [A restart makes the other two nodes sick](bug-n24-restart-makes-peers-sick.md) | fixed |

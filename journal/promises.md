@@ -28,9 +28,9 @@ They also checked 842,000 end offsets, 329,000 groups' offsets and settings, and
   It has [a fix](bug-w9-librdkafka-dies.md), after which the first seed and one more run passed. The race is rare, so two runs prove little.
 - **B6 is broken on purpose, and so is G10b as it used to read.** If one machine reboots while a second is away, a healthy majority takes no writes until that one returns or is given up. That is [the cost of L2's fix](bug-l2-old-disk-votes.md).
 - **G10b's 2 s was exceeded in six runs,** with gaps of up to 4.1 s, on a shared machine and mostly just after a restart. Only a gap over 10 s fails the check, and none is judged while two nodes are impaired.
-  By the nodes' logs, the longest was the cost of L2's fix: a rebooted node waited for one whose thread was stuck. One was [N11](bug-n11-room-is-noticed-late.md).
-  In the other four, a node that had just started was short of CPU, and stood still for 0.2 to 0.4 s again and again. In one of those its two peers had also found themselves sick, and passed partitions to and fro.
-  The check takes a node for well as soon as its port answers, and its publishers rest up to 0.35 s between tries. The records were not kept, so for these four the cause is likely and not proved.
+  By the nodes' logs, the longest was the cost of L2's fix: a rebooted node waited for one whose thread was stuck. One was [N11](bug-n11-room-is-noticed-late.md), and one [N24](bug-n24-restart-makes-peers-sick.md).
+  In the other three, a node that had just started was short of CPU, and stood still for 0.2 to 0.4 s again and again.
+  The check takes a node for well as soon as its port answers, and its publishers rest up to 0.35 s between tries. The records were not kept, so for these three the cause is likely and not proved.
 - **A jump of a node's monotonic clock ended a group member's session,** three times. That is [N10](bug-n10-clock-jump-ends-sessions.md).
 - One alarm was the check's mistake: a dead node whose replicas have all been rebuilt leaves the status `healthy`, as O3 allows.
 

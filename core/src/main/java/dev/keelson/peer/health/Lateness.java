@@ -14,6 +14,22 @@ import dev.keelson.schema.Encoder;
 public record Lateness(long waitNanos, long linkNanos, long stallNoiseNanos, long linkNoiseNanos) {
   public static final Lateness NONE = new Lateness(0, 0, 0, 0);
 
+  Lateness withNoiseTimes(double factor) {
+    return new Lateness(
+        waitNanos,
+        linkNanos,
+        (long) (factor * (double) stallNoiseNanos),
+        (long) (factor * (double) linkNoiseNanos));
+  }
+
+  Lateness withNoiseOfAtLeast(Lateness other) {
+    return new Lateness(
+        waitNanos,
+        linkNanos,
+        Math.max(stallNoiseNanos, other.stallNoiseNanos),
+        Math.max(linkNoiseNanos, other.linkNoiseNanos));
+  }
+
   public void write(Encoder out) {
     out.bits(waitNanos).bits(linkNanos).bits(stallNoiseNanos).bits(linkNoiseNanos).end();
   }

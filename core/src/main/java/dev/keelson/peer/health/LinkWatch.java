@@ -18,6 +18,10 @@ public final class LinkWatch {
   final LateTime inbound = new LateTime();
   final LateTime outbound = new LateTime();
   private Lateness theirs = Lateness.NONE;
+
+  /** The peer's noise before its link was last lost. If it has restarted, it has forgotten that. */
+  private Lateness earlier = Lateness.NONE;
+
   private int periodsUnheard = LateTime.PERIODS;
   private boolean isDown;
   private boolean isPeerSick;
@@ -49,6 +53,7 @@ public final class LinkWatch {
 
   public void onLinkDown() {
     isDown = true;
+    earlier = theirs();
     worstDelayNanos = Math.max(worstDelayNanos, LOSS_NANOS);
   }
 
@@ -62,6 +67,9 @@ public final class LinkWatch {
     worstDelayNanos = 0;
     theirWorstNanos = 0;
     periodsUnheard++;
+    if (!isDown) {
+      earlier = earlier.withNoiseTimes(SickNodeDetector.KEPT_EACH_PERIOD);
+    }
   }
 
   /** A link that keeps going down still counts. That of a peer which stays away soon does not. */
@@ -83,6 +91,6 @@ public final class LinkWatch {
   }
 
   Lateness theirs() {
-    return theirs;
+    return theirs.withNoiseOfAtLeast(earlier);
   }
 }

@@ -26,7 +26,7 @@ public final class SickNodeDetector {
   private static final int FAR_WORSE = 3;
 
   /** Noise comes in spells, so it is forgotten slowly: by half in 30 s. */
-  private static final double KEPT_EACH_PERIOD = 1 - 1.0 / 600;
+  static final double KEPT_EACH_PERIOD = 1 - 1.0 / 600;
 
   /** A cluster that forms can swamp a node's network, and a new process is slow. Both pass. */
   private static final long WARM_UP_NANOS = Nanos.seconds(5);
