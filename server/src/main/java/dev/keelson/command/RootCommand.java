@@ -44,7 +44,11 @@ public abstract class RootCommand {
 
   private static CommandLine withHelp(CommandLine command) {
     if (command.getCommandSpec().findOption("--help") == null) {
-      var help = OptionSpec.builder("-h", "--help").usageHelp(true).description("Show this help.");
+      var help =
+          OptionSpec.builder("-h", "--help")
+              .usageHelp(true)
+              .initialValue(false)
+              .description("Show this help.");
       command.getCommandSpec().addOption(help.build());
     }
     command.getSubcommands().values().forEach(RootCommand::withHelp);
