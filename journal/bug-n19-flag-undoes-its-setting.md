@@ -6,8 +6,8 @@
 
 **Cause.** The settings are given to the parser as defaults, and it set a flag to the opposite of its default.
 
-**Fix.** A flag turns its option on, whatever the settings say.
+**Fix.** A flag turns its option on, whatever the settings say. The first version of this broke `--help`, which had no value to change.
 
-**Test.** `SettingSourcesTest.aFlagThatIsAlsoInTheSettingsStaysOn`.
+**Test.** `SettingSourcesTest.aFlagThatIsAlsoInTheSettingsStaysOn`, and `KeelsonTest.everyFlagTurnsItsOptionOnWhateverTheSettingsSay`.
 
 **Cost.** None.
