@@ -32,7 +32,8 @@ class KeelsonTest {
     for (OptionSpec option : command.getCommandSpec().options()) {
       if (option.type() == boolean.class && option.arity().max() == 0) {
         for (String setting : List.of("true", "false")) {
-          CommandLine fresh = commandAt(Keelson.commandLine(), words);
+          CommandLine root = Keelson.commandLine();
+          CommandLine fresh = commandAt(root, words);
           fresh.setDefaultValueProvider(
               any ->
                   any instanceof OptionSpec other
@@ -41,8 +42,8 @@ class KeelsonTest {
                       ? setting
                       : null);
           // With --help, the arguments that a command requires may be missing.
-          fresh.parseArgs(
-              Stream.of("--help", option.longestName()).distinct().toArray(String[]::new));
+          Stream<String> flags = Stream.of("--help", option.longestName()).distinct();
+          root.parseArgs(Stream.concat(words.stream(), flags).toArray(String[]::new));
 
           Boolean value = fresh.getCommandSpec().findOption(option.longestName()).getValue();
           assertThat(value).as("%s %s", words, option.longestName()).isTrue();
