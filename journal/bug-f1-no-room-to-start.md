@@ -1,5 +1,7 @@
 # F1: A crash while the disks fill leaves no room to start
 
+**Found by** the outside audit.
+
 **How it showed.** Three nodes were killed as their disks reached the reserve. Each start then took the disk to zero and failed.
 
 **Cause.** A start wrote all of the log since the checkpoint to new segments, up to 1.1 GB, and kept the same entries at the ends of the old ones.

@@ -1,5 +1,7 @@
 # F10: Forwarding overfills a link
 
+**Found by** the outside audit.
+
 **How it showed.** With `--memory 4g`, 50 producers sent 900 KB messages through a node that did not lead. It closed its links to healthy peers as silent up to 43 times in 10 s, and thousands of outcomes were unknown.
 
 **Cause.** Only the budget for unanswered publishes limited forwarding, and from 1.3g on that is more than the 64 MiB at which a link counts as failed.

@@ -1,5 +1,7 @@
 # F11: A node that drops out every ten seconds keeps getting its partitions back
 
+**Found by** the outside audit.
+
 **How it showed.** A pause or cut of 1 s in every 10 s moved four partitions 80 times in 100 s.
 
 **Cause.** The detector remembers 5 s, so it never saw two stalls. A hand-back needed only a link that was 5 s old.

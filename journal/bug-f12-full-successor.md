@@ -1,5 +1,7 @@
 # F12: A slow disk drives producers to nodes that refuse them (partly fixed)
 
+**Found by** the outside audit.
+
 **How it showed.** 270 producers ran on nodes that admit 210 clients each. One disk turned slow, and 34 producers got no acknowledgment from then on.
 
 **Cause.** A leader hint and Metadata name the new leader, whether or not it has room for another connection. Half of its connections were idle:

@@ -1,5 +1,7 @@
 # F13: A leader whose connections are too narrow was never replaced
 
+**Found by** the outside audit.
+
 **How it showed.** With 8 Mb/s on each of a leader's connections and 12 Mb/s of publishes, the median wait reached 15 s, and the status said that all was well.
 
 **Cause.** A link counted as late when its data had stopped, but not when its data was merely far behind. Heartbeats have a connection of their own.

@@ -1,5 +1,7 @@
 # F14: Partitions that cannot elect delay one that can
 
+**Found by** the outside audit.
+
 **How it showed.** A failover took 3 s instead of 4 ms, because the surviving nodes also held 2,000 partitions that waited after a restart.
 
 **Cause.** A replica that waits ignored pre-votes. So each hopeless election kept its place in `ElectionThrottle` for 500 ms, and then joined the same queue again.

@@ -1,5 +1,7 @@
 # F15: A stream that is created on lost disks never gets a leader
 
+**Found by** the outside audit.
+
 **How it showed.** Two of five nodes lost their disks, and a stream was created before anyone had noticed. The partitions that were put on both never elected.
 
 **Cause.** A partition's first voters are the disks that its nodes last registered. Afterwards nothing can tell such a partition from one that lost saved messages with its majority.

@@ -1,5 +1,7 @@
 # F16: One failure stops a partition that grows from one replica
 
+**Found by** the outside audit.
+
 **How it showed.** A node died while partitions went from one replica to three. Some took no write afterwards, though two of their three nodes were well. The controller of a cluster with one seed did the same.
 
 **Cause.** Learners were promoted one at a time, and with two voters both are needed.

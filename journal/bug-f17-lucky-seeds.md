@@ -1,5 +1,7 @@
 # F17: Promises 10, 14 and 17 hold in their tests only at the chosen seeds (partly open)
 
+**Found by** the outside audit.
+
 **How it showed.** At other seeds (`-Dsim.seed=N`) a node with 5% loss still led after 2.5 s, equal noise moved leaders, a starved node kept its clients for 4 s,
 and an overload gave unknown outcomes. A leader that loses a fifth of its packets has [its own page](bug-n7-lossy-leader-stalls.md).
 

@@ -1,5 +1,7 @@
 # F18: A clock that is set back keeps secured nodes apart
 
+**Found by** the outside audit.
+
 **How it showed.** Two nodes' wall clocks went back by a day, to before their certificates were made. They refused new links, one refused to start, and the warning blamed the folder.
 
 **Cause.** A certificate was refused before the beginning of its life, as well as after its end.

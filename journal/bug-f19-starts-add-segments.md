@@ -1,5 +1,7 @@
 # F19: Each start adds a segment to each replica
 
+**Found by** the outside audit.
+
 **How it showed.** With 10,500 partitions at `--memory 256m`, the nodes ran out of heap after 18 restarts, with 200,000 segments each, and died again at every start.
 
 **Cause.** A segment from before a start was never appended to, and no budget counted segments. A start also held every file's name three times over.

@@ -1,5 +1,7 @@
 # F2: A full follower is flooded with its backlog
 
+**Found by** the outside audit.
+
 **How it showed.** One disk was full and 650 MB behind. When another node had slow syncs or stopped, the full one lost its reserve in 3 s, died, and could not start.
 
 **Cause.** A leader sent a full follower all that it lacked whenever a commit was stalled, and nothing told it how much would fit.

@@ -1,5 +1,7 @@
 # F20: A disk with no free inodes stops the node
 
+**Found by** the outside audit.
+
 **How it showed.** On a file system with 4,096 inodes, a stream of 5,000 partitions stopped all three nodes, with 3.7 GB free.
 
 **Cause.** Only free bytes were looked at.

@@ -1,5 +1,7 @@
 # F21: A cluster whose addresses all change never forms again
 
+**Found by** the outside audit.
+
 **How it showed.** Three nodes started at new addresses, with their disks and the right seeds. Each said that it could reach no peer, and only a recovery, which lost messages, got them out.
 
 **Cause.** Only the controller spreads addresses, and its replicas looked for each other at the old ones.

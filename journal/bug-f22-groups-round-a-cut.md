@@ -1,5 +1,7 @@
 # F22: Group requests do not go round a cut link
 
+**Found by** the outside audit.
+
 **How it showed.** With only the link between a consumer's node and its coordinator's cut, a publish through that node took 0.3 s, and a commit got NOT_COORDINATOR after 7 s. A stock consumer is sent straight to the coordinator, and does not notice.
 
 **Cause.** `Relays` does not carry the groups' service.

@@ -1,5 +1,7 @@
 # F23: A node passes its memory limit under ordinary faults
 
+**Found by** the outside audit.
+
 **How it showed.** `ChaosIT` failed in one run of four on a busy machine: a node with `--memory 256m` had held 512 MiB, where 506 are allowed.
 
 **Cause.** By native memory tracking and `smaps`, such a node needs about 400 MiB: 128 of heap, 90 of direct buffers, 81 for the class cache, and 100 for the rest of the JVM. The optimizing compiler came on top. One compilation takes up to 42 MB, the largest being of code that runs only at the start, and four threads compiled at once: 106 MB at the highest that was seen. `malloc` kept that memory once it was freed, and the buffers then grew beside it.

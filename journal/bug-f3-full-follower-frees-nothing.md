@@ -1,5 +1,7 @@
 # F3: A full follower never frees what has been deleted
 
+**Found by** the outside audit.
+
 **How it showed.** One disk of three was full. After DeleteRecords, `retention.bytes` or compaction had emptied the stream, it kept all its segments and stayed full.
 
 **Cause.** A full follower gets no entries, so it heard of the committed start only in answer to a report. It reported only what was due by its own copy, and the answer said nothing of compaction.

@@ -1,5 +1,7 @@
 # F4: With full disks no consumer can join a group
 
+**Found by** the outside audit.
+
 **How it showed.** With all disks full, a consumer in a group read nothing in 30 s, and describing the group timed out.
 
 **Cause.** Only the controller's partition could write into the reserve. The groups' records were refused, and every later answer waited behind them.

@@ -1,5 +1,7 @@
 # F5: A node that catches up runs out of heap
 
+**Found by** the outside audit.
+
 **How it showed.** While a node was down, 5,000 producers wrote to each of 1,000 partitions in turn. The node then died at every start, even
 with an empty folder, holding 16 times the producers that it had room for.
 

@@ -1,5 +1,7 @@
 # F6: Snapshots ignore credit
 
+**Found by** the outside audit.
+
 **How it showed.** Five partitions with 30,000 producers each trimmed their logs, while one follower's disk was frozen and its links dropped every 10 s. Each drop added 22 MB to that node, and it died at the 23rd.
 
 **Cause.** `Leader.probe` sent `InstallSnapshot` straight after a rejection, past the `Replicator`. The follower wrote each one into its log's memory, which only credit limits.

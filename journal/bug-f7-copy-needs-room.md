@@ -1,5 +1,7 @@
 # F7: A node never catches up on a large compacted stream
 
+**Found by** the outside audit.
+
 **How it showed.** A node was away for five minutes, with a compacted stream on 45% of its disk. It copied until the disk was full, threw the copy away, and began again.
 
 **Cause.** The segments that a snapshot supersedes stayed until the copy was whole, and the copy gave up when it had no room.

@@ -1,5 +1,7 @@
 # F8: A leader whose disk hangs only on reads keeps leading
 
+**Found by** the outside audit.
+
 **How it showed.** Every read of older messages got 503, a restarted follower stayed 40 MB behind, and the status said that all was well.
 
 **Cause.** `DiskHealth` timed only writes.

@@ -1,5 +1,7 @@
 # F9: Forwarded publishes starve the leader's own producers
 
+**Found by** the outside audit.
+
 **How it showed.** Two nodes forwarded an overload to a leader. A producer of another stream on that leader had no answer for 29 s of 30.
 
 **Cause.** A node stops reading its clients when its budget for unanswered publishes is full, but takes forwarded publishes up to one and a half times that. So the level never fell below the mark.

@@ -1,5 +1,7 @@
 # L1: A new message is called a duplicate
 
+**Found by** the outside audit.
+
 **How it showed.** A device got `200 {"duplicate":true}` for a message that was never stored. Its number had become free, because the
 partition had forgotten the device or the stream had been made again. The answer came from a leader that had been paused for half a second,
 or from a new one that had not yet committed in its term.

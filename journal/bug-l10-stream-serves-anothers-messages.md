@@ -1,5 +1,7 @@
 # L10: One stream serves another's messages
 
+**Found by** the outside audit.
+
 **How it showed.** A controller was cut off with the creation of a stream in its log. Its successor created another stream, which took messages. The controller was then recovered from the first node,
 and when the rest returned, the stream that had never been created served the other's messages.
 

@@ -1,5 +1,7 @@
 # L11: A recovery of the controller destroys streams that lost no disk
 
+**Found by** the outside audit.
+
 **How it showed.** The controller was recovered from a node that had missed the last changes, while three nodes with those changes were merely stopped. When they returned, a retention that had been lifted
 deleted all of a stream's messages, a new stream was gone, and an undone deletion made all three renew their incarnations.
 

@@ -1,5 +1,7 @@
 # L12: The plan says that no loss is known
 
+**Found by** the outside audit.
+
 **How it showed.** One replica lagged and one was being refilled when the leader stopped. The plan said "none known", and gave up 1,450 of 1,501 messages.
 
 **Cause.** Voters were matched by node, so a half-filled learner stood for the voter whose disk it had replaced. So did a log that damage had cut.

@@ -1,5 +1,7 @@
 # L13: After a recovery, a message is saved on one disk of three
 
+**Found by** the outside audit.
+
 **How it showed.** With no spare node, the survivor acknowledged messages alone, and they were lost with its disk.
 
 **Cause.** The plan lowered the number of copies to the number of nodes that were there.

@@ -1,5 +1,7 @@
 # L14: Copies that were set aside cannot repair the survivor
 
+**Found by** the outside audit.
+
 **How it showed.** The survivor had one damaged sector. The two replicas that returned had good copies, but could not be cut, and were set aside whole. Reads stopped at the damage for good.
 
 **Cause.** A repair was served only from a live replica.

@@ -1,5 +1,7 @@
 # L16: A command that was given up is carried out after later ones
 
+**Found by** the outside audit.
+
 **How it showed.** An operator's change got no answer from a node that was cut off or paused, was made through another, and was then undone. When the node returned,
 the first attempt won. A short retention came back and deleted 100 of 100 messages, a new stream was deleted for its namesake, and a revoked right returned.
 

@@ -1,5 +1,7 @@
 # L17: A jump of one monotonic clock expires messages everywhere
 
+**Found by** the outside audit.
+
 **How it showed.** One follower's monotonic clock jumped by eight days. Within two seconds every replica had dropped messages that were seconds old, and groups had lost their offsets.
 
 **Cause.** `ServiceClock` believed any step of the monotonic clock, and a message expires once it is too old on any replica.

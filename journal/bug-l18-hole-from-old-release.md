@@ -1,5 +1,7 @@
 # L18: A hole that 0.2.0 made outlives the upgrade
 
+**Found by** the outside audit.
+
 **How it showed.** A node on 0.2.0 was cut off while a retention was lifted, and expired its copy. After the upgrade it served none of the messages that the others
 had. When their disks were replaced in turn, they were rebuilt from it, and the messages were gone.
 

@@ -1,5 +1,7 @@
 # L19: A rival recovery's log is taken for the survivor's
 
+**Found by** the outside audit.
+
 **How it showed.** An outside audit recovered two sets of nodes apart, and let them meet. Fifty saved messages were deleted and not set aside. In another run the same offsets
 held different messages by who led. An earlier recovery overruled a later one if a clock was slow, or if its side had been recovered twice. The status said that all was well.
 

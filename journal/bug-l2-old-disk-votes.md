@@ -1,5 +1,7 @@
 # L2: An old disk votes
 
+**Found by** the outside audit.
+
 **How it showed.** One node came back with an older disk while the only peer with the newest messages was away, and helped the stale third node to win. A rolled-back volume did so after 30 s,
 and files that were written back in place after 3 s. A clone acknowledged one offset twice. An endless wait was not enough: a peer that had not yet saved what it knew was heard, proved
 nothing, and left again. And the survivor of a recovery, rolled back to before it, skipped the wait.

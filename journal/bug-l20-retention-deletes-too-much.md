@@ -1,5 +1,7 @@
 # L20: Retention deletes what the operator meant to keep
 
+**Found by** the outside audit.
+
 **How it showed.** `--retention 6M` set six minutes, with no word of it. And messages that fell due while two disks were frozen were deleted at the thaw, though the retention had been lifted and answered in between.
 
 **Cause.** Units were folded to lower case. And an expiry is an entry in the log, which cannot be taken back however long it waits for a majority.

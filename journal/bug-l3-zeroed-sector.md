@@ -1,5 +1,7 @@
 # L3: A zeroed sector passes for a tear
 
+**Found by** the outside audit.
+
 **How it showed.** One sector in the last frame of a log file was zeroed. The node started with no warning, and dropped the 510 saved messages behind it.
 
 **Cause.** A start looked for a later write that vouches for the frame only in the first megabyte of the other files. One burst fills that megabyte with frames that vouch for nothing.

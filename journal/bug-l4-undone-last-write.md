@@ -1,5 +1,7 @@
 # L4: A disk undoes its last write
 
+**Found by** the outside audit.
+
 **How it showed.** A sector of the last write read as zeros, which looks like a tear, and the saved message in it was gone. Its offset was given to another. In the simulator that happened
 even with the other copy up and linked.
 

@@ -1,5 +1,7 @@
 # L5: A file that cannot be read counts as destroyed
 
+**Found by** the outside audit.
+
 **How it showed.** After a slip with permissions, all nodes set their files aside and came up empty. One passing EIO at a start cut a sound log, and renewed the incarnation.
 
 **Cause.** Four readers took any `IOException` for damage: those of checkpoints, of the log, of the segments that a start must replay, and of the files that it sets aside.

@@ -1,5 +1,7 @@
 # L6: Emptied seeds found a second cluster
 
+**Found by** the outside audit.
+
 **How it showed.** The seeds came back with empty disks while the other nodes were paused. Seconds later they were ready, denied that a stream
 existed, and acknowledged publishes under its name. At its next start each old node stopped, and advised emptying its folder. With one seed, one lost disk was enough.
 

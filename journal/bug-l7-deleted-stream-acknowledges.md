@@ -1,5 +1,7 @@
 # L7: A deleted stream goes on acknowledging
 
+**Found by** the outside audit.
+
 **How it showed.** Two replicas that were cut off acknowledged 20 of 20 messages after the deletion was answered. With one of them removed or replaced, they did so after the name was used again.
 A coordinator that was cut off gave the new stream the old one's offsets, and its commits were lost.
 

@@ -1,5 +1,7 @@
 # L8: HTTP answers 200 and stores other bytes
 
+**Found by** the outside audit.
+
 **How it showed.** An outside audit published 100 different binary keys to a compacted stream, and compaction left 9. `?key=bay;4` was stored as `bay`, half of a surrogate pair
 as `?`, and a gzipped body as gzip. `keelson publish` in the C locale stored replacement characters.
 

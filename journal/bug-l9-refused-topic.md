@@ -1,5 +1,7 @@
 # L9: A topic that was refused appears with the defaults
 
+**Found by** the outside audit.
+
 **How it showed.** MirrorMaker copied a compacted, endless topic with `max.message.bytes=10485760`. Keelson refused to create it, and then created it on first use, with a retention of seven days.
 
 **Cause.** Nothing connected a refusal with the next request for the same name, which may reach any node.

@@ -1,5 +1,7 @@
 # N1: An offset goes sooner than its commit asked
 
+**Found by** a developer who tried the outside audit's suspicions.
+
 **How it showed.** An OffsetCommit of version 4 asked for 30 days and was answered with no error. After 29 days the group had no offset, so its consumer would have begun again at the start or the end.
 
 **Cause.** Versions 2 to 4 carry `retention_time_ms`. Nothing read it, and every offset got 7 days.

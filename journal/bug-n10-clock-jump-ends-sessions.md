@@ -1,6 +1,6 @@
 # N10: A jump of the clock ends a group member's session
 
-Found by: the check of the promises.
+**Found by** the check of the promises.
 
 **How it showed.** A coordinator's monotonic clock jumped by days, and a member with a session of ten minutes was removed at once. Its next commit was refused, and its group had to rebalance.
 The guarantees say that nothing depends on a clock being right, so this counts as a bug, though no data was lost.

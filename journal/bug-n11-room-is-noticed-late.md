@@ -1,6 +1,6 @@
 # N11: Room on a full disk is noticed late
 
-Found by: the check of the promises.
+**Found by** the check of the promises.
 
 **How it showed.** Two disks of three were full, and room was made on both. A partition took its next write 2.4 s later, where 2 s is promised.
 

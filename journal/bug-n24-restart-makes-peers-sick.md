@@ -1,6 +1,6 @@
 # N24: A restart makes the other two nodes sick
 
-Found by: the check of the promises.
+**Found by** the check of the promises.
 
 **How it showed.** Three nodes shared a busy machine. One restarted, and a tenth of a second after it was ready both others found themselves sick. They passed their partitions to and fro, and one partition took no write for 3.8 s.
 

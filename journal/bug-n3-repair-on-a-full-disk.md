@@ -1,5 +1,7 @@
 # N3: A repair stops a node whose disk is full
 
+**Found by** a developer who tried the outside audit's suspicions.
+
 **How it showed.** In the simulator. A segment's file was missing and the disk had no room, or no inode. Writing a peer's copy failed, which stops the node. So did rebuilding a lost index.
 
 **Cause.** A repair was taken to overwrite what is there, and claimed no space.

@@ -1,5 +1,7 @@
 # N4: Work piles up for a stuck shard
 
+**Found by** a developer who tried the outside audit's suspicions.
+
 **How it showed.** In the simulator, a shard that had stood still for four minutes woke to 9,600 tasks, four times as many as after one. A thread that never woke would in the end have cost its node the heap.
 
 **Cause.** The control loop sent each shard a view of the links 40 times a second, whether or not the last had been taken.

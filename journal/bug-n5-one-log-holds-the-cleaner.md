@@ -1,5 +1,7 @@
 # N5: One partition keeps the others from being compacted
 
+**Found by** a developer who tried the outside audit's suspicions.
+
 **How it showed.** In the simulator, twenty tiny batches that unpack to 4 MiB each were all read twice before another partition had its turn. A megabyte of such batches is tens of gigabytes of work.
 
 **Cause.** A node compacts one log at a time, from beginning to end, since all share one map of keys. A step is measured in stored bytes. [X14](bug-x14-stuck-compaction.md) limits one batch to 8 MiB, but not their number.

@@ -1,5 +1,7 @@
 # N6: A dead node's replica is not rebuilt while its new node's disk is frozen
 
+**Found by** a developer who tried the outside audit's suspicions.
+
 **How it showed.** In the simulator, with five nodes. A dead node's replica was given to a node whose disk then froze. Two minutes later the partition still had only two live voters, though the fifth node was well.
 
 **Cause.** `Rebalance` and `PinnedRepair` move a partition only if one of the nodes that it is *going to* is out of service. A node with a frozen disk is in service.

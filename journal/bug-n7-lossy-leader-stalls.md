@@ -1,6 +1,6 @@
 # N7: A leader that loses packets stalls a healthy majority for over 2 s
 
-Found by: the work on [F17](bug-f17-lucky-seeds.md), and again by a search of seeds.
+**Found by** the work on [F17](bug-f17-lucky-seeds.md), and again by a search of seeds.
 
 **How it showed.** In the simulator, a leader began to lose 30% of its packets a second after the cluster had formed. In one run of 30, a follower's clients had nothing saved for over 2 s, against promise 10.
 Seed 9001320, at 88ad6d97, is the same: a node that had just restarted, and lost 18% of its packets, won an election, and still led four seconds later.

@@ -1,6 +1,6 @@
 # N9: Two replicas with frozen disks take turns to lead
 
-Found by: a search of seeds.
+**Found by** a search of seeds.
 
 **How it showed.** `bin/simulate --seed 9002995`, at 4624b9af. A stream of five replicas saved nothing for 2.85 s, though three of them were healthy and connected. Nothing was lost.
 

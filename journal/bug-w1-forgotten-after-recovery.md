@@ -1,5 +1,7 @@
 # W1: A replica that a recovery cut back forgets producers
 
+**Found by** the outside audit.
+
 **How it showed.** A replica that was ahead of the survivor was cut back, and later led. A retry from before a producer's lost change of epoch was stored twice. So was a device's first message, when one of its lost messages was damaged.
 
 **Cause.** The replica undid the lost entries in its state even when it could not know what they had replaced.

@@ -1,5 +1,7 @@
 # W1: A retry is stored twice once its producer is forgotten
 
+**Found by** the outside audit.
+
 **How it showed.** With no fault. 30,000 devices wrote to ten streams each on three default nodes, and all 30,000 retries were stored again.
 Any user could bring that about in another user's stream, in seconds.
 

@@ -1,5 +1,7 @@
 # W10: Adding a partition stops devices that name none
 
+**Found by** the outside audit.
+
 **How it showed.** Once a stream had a second partition, a publish without `?partition=` got 400, even the retry of a saved message. Sent to
 partition 1 instead, that retry was stored again.
 

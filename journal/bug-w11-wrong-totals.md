@@ -1,5 +1,7 @@
 # W11: Wrong totals
 
+**Found by** the outside audit.
+
 | how it showed | cause | fix |
 |---|---|---|
 | A group that held a partition with 5,000 unread messages had a lag of 0. | Partitions with no commit were left out of the sum. | The total is unknown while such a partition has messages, or the node has not heard of one in which the group has committed. To count from its start would be wrong for a group that begins at the end. |

@@ -1,5 +1,7 @@
 # W13: After a recovery, readers skip saved messages
 
+**Found by** the outside audit.
+
 **How it showed.** Readers were at offset 110, and the survivor ended at 11. Of 150 new messages, HTTP pages, event streams, librdkafka and Java's `commitSync(offsets)` skipped 99, with no error.
 
 **Cause.** The offsets that were given up were used again.

@@ -1,5 +1,7 @@
 # W3: A woken leader gives a stale end over HTTP
 
+**Found by** the outside audit.
+
 **How it showed.** A leader was paused and replaced. On waking it answered pages, searches by time and descriptions with its old `endOffset`, so a reader believed that it had everything.
 A description could be stale with no fault too, since it came from a cached report.
 

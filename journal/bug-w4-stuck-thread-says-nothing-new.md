@@ -1,5 +1,7 @@
 # W4: A replaced leader with a stuck thread says "nothing new" for good
 
+**Found by** the outside audit.
+
 **How it showed.** With the control thread stopped, a stock consumer got none of 3,055 new messages in 338 s, and no error. With one shard's thread stopped, HTTP reads of its partitions got 200 and no messages.
 
 **Cause.** A read at the end needed no sign of life from the partition's shard, and only the control loop watched for stuck threads.

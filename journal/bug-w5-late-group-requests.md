@@ -1,5 +1,7 @@
 # W5: Group requests that were given up are obeyed later
 
+**Found by** the outside audit.
+
 **How it showed.** A node woke from a pause, and passed on what lay in its sockets. That undid a reset, took an acknowledged offset back, fenced a healthy static consumer,
 and dropped a topic from a subscription.
 

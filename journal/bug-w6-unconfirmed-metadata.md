@@ -1,5 +1,7 @@
 # W6: A node answers from metadata that it has not confirmed
 
+**Found by** the outside audit.
+
 **How it showed.** A cut-off node answered 404 for a stream that existed. A node with an empty disk listed no streams. With two nodes of five down, `kafka-consumer-groups --list` gave 20 of 40 groups and no error.
 
 **Cause.** A node trusted its metadata for good once the controller had answered it once, and lists did not even wait for that. ListGroups gave what gossip said was led here.

@@ -1,5 +1,7 @@
 # W7: Kafka's tools are told that broken partitions are well
 
+**Found by** the outside audit.
+
 **How it showed.** `kafka-topics --under-replicated-partitions` was empty while a replica that had lost its disk was being copied. `--unavailable-partitions` was empty with two replicas of three down.
 
 **Cause.** Metadata called every replica in sync whose node was up, and named any live replica as leader.

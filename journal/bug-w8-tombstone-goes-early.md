@@ -1,5 +1,7 @@
 # W8: A tombstone goes early after restarts
 
+**Found by** the outside audit.
+
 **How it showed.** A replica served a deleted value and was moved away. The other two restarted in turn, and dropped the tombstone before `delete.retention.ms` had passed since that read.
 
 **Cause.** The time at which a member had left was kept only in memory.

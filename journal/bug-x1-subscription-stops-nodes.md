@@ -1,5 +1,7 @@
 # X1: A member's subscription stops every coordinator
 
+**Found by** the outside audit.
+
 **How it showed.** A classic member of a consumer-protocol group named a topic of 11,000 bytes that are not UTF-8. One DescribeGroups then stopped two nodes of three, and listing the groups stopped one after a restart.
 
 **Cause.** A subscription is opaque to the listener. Read at the coordinator, the name tripled in length and was saved. Encoding it threw inside the core, and the forwarder took the request to the next coordinator.

@@ -1,5 +1,7 @@
 # X10: A user with no permission stops consumers and publishes
 
+**Found by** the outside audit.
+
 **How it showed.** Idle fetch sessions for partitions that do not exist made nodes hang up on every other consumer. Stalled requests kept all publishes of over 8 KiB waiting.
 
 **Cause.** Both budgets were first come, first served, by connection.

@@ -1,5 +1,7 @@
 # X11: One user fills the room for groups
 
+**Found by** the outside audit.
+
 **How it showed.** After a few thousand commits by one user, another's group could neither join nor commit, also after a restart. Nothing warned.
 
 **Cause.** The limits were for a group and for a partition, and none for a user.

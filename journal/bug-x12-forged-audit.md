@@ -1,5 +1,7 @@
 # X12: Forged records crowd the audit log
 
+**Found by** the outside audit.
+
 **How it showed.** DeleteRecords for a stream and no partitions was recorded as `done`, for a user with no permission and without limit. During such a flood a real deletion went unrecorded.
 
 **Cause.** An answer with no error was taken for a success. All users shared one queue, and a deletion went ahead after 5 s even if its record had been dropped.

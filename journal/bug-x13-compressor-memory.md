@@ -1,5 +1,7 @@
 # X13: A tenant takes a node beyond its memory limit
 
+**Found by** the outside audit.
+
 **How it showed.** With `compression.zstd.level=19`, a node with `--memory 256m` reached 634 to 713 MiB, and 767 with floods too. The launcher accepted a limit of 506.
 
 **Cause.** Each of four threads held a compressor of some 90 MB, in native memory that nothing counts.

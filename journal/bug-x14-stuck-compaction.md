@@ -1,5 +1,7 @@
 # X14: One batch ends its partition's compaction
 
+**Found by** the outside audit.
+
 **How it showed.** An LZ4 batch of 300 KB that unpacks to 15 MB made every compaction of its partition fail, on all replicas. The status said that all was well.
 
 **Cause.** Compaction writes a batch again with the codec's defaults, and the result was longer than any batch may be.

@@ -1,5 +1,7 @@
 # X3: Unfinished requests pin the allocator's chunks
 
+**Found by** the outside audit.
+
 **How it showed.** A user with no rights kept one unfinished request of 32 KB in each of the pool's chunks of 4 MB. The node ran out of direct memory while its budget counted 11 MB.
 
 **Cause.** Budgets count buffers, and the JVM's limit counts chunks.

@@ -1,5 +1,7 @@
 # X4: A deleted user still acts through a node that was away
 
+**Found by** the outside audit.
+
 **How it showed.** Through a node that was paused, cut off or just restarted, a deleted user deleted a stream, published, and made herself an administrator again for good.
 
 **Cause.** Only the node that was asked authorized a request, once, by its own copy of the metadata, even one just read from its disk. A revocation was answered when it was committed.

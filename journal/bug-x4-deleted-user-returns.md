@@ -1,5 +1,7 @@
 # X4: A recovery brings a deleted user back
 
+**Found by** the outside audit.
+
 **How it showed.** A user was deleted while one node was stopped, and the controller was recovered from that node. The two nodes that knew returned, and forgot the deletion and its audit records.
 
 **Cause.** A returning node dropped its metadata for the recovered one.

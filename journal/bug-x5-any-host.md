@@ -1,5 +1,7 @@
 # X5: The default cluster answers to any Host
 
+**Found by** the outside audit.
+
 **How it showed.** With `Host` and `Origin` both `evil.example`, as a browser sends them after DNS rebinding, a read got 200 and a DELETE 204.
 
 **Cause.** `Origin` was compared with `Host`, and `Host` with nothing.

@@ -1,5 +1,7 @@
 # X6: Chosen producer IDs make a table quadratic
 
+**Found by** the outside audit.
+
 **How it showed.** A client chose 42,000 IDs whose keys fell into one corner of a hash table. Other streams then waited for seconds, on every
 replica's node, long after it had left.
 

@@ -1,5 +1,7 @@
 # X7: One IncrementalAlterConfigs freezes a node
 
+**Found by** the outside audit.
+
 **How it showed.** SUBTRACT on the long lists of 300 streams held every control loop for 15 s.
 
 **Cause.** Each stored item was compared with each item given.

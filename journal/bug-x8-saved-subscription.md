@@ -1,5 +1,7 @@
 # X8: Short requests parse a long subscription
 
+**Found by** the outside audit.
+
 **How it showed.** Joins of 50 bytes, to a classic group with a subscription of 1 MB, held control loops for 6 to 9 s at a time.
 
 **Cause.** Each tried to change the group's protocol, which parses all subscriptions. The listener charges only for a request's size.

@@ -1,5 +1,7 @@
 # X9: Tiny segments fill the heap
 
+**Found by** the outside audit.
+
 **How it showed.** A user made a compacted stream with `segment.ms=1` and a long `min.compaction.lag.ms`. 30 MiB of publishes made 340,000 files, and two nodes died.
 
 **Cause.** Every flush closed a segment, nothing merged them during the lag, and no budget counted them. A tiny `retention.ms` does the same while deletion is held up.
