@@ -33,10 +33,12 @@ That node saw only the later batch, twice, and took the gap for real.
 The same race could save a new producer's second batch as its first. librdkafka takes that answer for the answer to the first batch too, which is then lost.
 
 **Fix.** No count of resends is a proof, since a node cannot see what the client has sent to another. So for a client that gives a name other than the Java client's,
-the node asks how the earlier batch can be missing for good. There are two ways.
+the node asks how the earlier batch can be missing for good. There are three ways.
 
 - The client gave it up. librdkafka then raises its epoch by itself, unless the batch ran out of retries. A client resends its oldest batch first and has at most ten outstanding,
   so it is told of the gap at the tenth different batch behind it.
+- The program withdrew it (`purge`). That raises no epoch, and the next batch comes back without end, so the client is told of the gap after 32 resends, about 10 s.
+  A tester of this fix found that: with only the other two ways, such a producer stood still until its messages timed out.
 - The partition lost it: by a recovery since the producer last wrote, by forgetting producers, or because an earlier stream had the name. Only then do eight resends of one batch
   count, and the client is told of the gap or, if it is unknown, begins there. The metadata keeps a mark for each of 1,024 hashes of deleted streams' names.
   Every name counts as used once the controller has been recovered, or a stream was deleted below feature level 4.
@@ -52,3 +54,4 @@ as does one with fewer than eight retries whose stream was made again. A produce
 **What remains.** Where the partition can have lost batches, two cases look the same to it. In one, batch 0 was saved in the stream that was deleted, and the client sends batch 1 again and again.
 In the other, batch 0 goes to the far side of a split each time. Any answer but "try again" either fails the batch or kills the first client, or makes the second skip or renumber batch 0.
 And "try again" for ever stops the first. So the count decides there, and a race that repeats nine times beats it (`norDoesItInAStreamThatWasMadeAgain`, expected to fail).
+A withdrawal and a race that repeats 33 times also look the same (`raceThatNeverEndsIsNotTakenForAWithdrawal`, likewise).

@@ -78,7 +78,7 @@ class SequenceErrorsTest {
   }
 
   @Test
-  void batchBehindOneThatMayYetBeSavedIsNeverToldOfAGap() {
+  void batchBehindOneThatMayYetBeSavedIsNotToldOfAGap() {
     for (int round = 0; round < 3; round++) {
       answer(other, 0, 3, new Outcome.Unknown());
       assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
@@ -141,6 +141,30 @@ class SequenceErrorsTest {
   void batchBehindOneThatKeepsGoingToAnotherNodeIsNeverToldOfAGap() {
     TestKafkaListener.Wire elsewhere = node.connect();
     for (int resend = 0; resend < 20; resend++) {
+      answer(elsewhere, 0, 3, new Outcome.Unknown());
+
+      assertThat(answer(other, 0, 4, GAP))
+          .as("resend %d, while batch 3 may yet be saved", resend)
+          .isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+  }
+
+  /** As after librdkafka's purge, which leaves a gap and does not raise the epoch. */
+  @Test
+  void batchBehindOneThatWasWithdrawnIsToldOfTheGapInTheEnd() {
+    for (int resend = 0; resend < 32; resend++) {
+      assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+
+    assertThat(answer(other, 0, 4, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  /** This node sees just what it sees in the test above. */
+  @Test
+  @KnownBug(id = "W9", failsWith = "while batch 3 may yet be saved")
+  void raceThatNeverEndsIsNotTakenForAWithdrawal() {
+    TestKafkaListener.Wire elsewhere = node.connect();
+    for (int resend = 0; resend < 40; resend++) {
       answer(elsewhere, 0, 3, new Outcome.Unknown());
 
       assertThat(answer(other, 0, 4, GAP))

@@ -34,6 +34,12 @@ public final class ProducerSession {
    */
   private static final int BATCHES_BEHIND_A_LASTING_GAP = 10;
 
+  /**
+   * A program can also withdraw a message that librdkafka has numbered. The next batch then comes
+   * back without end, though the partition has lost nothing. This is about ten seconds of that.
+   */
+  private static final int RESENDS_BEHIND_A_WITHDRAWN_BATCH = 32;
+
   private static final AttributeKey<ProducerSession> KEY = AttributeKey.valueOf("producerSession");
 
   private final ClientContext client;
@@ -138,7 +144,12 @@ public final class ProducerSession {
               Errors.UNKNOWN_PRODUCER_ID;
           // For a batch that may start anywhere, the leader says if it can have lost the others.
           case Outcome.OutOfSequence(int expected) ->
-              outOfSequence(partitionId, expected, position, mayStart ? 0 : resends, nowNanos);
+              outOfSequence(
+                  partitionId,
+                  expected,
+                  position,
+                  mayStart && resends < RESENDS_BEHIND_A_WITHDRAWN_BATCH ? 0 : resends,
+                  nowNanos);
           case Outcome.Unknown _ -> maybeSaved();
           case Outcome.Refused(Outcome.Reason reason) ->
               switch (reason) {
