@@ -78,7 +78,7 @@ class SequenceErrorsTest {
   }
 
   @Test
-  void batchBehindOneThatMayYetBeSavedIsNotToldOfAGap() {
+  void batchBehindOneThatMayYetBeSavedIsNeverToldOfAGap() {
     for (int round = 0; round < 3; round++) {
       answer(other, 0, 3, new Outcome.Unknown());
       assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
@@ -138,7 +138,7 @@ class SequenceErrorsTest {
 
   /** Each connection is judged alone, so a second one stands for the other node. */
   @Test
-  void batchBehindOneThatKeepsGoingToAnotherNodeIsNeverToldOfAGap() {
+  void batchBehindOneThatKeepsGoingToAnotherNodeIsNotToldOfAGap() {
     TestKafkaListener.Wire elsewhere = node.connect();
     for (int resend = 0; resend < 20; resend++) {
       answer(elsewhere, 0, 3, new Outcome.Unknown());
