@@ -19,4 +19,5 @@ Confirming only a connection's first fetch, and the first after a standstill, wa
 
 Each answer to a Kafka fetch takes a round for each partition that it lists. A consumer with no fetch session, such as librdkafka, lists all its partitions, and so keeps the idle ones awake.
 The rounds of those partitions, and of a session's partitions that had messages in the last answer, begin as the fetch arrives. For any other, messages wait a round trip and are copied once more.
-A fetch waits 50 ms for rounds that do not end. What this costs at the highest rates has not been measured.
+A fetch waits for a round 50 ms longer than the partition's last one took, up to a second.
+A tester of this fix found that with only the 50 ms, nodes 70 ms apart never gave a consumer an end again (`endFollowsAlsoWhereEveryRoundIsSlow`). What this costs at the highest rates has not been measured.

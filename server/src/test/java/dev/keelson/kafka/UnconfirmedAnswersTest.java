@@ -117,7 +117,7 @@ class UnconfirmedAnswersTest {
 
     client.send(12, atTheEnd);
     rounds.getFirst().accept(true);
-    node.runMillis(200);
+    node.runMillis(1_100); // That round was slow, so the fetch waits longer for its own.
     assertThat(highWatermark(client.answer(FetchResponseData.class))).isEqualTo(-1);
 
     rounds.getLast().accept(true);
@@ -147,6 +147,30 @@ class UnconfirmedAnswersTest {
     rounds.forEach(round -> round.accept(true));
     var next = fetch("scans", 1).setMaxWaitMs(10).setSessionId(session).setSessionEpoch(2);
     assertThat(highWatermark(ask(12, next, FetchResponseData.class))).isOne();
+  }
+
+  @Test
+  void endFollowsAlsoWhereEveryRoundIsSlow() {
+    var scans = node.lead("scans");
+    var first = fetch("scans", 0).setMaxWaitMs(10).setSessionEpoch(0);
+    int session = ask(12, first, FetchResponseData.class).sessionId();
+    var rounds = new ArrayList<Consumer<Boolean>>();
+    scans.rounds = rounds;
+    scans.append(batch("a"), _ -> {});
+
+    var told = new ArrayList<Long>();
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      client.send(
+          12,
+          fetch("scans", epoch - 1).setMaxWaitMs(10).setSessionId(session).setSessionEpoch(epoch));
+      node.runMillis(90);
+      List.copyOf(rounds).forEach(round -> round.accept(true));
+      rounds.clear();
+      node.runMillis(20);
+      told.add(highWatermark(client.answer(FetchResponseData.class)));
+    }
+
+    assertThat(told).containsExactly(-1L, 1L);
   }
 
   @Test

@@ -63,6 +63,9 @@ final class FetchCursor {
   private @Nullable LeaderHandle leadership;
   private boolean awaitsReadIndex;
 
+  /** How long the last round took, if it confirmed the leader. */
+  private long roundNanos;
+
   /** The {@link LongPoll#fetchNumber} at which the last round began that confirmed the leader. */
   private long confirmedIn = UNCONFIRMED;
 
@@ -253,19 +256,21 @@ final class FetchCursor {
     LeaderHandle serving = leadership;
     long fetch = poll.fetchNumber();
     if (serving != null && !serving.isOver() && confirmedIn != fetch && !awaitsReadIndex) {
-      poll.readIndexBegan();
-      serving.readIndex(leads -> onReadIndex(serving, fetch, leads));
+      poll.readIndexBegan(roundNanos);
+      long beganNanos = context.loop().nanos();
+      serving.readIndex(leads -> onReadIndex(serving, fetch, beganNanos, leads));
       awaitsReadIndex = confirmedIn != fetch;
     }
   }
 
-  private void onReadIndex(LeaderHandle serving, long fetch, boolean leads) {
+  private void onReadIndex(LeaderHandle serving, long fetch, long beganNanos, boolean leads) {
     if (serving.equals(leadership)) {
       if (awaitsReadIndex && (confirmedIn == UNCONFIRMED || !leads)) {
         poll.revisit(this);
       }
       awaitsReadIndex = false;
       confirmedIn = leads ? fetch : UNCONFIRMED;
+      roundNanos = leads ? context.loop().nanos() - beganNanos : 0;
     }
     poll.readIndexEnded(fetch);
   }

@@ -43,7 +43,8 @@ final class LongPoll {
   private static final long BRIEF_WAIT_NANOS = Nanos.millis(10);
   private static final long BRIEF_FOR_NANOS = Nanos.millis(100);
   private static final long MAX_DISK_WAIT_NANOS = Nanos.millis(500);
-  private static final long MAX_READ_INDEX_WAIT_NANOS = Nanos.millis(50);
+  private static final long READ_INDEX_SLACK_NANOS = Nanos.millis(50);
+  private static final long MAX_READ_INDEX_WAIT_NANOS = Nanos.seconds(1);
   private static final long UNCLAIMED_NANOS = Nanos.seconds(1);
 
   /** What is read ahead for a client that takes longer to come back might be let go unclaimed. */
@@ -435,9 +436,11 @@ final class LongPoll {
     return fetchNumber;
   }
 
-  void readIndexBegan() {
-    readIndexes++;
-    readIndexesDueNanos = loop.nanos() + MAX_READ_INDEX_WAIT_NANOS;
+  /** Where the replicas are far apart, a fixed wait would never see a round end. */
+  void readIndexBegan(long lastRoundNanos) {
+    long dueNanos =
+        loop.nanos() + Math.min(lastRoundNanos + READ_INDEX_SLACK_NANOS, MAX_READ_INDEX_WAIT_NANOS);
+    readIndexesDueNanos = readIndexes++ == 0 ? dueNanos : Math.max(readIndexesDueNanos, dueNanos);
   }
 
   void readIndexEnded(long begunIn) {
