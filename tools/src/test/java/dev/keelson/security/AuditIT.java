@@ -87,7 +87,12 @@ class AuditIT {
               "admin 127.0.0.1 (kafka) done DeleteRule bob ALLOW DESCRIBE on CLUSTER")
           .doesNotContain(
               SECRET, bob.password(), "salaries", "Partitions ", "done PUT /v1/streams");
-      assertThat(log.lines().filter(line -> line.contains("xxxx"))).hasSize(600);
+      // An attempt that the client repeated has a record too, which says that it is unknown.
+      assertThat(log.lines().filter(line -> line.contains("xxxx") && !line.contains(" unknown ")))
+          .allMatch(line -> line.contains(" done CreateTopics "))
+          .map(line -> line.split(" ", -1)[6])
+          .hasSize(600)
+          .doesNotHaveDuplicates();
       assertThat(cluster.attempt("audit -n 1 --json").output()).hasLineCount(1).startsWith("{");
     }
   }
