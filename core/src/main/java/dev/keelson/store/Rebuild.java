@@ -27,7 +27,15 @@ public interface Rebuild {
   boolean isStale();
 
   /** Takes a piece that was read at {@link #nextOffset}. One is added at a time. */
-  void add(Piece piece, Runnable whenWritten);
+  default void add(Piece piece, Runnable whenWritten) {
+    add(piece, () -> {}, whenWritten);
+  }
+
+  /**
+   * After the last piece, {@code whenWritten} waits for a checkpoint too. {@code beforeCheckpoint}
+   * says that this wait has begun, and that the piece is no longer needed.
+   */
+  void add(Piece piece, Runnable beforeCheckpoint, Runnable whenWritten);
 
   /** Gives the copy up. Not while a piece is being added. */
   void abandon();

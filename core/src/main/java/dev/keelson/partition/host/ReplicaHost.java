@@ -23,6 +23,7 @@ import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProducerRoom;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replication.CatchUpAcks;
+import dev.keelson.partition.replication.CopyMemory;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
@@ -99,6 +100,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
             directory,
             leaderships,
             coldReads,
+            new CopyMemory(control),
             producerRoom,
             unsteadyUntilNanos,
             this::isCutOff,

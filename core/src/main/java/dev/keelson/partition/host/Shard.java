@@ -27,6 +27,7 @@ import dev.keelson.partition.replica.LogReport;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replication.CopyMemory;
 import dev.keelson.partition.replication.DamageRepair;
 import dev.keelson.partition.replication.Replication;
 import dev.keelson.peer.node.LoopLinks;
@@ -67,6 +68,7 @@ final class Shard {
       Directory directory,
       Leaderships leaderships,
       ColdReadThrottle coldReads,
+      CopyMemory copyMemory,
       ProducerRoom producerRoom,
       Map<Integer, Long> unsteadyUntilNanos,
       BooleanSupplier isCutOff,
@@ -139,7 +141,8 @@ final class Shard {
     balancer =
         new LeaderBalancer(loop, links, node.directory, node.events, node.unsteadyUntilNanos);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
-    repairs = new DamageRepair(loop, node.store, links, this::replica, node.events);
+    repairs =
+        new DamageRepair(loop, node.store, links, node.copyMemory, this::replica, node.events);
     conflicts = new CommitConflicts(loop, node.events);
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);

@@ -6,6 +6,7 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replication.BatchCalls.Room;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -17,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,7 @@ public final class DamageRepair {
 
   private final Loop loop;
   private final Store store;
-  private final LoopLinks links;
+  private final BatchCalls calls;
   private final LongFunction<@Nullable Replica> replicas;
   private final Consumer<NodeEvent> events;
   private final RetainedDataCopier copier;
@@ -64,21 +66,20 @@ public final class DamageRepair {
       Loop loop,
       Store store,
       LoopLinks links,
+      CopyMemory memory,
       LongFunction<@Nullable Replica> replicas,
       Consumer<NodeEvent> events) {
     this.loop = loop;
     this.store = store;
-    this.links = links;
+    this.calls = new BatchCalls(links, memory);
     this.replicas = replicas;
     this.events = events;
-    this.copier = new RetainedDataCopier(loop, store, links, replicas);
-    this.holes = new HoleRepair(loop, store, links, replicas, copier);
-    links
-        .rpc()
-        .respond(
-            Service.REPAIR,
-            in -> new Request(in.getLong(), in.getLong()),
-            (_, request, reply) -> serve(request.partitionId, request.index, reply));
+    this.copier = new RetainedDataCopier(loop, store, links, calls, replicas);
+    this.holes = new HoleRepair(loop, store, links, calls, replicas, copier);
+    calls.respond(
+        Service.REPAIR,
+        in -> new Request(in.getLong(), in.getLong()),
+        (request, reply) -> serve(request.partitionId, request.index, reply));
   }
 
   /** Called a few times a second for each replica. See {@link HoleRepair}. */
@@ -131,16 +132,20 @@ public final class DamageRepair {
       return;
     }
     call(
-        links,
+        calls,
         peers.getFirst(),
         replica,
         index,
-        reply -> {
+        (reply, room) -> {
+          if (reply instanceof PeerCopy copy
+              && !replica.isDeleted()
+              && take(replica, damaged, peers, copy, room)) {
+            return;
+          }
+          room.release();
           if (reply instanceof Compacted) {
             rebuild(replica, damaged);
-          } else if (!(reply instanceof PeerCopy copy)
-              || replica.isDeleted()
-              || !take(replica, damaged, peers, copy)) {
+          } else {
             ask(replica, damaged, damaged, peers.subList(1, peers.size()));
           }
         });
@@ -148,19 +153,27 @@ public final class DamageRepair {
 
   /** Asks a peer of any release for its base, and its committed entries from {@code index} on. */
   static void call(
-      LoopLinks links, int peer, Replica replica, long index, Consumer<@Nullable Reply> done) {
+      BatchCalls calls,
+      int peer,
+      Replica replica,
+      long index,
+      BiConsumer<@Nullable Reply, Room> done) {
     var request = ByteBuffer.allocate(16).putLong(replica.partitionId()).putLong(index).flip();
-    links.rpc().call(peer, Service.REPAIR, request, REPLY_WITHIN_NANOS, DamageRepair::decode, done);
+    calls.call(
+        peer, Service.REPAIR, request, CHUNK_BYTES, REPLY_WITHIN_NANOS, DamageRepair::decode, done);
   }
 
-  /** Returns whether the first of the peers has been of use. */
-  private boolean take(Replica replica, long damaged, List<Integer> peers, PeerCopy copy) {
+  /** Returns whether the first of the peers has been of use. If so, this releases the room. */
+  private boolean take(
+      Replica replica, long damaged, List<Integer> peers, PeerCopy copy, Room room) {
     Base base = copy.base;
     List<Entry> entries = copy.entries;
     if (base.index() >= damaged && hasRetainedData(replica)) {
+      room.release();
       rebuild(replica, damaged);
     } else if (base.index() >= damaged) {
       long needed = replica.log().startAt(base, entries);
+      room.release();
       if (needed == 0) {
         checkLater(replica, damaged);
       } else if (entries.isEmpty()) {
@@ -177,6 +190,7 @@ public final class DamageRepair {
           .repair(
               entries,
               () -> {
+                room.release();
                 events.accept(
                     new NodeEvent(
                         NodeEvent.Kind.REPAIRED, replica.partitionId(), peers.getFirst()));
@@ -234,8 +248,6 @@ public final class DamageRepair {
       serveSetAside(replica, wanted, reply, () -> send.accept(List.of()));
     } else if (!holdsCommitted(replica, index)) {
       send.accept(List.of());
-    } else if (replica.log().cached(index) != null) {
-      send.accept(replica.cached(index, replica.log().commitIndex(), CHUNK_BYTES));
     } else {
       replica
           .log()

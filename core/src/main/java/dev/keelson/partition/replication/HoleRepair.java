@@ -8,6 +8,7 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replication.BatchCalls.Room;
 import dev.keelson.partition.replication.DamageRepair.Compacted;
 import dev.keelson.partition.replication.DamageRepair.PeerCopy;
 import dev.keelson.partition.replication.DamageRepair.Reply;
@@ -89,6 +90,7 @@ final class HoleRepair {
 
   private final Loop loop;
   private final LoopLinks links;
+  private final BatchCalls calls;
   private final Store store;
   private final RetainedDataCopier copier;
   private final Set<Long> underWay = new HashSet<>();
@@ -103,10 +105,12 @@ final class HoleRepair {
       Loop loop,
       Store store,
       LoopLinks links,
+      BatchCalls calls,
       LongFunction<@Nullable Replica> replicas,
       RetainedDataCopier copier) {
     this.loop = loop;
     this.links = links;
+    this.calls = calls;
     this.store = store;
     this.copier = copier;
     links
@@ -259,11 +263,12 @@ final class HoleRepair {
       if (links.wireVersionWith(peer) < WIRE_VERSION) {
         allAreUpgraded = false;
         DamageRepair.call(
-            links,
+            calls,
             peer,
             replica,
             needsSnapshot ? 0 : BEYOND_ANY_LOG,
-            reply -> {
+            (reply, room) -> {
+              room.release();
               if (reply instanceof PeerCopy copy) {
                 long startOffset = copy.base().offset();
                 boolean isEmpty = needsSnapshot && copy.entries().isEmpty();
@@ -381,7 +386,7 @@ final class HoleRepair {
             "partition {} is copying older messages from node {}", replica.partitionId(), source);
         copies++;
         copyBeganNanos = loop.nanos();
-        DamageRepair.call(links, source, replica, 0, this::beginCopy);
+        DamageRepair.call(calls, source, replica, 0, this::onFirstReply);
       } else {
         end(PAUSE_NANOS);
       }
@@ -407,36 +412,46 @@ final class HoleRepair {
       return hasHole(replica) && replica.member() == member;
     }
 
-    private void beginCopy(@Nullable Reply reply) {
+    private void onFirstReply(@Nullable Reply reply, Room room) {
+      Backfill backfill = beginCopy(reply);
+      if (backfill == null) {
+        room.release();
+      } else {
+        add(backfill, reply, room);
+      }
+    }
+
+    /** Returns null unless the copy is to be made of entries. */
+    private @Nullable Backfill beginCopy(@Nullable Reply reply) {
       if (!isWanted()) {
         endCopy(false);
-        return;
+        return null;
       }
       StoredLog log = replica.log();
       log.allow(replica.state().cleanup());
       if (gapOffset < Long.MAX_VALUE && log.base().offset() != holeEndOffset) {
         endCopy(false);
-        return;
+        return null;
       }
       if (reply instanceof Compacted
           || log.startOffset() < log.base().offset()
           || gapOffset < Long.MAX_VALUE) {
         copier.refill(replica, copyFromOffset, gapOffset, source, from -> endCopy(from >= 0));
-        return;
+        return null;
       }
       Backfill backfill =
           reply instanceof PeerCopy copy ? store.backfill(log.id(), copy.base()) : null;
       if (backfill == null) {
         endCopy(false);
-      } else {
-        add(backfill, reply);
       }
+      return backfill;
     }
 
-    private void add(Backfill backfill, @Nullable Reply reply) {
+    private void add(Backfill backfill, @Nullable Reply reply, Room room) {
       backfill.add(
           isWanted() && reply instanceof PeerCopy copy ? copy.entries() : List.of(),
           step -> {
+            room.release();
             if (step == Backfill.Step.WANTS_MORE) {
               fetch(backfill, MAX_RETRIES);
             } else {
@@ -450,15 +465,16 @@ final class HoleRepair {
 
     private void fetch(Backfill backfill, int retries) {
       DamageRepair.call(
-          links,
+          calls,
           source,
           replica,
           backfill.nextIndex(),
-          reply -> {
+          (reply, room) -> {
             boolean isFinal = reply instanceof PeerCopy || reply instanceof Compacted;
             if (isFinal || retries == 0 || !isWanted()) {
-              add(backfill, reply);
+              add(backfill, reply, room);
             } else {
+              room.release();
               loop.schedule(PAUSE_NANOS, () -> fetch(backfill, retries - 1));
             }
           });

@@ -30,6 +30,11 @@ final class Replicator {
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int MAX_READS = 2;
 
+  /**
+   * A read that a commit waits for is sent even if the credit has run out meanwhile, up to this.
+   */
+  private static final long MAX_OVERDRAFT_BYTES = 4 << 20;
+
   /** Credit may come in another shard's frame, so a shard that waits for it must look. */
   private static final long LOOK_FOR_CREDIT_NANOS = Nanos.millis(1);
 
@@ -375,7 +380,7 @@ final class Replicator {
     } else if (cursor.hasEntriesToSend()
         && cursor.follower.nextIndex() == index
         && index > cursor.replica.log().baseIndex()
-        && (mayBeSent(cursor) || cursor.isUrgent())) {
+        && (mayBeSent(cursor) || (cursor.isUrgent() && creditBytes() > -MAX_OVERDRAFT_BYTES))) {
       sendPaced(cursor, found.entries());
     }
     drain.ask();

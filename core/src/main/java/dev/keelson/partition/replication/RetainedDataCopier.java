@@ -3,6 +3,7 @@ package dev.keelson.partition.replication;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -61,6 +62,7 @@ final class RetainedDataCopier {
 
     int failures;
     boolean salvages;
+    int expectedBytes = PIECE_BYTES;
     long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
     Copy(Replica replica, Rebuild rebuild, IntConsumer done) {
@@ -74,6 +76,7 @@ final class RetainedDataCopier {
   private final Loop loop;
   private final Store store;
   private final LoopLinks links;
+  private final BatchCalls calls;
   private final LongFunction<@Nullable Replica> replicas;
   private final CatchUpThrottle throttle;
   private final ArrayDeque<Copy> waiting = new ArrayDeque<>();
@@ -82,23 +85,26 @@ final class RetainedDataCopier {
   private long adjustAtNanos;
 
   RetainedDataCopier(
-      Loop loop, Store store, LoopLinks links, LongFunction<@Nullable Replica> replicas) {
+      Loop loop,
+      Store store,
+      LoopLinks links,
+      BatchCalls calls,
+      LongFunction<@Nullable Replica> replicas) {
     this.loop = loop;
     this.store = store;
     this.links = links;
+    this.calls = calls;
     this.replicas = replicas;
     this.throttle = new CatchUpThrottle(loop, loop.loops().shards().size());
-    links
-        .rpc()
-        .respond(
-            Service.RETAINED_DATA,
-            in ->
-                new Request(
-                    in.getLong(),
-                    in.getLong(),
-                    RaftCodec.natural(in),
-                    in.hasRemaining() && in.get() != 0),
-            (_, request, reply) -> serve(request, reply));
+    calls.respond(
+        Service.RETAINED_DATA,
+        in ->
+            new Request(
+                in.getLong(),
+                in.getLong(),
+                RaftCodec.natural(in),
+                in.hasRemaining() && in.get() != 0),
+        this::serve);
   }
 
   /** {@code done} is given the node that sent the last piece, or -1 if the copy was given up. */
@@ -166,7 +172,11 @@ final class RetainedDataCopier {
     } else if (copy.rebuild.nextOffset() >= copy.gapOffset) {
       ByteBuffer gap = BatchFilter.INSTANCE.placeholder(replica.log().startOffset());
       underWay++;
-      onReply(copy, copy.rebuild.nextOffset(), new Piece(0, CleanerMarks.EMPTY, List.of(gap)));
+      onReply(
+          copy,
+          copy.rebuild.nextOffset(),
+          new Piece(0, CleanerMarks.EMPTY, List.of(gap)),
+          () -> {});
     } else if (history == UNKNOWN_HISTORY
         || !replica.reachableCopies().contains(copy.source)
         || hasBetterSource(copy)) {
@@ -174,14 +184,14 @@ final class RetainedDataCopier {
     } else {
       underWay++;
       if (copy.salvages) {
-        salvage(copy, history);
+        calls.takeRoom(Partitions.MAX_BATCH_BYTES, room -> salvage(copy, history, room));
       } else {
         call(copy, history, false);
       }
     }
   }
 
-  private void salvage(Copy copy, long history) {
+  private void salvage(Copy copy, long history, BatchCalls.Room room) {
     long offset = copy.rebuild.nextOffset();
     copy.replica
         .log()
@@ -190,10 +200,12 @@ final class RetainedDataCopier {
             PIECE_BYTES,
             own -> {
               if (!own.payloads().isEmpty()) {
-                onReply(copy, offset, own);
+                onReply(copy, offset, own, room::release);
               } else if (own.marks().purgedOffset() > offset) {
-                onReply(copy, offset, null); // The files may have a value whose tombstone is gone.
+                // The files may have a value whose tombstone is gone.
+                onReply(copy, offset, null, room::release);
               } else {
+                room.release();
                 call(copy, history, true);
               }
             });
@@ -202,24 +214,22 @@ final class RetainedDataCopier {
   private void call(Copy copy, long history, boolean isForSetAside) {
     long offset = copy.rebuild.nextOffset();
     var request = ByteBuffer.allocate(25).putLong(copy.replica.partitionId());
-    request.putLong(history).putLong(offset);
-    if (isForSetAside) {
-      request.put((byte) 1);
-    }
-    links
-        .rpc()
-        .call(
-            copy.source,
-            Service.RETAINED_DATA,
-            request.flip(),
-            copy.timeoutNanos,
-            RetainedDataCopier::decode,
-            reply -> onReply(copy, offset, reply == null ? null : reply.orElse(null)));
+    request.putLong(history).putLong(offset).put((byte) (isForSetAside ? 1 : 0));
+    calls.call(
+        copy.source,
+        Service.RETAINED_DATA,
+        request.flip(),
+        copy.expectedBytes,
+        copy.timeoutNanos,
+        RetainedDataCopier::decode,
+        (reply, room) ->
+            onReply(copy, offset, reply == null ? null : reply.orElse(null), room::release));
   }
 
-  private void onReply(Copy copy, long offset, @Nullable Piece piece) {
+  private void onReply(Copy copy, long offset, @Nullable Piece piece, Runnable releaseRoom) {
     Runnable next =
         () -> {
+          releaseRoom.run();
           underWay--;
           if (copy.rebuild.isOver() || copy.rebuild.nextOffset() != offset) {
             copy.failures = 0;
@@ -233,7 +243,8 @@ final class RetainedDataCopier {
       next.run();
     } else {
       throttle.spend(encodedBytes(piece));
-      copy.rebuild.add(piece, next);
+      copy.expectedBytes = Math.max(PIECE_BYTES, encodedBytes(piece));
+      copy.rebuild.add(piece, releaseRoom, next);
     }
   }
 

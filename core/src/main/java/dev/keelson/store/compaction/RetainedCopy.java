@@ -88,14 +88,19 @@ final class RetainedCopy implements Rebuild {
   }
 
   @Override
-  public void add(Piece piece, Runnable whenWritten) {
+  public void add(Piece piece, Runnable beforeCheckpoint, Runnable whenWritten) {
+    Runnable finish =
+        () -> {
+          beforeCheckpoint.run();
+          finish(whenWritten);
+        };
     // A tombstone that was purged after the range that is copied is no loss to this log.
     long purgedOffset = Math.min(piece.marks().purgedOffset(), toOffset);
     CleanerMarks joined = marks.join(new CleanerMarks(piece.marks().cleanedOffset(), purgedOffset));
     if (isStale()) {
       giveUp(whenWritten);
     } else if (nextOffset == toOffset) {
-      finish(whenWritten);
+      finish.run();
     } else if (piece.payloads().isEmpty() && piece.startOffset() <= nextOffset) {
       whenWritten.run();
     } else if (piece.startOffset() > nextOffset || !joined.areSafe()) {
@@ -108,7 +113,7 @@ final class RetainedCopy implements Rebuild {
       replacement.add(
           take(piece.payloads()),
           nowMillis(),
-          ifWritten(nextOffset == toOffset ? () -> finish(whenWritten) : whenWritten, whenWritten));
+          ifWritten(nextOffset == toOffset ? finish : whenWritten, whenWritten));
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.keelson.store.disk;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.raft.Entry;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +39,8 @@ public final class DiskWorkers {
   public static final int WAL_THREADS = 2;
 
   public static final int FLUSH_THREADS = 8;
+
+  private static final long WAIT_FOR_ROOM_NANOS = Nanos.millis(1);
 
   /** These write and sync the write-ahead log, and nothing else. */
   public final List<Worker> wal;
@@ -130,6 +135,50 @@ public final class DiskWorkers {
 
     public <T> void call(Task<T> task, Consumer<T> done) {
       time(task, (result, _) -> done.accept(result));
+    }
+
+    /**
+     * As {@link #call}, for a task that returns entries. They count in the thread's {@link
+     * ReadMemory} until {@code done} returns.
+     */
+    public <T> void read(
+        Loop loop, Task<T> task, Function<T, List<Entry>> entriesOf, Consumer<T> done) {
+      ReadMemory memory = queue.readMemory;
+      Task<Runnable> ifThereIsRoom =
+          () -> {
+            if (!memory.hasRoom()) {
+              return () ->
+                  loop.schedule(WAIT_FOR_ROOM_NANOS, () -> read(loop, task, entriesOf, done));
+            }
+            T found = task.run();
+            long bytes =
+                entriesOf.apply(found).stream().mapToLong(each -> each.payload().remaining()).sum();
+            memory.hold(bytes);
+            return () -> {
+              done.accept(found);
+              memory.release(bytes);
+            };
+          };
+      call(ifThereIsRoom, Runnable::run);
+    }
+
+    /**
+     * As {@link #read}, for {@code bytes} that are copied from memory, on the loop. If there is no
+     * room, {@code again} runs later instead.
+     */
+    public <T> void copy(
+        Loop loop, long bytes, Supplier<T> task, Consumer<T> done, Runnable again) {
+      if (!queue.readMemory.tryHold(bytes)) {
+        loop.schedule(WAIT_FOR_ROOM_NANOS, again);
+        return;
+      }
+      T copy = task.get();
+      loop.schedule(
+          0,
+          () -> {
+            done.accept(copy);
+            queue.readMemory.release(bytes);
+          });
     }
 
     public <T> void time(Task<T> task, TimedCallback<T> done) {

@@ -5,6 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A disk thread of which the control loop can tell whether it has stopped finishing its jobs. */
 final class WatchedQueue implements DiskQueue {
+  final ReadMemory readMemory = new ReadMemory();
+
   private final DiskQueue queue;
   private final AtomicLong submitted = new AtomicLong();
   private final AtomicLong finished = new AtomicLong();

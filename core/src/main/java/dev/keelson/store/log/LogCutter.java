@@ -88,14 +88,17 @@ public final class LogCutter {
 
   /** See {@link dev.keelson.store.Store#readSetAside}. */
   public void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done) {
-    worker.call(() -> SetAsideFile.find(disk, logId, index, maxBytes), done);
+    worker.read(loop, () -> SetAsideFile.find(disk, logId, index, maxBytes), all -> all, done);
   }
 
   /** See {@link dev.keelson.store.Store#readSetAsideAt}. */
   public void readSetAsideAt(
       long logId, long recoveryVersion, long offset, int maxBytes, Consumer<List<Entry>> done) {
-    worker.call(
-        () -> SetAsideFile.findByOffset(disk, logId, recoveryVersion, offset, maxBytes), done);
+    worker.read(
+        loop,
+        () -> SetAsideFile.findByOffset(disk, logId, recoveryVersion, offset, maxBytes),
+        all -> all,
+        done);
   }
 
   private final class Cut implements StoredLog.Cut {

@@ -18,10 +18,10 @@ import dev.keelson.store.wal.WalMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Reads committed entries: from memory if they are there, and otherwise on a read disk queue. */
 public final class LogReader {
@@ -73,7 +73,13 @@ public final class LogReader {
     if (log.isDeleted() || index <= state.base().index()) {
       loop.schedule(0, () -> done.accept(new Read.Gone()));
     } else if (segment == null) {
-      fromMemory(log, index, maxBytes, done);
+      fromMemory(
+          log,
+          index,
+          maxBytes,
+          priority,
+          done,
+          () -> fromIndex(log, index, maxBytes, priority, done));
     } else {
       fromDisk(log, segment, new AtIndex(index), maxBytes, priority, done);
     }
@@ -87,7 +93,13 @@ public final class LogReader {
     } else if (offset < state.base().offset() && state.retained().isMissing()) {
       loop.schedule(0, () -> done.accept(new Read.Damaged()));
     } else if (index >= 0) {
-      fromMemory(log, index, maxBytes, done);
+      fromMemory(
+          log,
+          index,
+          maxBytes,
+          priority,
+          done,
+          () -> fromOffset(log, offset, maxBytes, priority, done));
     } else {
       List<Segment> segments = state.segments();
       Segment segment =
@@ -179,24 +191,41 @@ public final class LogReader {
     return state.tail().entry(index, memory.view());
   }
 
-  private void fromMemory(DiskLog log, long firstIndex, int maxBytes, Consumer<Read> done) {
+  private void fromMemory(
+      DiskLog log,
+      long firstIndex,
+      int maxBytes,
+      Priority priority,
+      Consumer<Read> done,
+      Runnable again) {
     LogState state = log.state();
     Tail tail = state.tail();
-    List<Entry> entries = new ArrayList<>();
+    long endIndex = firstIndex;
     long bytes = 0;
-    for (long index = firstIndex; index <= state.commitIndex(); index++) {
-      bytes += tail.length(index) - EntryBody.HEADER_BYTES;
-      if (bytes > maxBytes && !entries.isEmpty()) {
+    for (; endIndex <= state.commitIndex(); endIndex++) {
+      long withNextBytes = bytes + tail.length(endIndex) - EntryBody.HEADER_BYTES;
+      if (withNextBytes > maxBytes && endIndex > firstIndex) {
         break;
       }
-      entries.add(tail.entryToKeep(index, memory.view()));
+      bytes = withNextBytes;
     }
+    LongStream indexes = LongStream.range(firstIndex, endIndex);
     long offset = firstIndex <= state.lastIndex() ? tail.offset(firstIndex) : state.endOffset();
-    loop.schedule(
-        0,
-        () ->
-            done.accept(
-                log.state() == state ? new Read.Entries(offset, entries) : new Read.Gone()));
+    workerFor(priority)
+        .copy(
+            loop,
+            bytes,
+            () -> indexes.mapToObj(index -> tail.entryToKeep(index, memory.view())).toList(),
+            entries ->
+                done.accept(
+                    log.state() == state ? new Read.Entries(offset, entries) : new Read.Gone()),
+            () -> {
+              if (log.state() == state) {
+                again.run();
+              } else {
+                done.accept(new Read.Gone());
+              }
+            });
   }
 
   private void fromDisk(
@@ -206,14 +235,19 @@ public final class LogReader {
       int maxBytes,
       Priority priority,
       Consumer<Read> done) {
-    DiskWorkers.Worker worker =
-        switch (priority) {
-          case URGENT -> workers.urgentReads;
-          case BACKGROUND -> workers.backgroundReads;
-        };
-    worker.call(
-        () -> files.read(segment, target, maxBytes),
-        found -> done.accept(toRead(log, segment, found)));
+    workerFor(priority)
+        .read(
+            loop,
+            () -> files.read(segment, target, maxBytes),
+            Found::entries,
+            found -> done.accept(toRead(log, segment, found)));
+  }
+
+  private DiskWorkers.Worker workerFor(Priority priority) {
+    return switch (priority) {
+      case URGENT -> workers.urgentReads;
+      case BACKGROUND -> workers.backgroundReads;
+    };
   }
 
   private Read toRead(DiskLog log, Segment segment, Found found) {

@@ -61,6 +61,7 @@ public final class SimDisk implements Disk {
   private long capacityFiles = Long.MAX_VALUE;
   private boolean failNextSync;
   private long readsUntilError = -1;
+  private long readBytes;
   private long callsUntilInterrupt = -1;
   private long segmentSyncNanos;
   private long filesMade;
@@ -168,6 +169,10 @@ public final class SimDisk implements Disk {
 
   public long opensForWriting() {
     return opensForWriting;
+  }
+
+  public long readBytes() {
+    return readBytes;
   }
 
   public long usedBytes() {
@@ -281,6 +286,10 @@ public final class SimDisk implements Disk {
         .filter(file -> file.getKey().endsWith(kind.suffix) && file.getValue().size() > 0)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  public long bytesIn(Kind kind) {
+    return files(kind).stream().mapToLong(name -> file(name).size()).sum();
   }
 
   /** Flips one bit of one file of a kind. False if there is none. */
@@ -487,6 +496,7 @@ public final class SimDisk implements Disk {
       if (readsUntilError >= 0 && readsUntilError-- == 0) {
         throw new IOException("Input/output error");
       }
+      readBytes += into.remaining();
       file.read(into, position);
     }
 
