@@ -138,9 +138,33 @@ class SequenceErrorsTest {
 
   /** Each connection is judged alone, so a second one stands for the other node. */
   @Test
-  void batchBehindOneThatKeepsGoingToAnotherNodeIsNeverToldOfAGap() {
+  void batchBehindOneThatKeepsGoingToAnotherNodeIsNotToldOfAGap() {
     TestKafkaListener.Wire elsewhere = node.connect();
     for (int resend = 0; resend < 20; resend++) {
+      answer(elsewhere, 0, 3, new Outcome.Unknown());
+
+      assertThat(answer(other, 0, 4, GAP))
+          .as("resend %d, while batch 3 may yet be saved", resend)
+          .isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+  }
+
+  /** As after librdkafka's purge, which leaves a gap and does not raise the epoch. */
+  @Test
+  void batchBehindOneThatWasWithdrawnIsToldOfTheGapInTheEnd() {
+    for (int resend = 0; resend < 32; resend++) {
+      assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+
+    assertThat(answer(other, 0, 4, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  /** This node sees just what it sees in the test above. */
+  @Test
+  @KnownBug(id = "W9", failsWith = "while batch 3 may yet be saved")
+  void raceThatNeverEndsIsNotTakenForAWithdrawal() {
+    TestKafkaListener.Wire elsewhere = node.connect();
+    for (int resend = 0; resend < 40; resend++) {
       answer(elsewhere, 0, 3, new Outcome.Unknown());
 
       assertThat(answer(other, 0, 4, GAP))
