@@ -123,5 +123,6 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N19 | [A flag turns off what its setting turns on](bug-n19-flag-undoes-its-setting.md) | fixed |
 | N20 | [A pause leaves groups out of the list, with no error](bug-n20-list-of-groups-is-partial.md) | fixed |
 | N21 | [The guide to moving from Kafka leaves retention and sinks' offsets behind](bug-n21-migration-leaves-things-behind.md) | fixed |
+| N22 | [Replacing a disk makes the healthy nodes run out of memory](bug-n22-large-batches-in-copies.md) | fixed |
 | N23 | [`tail --follow` skips messages of a partition that was down at its start](bug-n23-tail-skips.md) | fixed |
 | N24 | [A restart makes the other two nodes sick](bug-n24-restart-makes-peers-sick.md) | fixed |
