@@ -32,3 +32,6 @@ so the test was wrong. It now waits for the topic's first leader, and keeps the 
 That a clean hang-up loses nothing is shown by `ProduceTest.acksZeroGetsNoAnswerAndIsPublishedEvenAfterAHangUp` and, on a real socket, by `LoopSocketTest.endThatIsNotReadingGetsAllThatWasSentBeforeAHangUp`.
 
 **`RecoverIT.allFoldersAreMovedAndThenTwoDisksAreLost`** took the leader from one description, which named none. Since [W3](bug-w3-stale-end-over-http.md), a description leaves out a leader that a majority has not just confirmed. The test now asks until one is named.
+
+**`AuditIT`**, at a load of over 100, found 620 lines for 600 creations. Each topic was `done` once, and 20 lines said `unknown` of an earlier attempt, as the guide says they may.
+That the client had lost its connection and asked again is inferred: the nodes' logs were not kept. The test now requires 600 different topics that are `done`, and allows no other result but `unknown`.
