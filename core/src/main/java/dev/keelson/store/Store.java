@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * sizes. The rest is for the control loop.
  */
 public interface Store {
+  /** With the high-water mark, a memo fits in one page, and so is written whole or not at all. */
+  int MAX_MEMO_BYTES = 3_200;
+
   /**
    * A random number that changes whenever the folder may have lost something that the node had
    * acknowledged. It is drawn for an empty folder, and drawn again, durably, when recovery finds
@@ -39,11 +42,13 @@ public interface Store {
   long continuity();
 
   /**
-   * Makes the next start clean only if it finds all that has been written so far. This waits for no
-   * disk, so it serves for a write that must be either kept or missed, even while the disk is
-   * frozen.
+   * Leaves up to {@link #MAX_MEMO_BYTES} in the machine's memory, in place of the last memo. This
+   * waits for no disk, so it serves for what must outlive a kill even while the disk is frozen.
    */
-  void requireForCleanStart(Runnable done);
+  void putMemo(byte[] memo, Runnable done);
+
+  /** The last memo of the runs before this one. It is empty if this start was not clean. */
+  byte[] memoAtStart();
 
   /** The logs that exist. Only for start-up, since they belong to the shards. */
   Collection<StoredLog> logs();

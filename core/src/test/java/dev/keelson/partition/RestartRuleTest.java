@@ -246,6 +246,62 @@ class RestartRuleTest extends OnePartition {
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodeThatIsKilledBeforeItHasSavedThatAPeerRestartedWaitsForNobody(boolean peerReboots) {
+    cluster.runFor(seconds(2));
+    stale.disk().freeze();
+    if (peerReboots) {
+      suspect.cutPower();
+    } else {
+      suspect.crash();
+    }
+    suspect.start();
+    cluster.await("its link", () -> stale.isLinkedToProcess(suspect.processId()));
+    cluster.await("the comparison", () -> !suspect.replicas().isAnyInDoubt());
+    suspect.crash();
+    stale.crash();
+    stale.disk().thaw();
+
+    stale.start();
+
+    cluster.runFor(seconds(3));
+
+    assertThat(stale.replicas().isAnyInDoubt()).isFalse();
+    assertThat(leaderNow()).isNotNull();
+    saveParcelVia(leader);
+  }
+
+  /** The two that are left see just what they would if node 4 had been down all the while. */
+  @Test
+  @KnownBug(id = "L2", failsWith = "LOGS_MATCH|LEADER_HAS_ALL_COMMITTED")
+  void originalDoesNotMisleadAPartitionThatWasCreatedWhileItsCloneRan() {
+    cluster = Simulation.ofNodes(5);
+    leader = cluster.node(1);
+    suspect = cluster.node(4);
+    stale = cluster.node(5);
+    cluster.runFor(seconds(3));
+    stale.crash();
+    suspect.crash();
+    SimDisk.Backup original = suspect.disk().backup();
+    suspect.cutFrom(cluster.node(2));
+    suspect.cutFrom(cluster.node(3));
+    suspect.restartOnSnapshot(original);
+    cluster.runFor(seconds(10));
+    cluster.withTopics(
+        List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 4, 5)))));
+    saveParcelVia(leader);
+    leader.pause();
+    suspect.crash();
+
+    suspect.tamper(disk -> disk.revertWithMemoryTo(original));
+    cluster.network().heal();
+    suspect.start();
+    stale.start();
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
   /** It sees just what a cluster of one sees after a reboot, and that must serve. */
   @Test
   @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED|COMMITTED_NEVER_CHANGES|leads alone")
@@ -324,6 +380,30 @@ class RestartRuleTest extends OnePartition {
     }
 
     saveParcelVia(cluster.node(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void firstNodeServesAndIsReadyWithoutASecondThatWasDrained(boolean reboots) {
+    cluster = Simulation.ofNodes(1).withStream("scans", 1);
+    SimNode first = cluster.node(1);
+    SimNode second = cluster.addNode();
+    cluster.awaitReady();
+    cluster.submit(new Command.DrainNode(second.id()));
+    cluster.runFor(seconds(3));
+    second.cutPower();
+    if (reboots) {
+      first.cutPower();
+    } else {
+      first.crash();
+    }
+
+    first.start();
+    cluster.runFor(seconds(3));
+
+    assertThat(first.leadership(partitionId())).isNotNull();
+    assertThat(first.core().cluster().isReady()).isTrue();
+    saveParcelVia(first);
   }
 
   private void growToThreeAndSave() {

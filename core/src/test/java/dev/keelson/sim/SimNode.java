@@ -58,7 +58,7 @@ public final class SimNode {
   private @Nullable String exitReason;
   private long processId;
   private long previousProcessId;
-  private int uncleanEnds;
+  private int powerCuts;
   private int tamperings;
 
   SimNode(Simulation simulation, int id, int machine) {
@@ -177,7 +177,7 @@ public final class SimNode {
   /** What was not fsynced may be lost or torn, and peers hear nothing. */
   public void cutPower() {
     trace(() -> "LOSES POWER");
-    uncleanEnds++;
+    powerCuts++;
     host.losePower();
     disk.cutPower();
     endProcess();
@@ -371,7 +371,6 @@ public final class SimNode {
   private void endProcess() {
     if (process != null) {
       process.store.watchedLogs().forEach(WatchedLog::durable);
-      uncleanEnds += process.store.lacksRequiredWrite() ? 1 : 0;
       process = null;
     }
     if (lastLoop != null) {
@@ -424,9 +423,8 @@ public final class SimNode {
     return processId;
   }
 
-  /** Its power cuts, and the kills that came before it had saved that a peer had restarted. */
-  public int uncleanEnds() {
-    return uncleanEnds;
+  public int powerCuts() {
+    return powerCuts;
   }
 
   /** How often the contents of its disk have been changed behind its back. */

@@ -31,9 +31,15 @@ final class RollbackDetector {
   private final Store store;
   private final List<Run> runs = new ArrayList<>();
   private final Map<Integer, List<DurableMark>> marks = new TreeMap<>();
+
+  /** The marks of peers' runs that the disk does not have yet. */
+  private final List<DurableMark> unsavedRuns = new ArrayList<>();
+
+  /** Those of them that the memo does not have either. */
+  private final List<DurableMark> unnotedRuns = new ArrayList<>();
+
   private boolean unsaved;
   private int savesUnderWay;
-  private int runsBeingNoted;
 
   /**
    * Must be made before anything else is written, while the log still ends where recovery left it.
@@ -54,6 +60,18 @@ final class RollbackDetector {
       DurableMark mark = DurableMark.decode(in);
       marks.computeIfAbsent(mark.node(), _ -> new ArrayList<>()).add(mark);
     }
+    for (var in = ByteBuffer.wrap(store.memoAtStart()); in.hasRemaining(); ) {
+      DurableMark mark = DurableMark.decode(in);
+      if (marksOf(mark.node()).stream().noneMatch(saved -> covers(saved, mark))) {
+        add(mark);
+      }
+    }
+  }
+
+  /** The memo is not cleared when the disk catches up, so it can be the older of the two. */
+  private static boolean covers(DurableMark saved, DurableMark ofMemo) {
+    return saved.incarnation() == ofMemo.incarnation()
+        && (saved.boot().equals(ofMemo.boot()) || saved.boot().number() > ofMemo.boot().number());
   }
 
   Boot boot() {
@@ -95,35 +113,49 @@ final class RollbackDetector {
    * The mark to advance for a peer whose handshake has passed. It replaces those of earlier runs.
    *
    * <p>A new run may be a clone's, and only this mark can then stop the original from starting
-   * clean. So it is written at once, and if it is lost this node's own next start is not clean.
-   * {@code whenNoted} runs once that holds.
+   * clean. So it is written at once, both to the disk and to the {@link Store#putMemo memo}, which
+   * a frozen disk does not hold up. {@code whenNoted} runs once either has it.
    */
   DurableMark open(int node, int incarnation, Boot boot, Runnable whenNoted) {
-    List<DurableMark> known = marks.computeIfAbsent(node, _ -> new ArrayList<>());
-    for (DurableMark mark : known) {
+    for (DurableMark mark : marksOf(node)) {
       if (mark.incarnation() == incarnation && mark.boot().equals(boot)) {
         return mark;
       }
     }
-    known.removeIf(mark -> mark.incarnation() == incarnation);
+    var mark = new DurableMark(node, incarnation, boot, 0);
+    add(mark);
+    Runnable noted =
+        () -> {
+          if (unnotedRuns.remove(mark)) {
+            whenNoted.run();
+          }
+        };
+    write(noted);
+    // A first run is no clone's.
+    if (boot.number() > 1) {
+      unnotedRuns.add(mark);
+      byte[] memo = encode(unsavedRuns);
+      if (memo.length <= Store.MAX_MEMO_BYTES) {
+        store.putMemo(memo, noted);
+      }
+    }
+    return mark;
+  }
+
+  private void add(DurableMark mark) {
+    List<DurableMark> known = marks.computeIfAbsent(mark.node(), _ -> new ArrayList<>());
+    known.removeIf(old -> old.incarnation() == mark.incarnation());
     if (known.size() == MARKS_KEPT_PER_NODE) {
       known.removeFirst();
     }
-    known.add(new DurableMark(node, incarnation, boot, 0));
-    write();
-    if (boot.number() > 1) {
-      runsBeingNoted++;
-      store.requireForCleanStart(
-          () -> {
-            runsBeingNoted--;
-            whenNoted.run();
-          });
-    }
-    return known.getLast();
+    known.add(mark);
+    unsavedRuns.removeIf(old -> old.node() == mark.node() && !known.contains(old));
+    unsavedRuns.add(mark);
+    unsaved = true;
   }
 
   boolean hasNotedAllRuns() {
-    return runsBeingNoted == 0;
+    return unnotedRuns.isEmpty();
   }
 
   void heard(DurableMark mark, long position) {
@@ -135,17 +167,28 @@ final class RollbackDetector {
   /** Saves the marks if they have changed; one write at a time, so none pile up on a slow disk. */
   void save() {
     if (unsaved && savesUnderWay == 0) {
-      write();
+      write(() -> {});
     }
   }
 
-  private void write() {
-    List<DurableMark> all = marks.values().stream().flatMap(List::stream).toList();
-    var out = ByteBuffer.allocate(DurableMark.BYTES * all.size());
-    all.forEach(mark -> mark.encode(out));
+  private void write(Runnable whenDurable) {
+    List<DurableMark> newRuns = List.copyOf(unsavedRuns);
     unsaved = false;
     savesUnderWay++;
-    store.putNote(MARKS_NOTE, out.array(), () -> savesUnderWay--);
+    store.putNote(
+        MARKS_NOTE,
+        encode(marks.values().stream().flatMap(List::stream).toList()),
+        () -> {
+          savesUnderWay--;
+          unsavedRuns.removeAll(newRuns);
+          whenDurable.run();
+        });
+  }
+
+  private static byte[] encode(List<DurableMark> marks) {
+    var out = ByteBuffer.allocate(DurableMark.BYTES * marks.size());
+    marks.forEach(mark -> mark.encode(out));
+    return out.array();
   }
 
   private ByteBuffer note(String key) {

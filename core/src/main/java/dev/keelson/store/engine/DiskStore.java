@@ -219,9 +219,13 @@ public final class DiskStore implements Store {
   }
 
   @Override
-  public void requireForCleanStart(Runnable done) {
-    long end = wal.end();
-    workers.memory.run(() -> mark.expect(end), done);
+  public void putMemo(byte[] memo, Runnable done) {
+    workers.memory.run(() -> mark.putMemo(memo), done);
+  }
+
+  @Override
+  public byte[] memoAtStart() {
+    return mark.memoAtStart();
   }
 
   @Override

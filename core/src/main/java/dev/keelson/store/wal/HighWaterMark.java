@@ -1,5 +1,6 @@
 package dev.keelson.store.wal;
 
+import dev.keelson.store.Store;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import java.io.IOException;
@@ -28,11 +29,13 @@ public final class HighWaterMark {
 
   private final Disk.@Nullable File file;
 
-  /** The slots are followed by the end given to {@link #expect}. An earlier release left none. */
-  private final ByteBuffer found = ByteBuffer.allocate(BYTES + Long.BYTES);
+  /** The slots are followed by the memo's length and the memo. An earlier release left neither. */
+  private final ByteBuffer found =
+      ByteBuffer.allocate(BYTES + Integer.BYTES + Store.MAX_MEMO_BYTES);
 
   private final List<ByteBuffer> slots = new ArrayList<>();
   private long continuity;
+  private byte[] memoAtStart = {};
 
   /** Reads the mark that the last run left, if there is one. */
   public HighWaterMark(Disk disk) throws IOException {
@@ -74,27 +77,33 @@ public final class HighWaterMark {
    */
   public void begin(int incarnation, long oldSalt, long newSalt, long end, LongSupplier random)
       throws IOException {
-    boolean isClean =
-        isFound() && isOfRun(oldSalt) && end >= Math.max(highest(0), found.getLong(BYTES));
+    boolean isClean = isFound() && isOfRun(oldSalt) && end >= highest(0);
     continuity = isClean ? found.getLong(0) : random.getAsLong();
-    var out = ByteBuffer.allocate(BYTES + Long.BYTES);
+    memoAtStart = new byte[isClean ? Math.clamp(found.getInt(BYTES), 0, Store.MAX_MEMO_BYTES) : 0];
+    found.get(BYTES + Integer.BYTES, memoAtStart);
+    var out = ByteBuffer.allocate(BYTES + Integer.BYTES);
     out.putLong(continuity).putLong(incarnation).putLong(oldSalt).putLong(newSalt);
     while (out.position() < BYTES) {
       out.putLong(end).putLong(0); // What was recovered is not yet known to be durable.
     }
     if (file != null) {
-      file.write(out.putLong(0).flip(), 0);
+      file.write(out.putInt(memoAtStart.length).flip(), 0);
     }
   }
 
-  /** Makes the next start clean only if the log has reached {@code end}, synced or not. */
-  public void expect(long end) throws IOException {
+  /** See {@link Store#putMemo}. */
+  public void putMemo(byte[] memo) throws IOException {
     if (file != null) {
-      file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, end), BYTES);
+      var out = ByteBuffer.allocate(Integer.BYTES + memo.length);
+      file.write(out.putInt(memo.length).put(memo).flip(), BYTES);
     }
   }
 
-  /** See {@link dev.keelson.store.Store#continuity}. */
+  public byte[] memoAtStart() {
+    return memoAtStart.clone();
+  }
+
+  /** See {@link Store#continuity}. */
   public long continuity() {
     return continuity;
   }

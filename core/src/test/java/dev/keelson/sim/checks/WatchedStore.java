@@ -37,7 +37,6 @@ public final class WatchedStore implements Store {
   private final Map<String, List<byte @Nullable []>> notes = new TreeMap<>();
 
   private boolean renewing;
-  private long requiredPosition;
 
   WatchedStore(Store store, SimNode node) {
     this.store = store;
@@ -171,14 +170,13 @@ public final class WatchedStore implements Store {
   }
 
   @Override
-  public void requireForCleanStart(Runnable done) {
-    requiredPosition = store.appendedPosition();
-    store.requireForCleanStart(done);
+  public void putMemo(byte[] memo, Runnable done) {
+    store.putMemo(memo, done);
   }
 
-  /** Whether a kill at this moment could leave the next start in doubt. */
-  public boolean lacksRequiredWrite() {
-    return store.durablePosition() < requiredPosition;
+  @Override
+  public byte[] memoAtStart() {
+    return store.memoAtStart();
   }
 
   @Override

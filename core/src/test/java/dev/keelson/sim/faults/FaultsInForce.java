@@ -67,7 +67,7 @@ public final class FaultsInForce {
     boolean wasAway;
 
     long process;
-    int uncleanEnds;
+    int powerCuts;
     int tamperings;
     @Nullable Integer incarnation;
 
@@ -240,7 +240,7 @@ public final class FaultsInForce {
     }
     machine.wasAway |= restarted || !healthy;
     machine.unclean |=
-        machine.uncleanEnds != node.uncleanEnds() || machine.tamperings != node.tamperings();
+        machine.powerCuts != node.powerCuts() || machine.tamperings != node.tamperings();
     Integer incarnation = node.promises.incarnation();
     if (incarnation != null) {
       machine.incarnation = incarnation;
@@ -250,7 +250,7 @@ public final class FaultsInForce {
     }
     machine.healthy = healthy;
     machine.process = node.processId();
-    machine.uncleanEnds = node.uncleanEnds();
+    machine.powerCuts = node.powerCuts();
     machine.tamperings = node.tamperings();
   }
 
