@@ -39,10 +39,17 @@ It now waits a second for callers, and then for the report of each node that it 
 `firstNodeThatGoesBackToBeforeAnyOtherJoinedAsksThoseThatCall`, `firstNodeThatGoesBackToBeforeTheControllerHadOthersWaitsForTheNodesThatItKnows`.
 The cost: if the first of two nodes reboots while the second is away, the controller waits for that one, until it is given up. It does not wait for a node that was already down for `--rebuild-after`.
 
+A tester of that fix found that it also waited for a drained node that had been switched off, after every reboot, since such a node is never marked as away. Now it waits only for active nodes, and for any that calls.
+The same tester found an older fault beside it: with the second node down, the first served after a restart but was never ready, because it waited for a neighbour's table of leaders. A controller with no link now needs none.
+`firstNodeServesAndIsReadyWithoutASecondThatWasDrained` shows both.
+
 **The original of a clone** starts clean. But the clone took part only with the reports of all other voters, or of a majority, and each of those notes the clone's run. One that was killed before its disk had the note
-forgot it, and then elected the original. Now a node sends no report until its high-water mark says that the next start is clean only with that note. So it either remembers the clone or is in doubt itself.
+forgot it, and then elected the original. Now a node sends no report until the run is on its disk, or in a memo at the end of its high-water mark. So it either remembers the clone, or has rebooted and is in doubt itself.
 `peerThatIsKilledBeforeItHasSavedThatItMetACloneDoesNotHelpTheOriginal`. To wait for the note's fsync would have been simpler, but a frozen disk would then hold up every peer that reboots.
-The cost: a node that is killed while its disk has been stalled since a peer restarted starts as after a reboot. The mark is 8 bytes longer.
+
+At first the mark held only the note's position, and a start that did not find the note was not clean. A tester of that fix found the price: with no reboot anywhere, a node that was killed with a frozen disk after a peer's restart
+waited without limit for an absent peer. With the run itself in the memo that start is clean, and the simulator no longer excuses such a wait. `nodeThatIsKilledBeforeItHasSavedThatAPeerRestartedWaitsForNobody`.
+The cost: the memo holds 100 runs. If more peers than that restart during one stall, the node's reports wait for its disk.
 
 ## Still open
 
@@ -50,7 +57,7 @@ The cost: a node that is killed while its disk has been stalled since a peer res
 
 - **A virtual machine goes back with its memory.** Node 3 is cut off, and node 2 stands still at some moment. In one run node 1 then dies, and node 2 goes on from that moment. In the other, node 2 first goes on, saves a message with node 1,
   and is put back to that moment as node 1 dies. Node 3 returns. Only node 1 saw the difference. To wait for it in the second run is to wait in the first, where one node of three has died.
-- **The first node goes back to before any other had joined, and hears nobody.** In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either.
+- **The first node goes back to before any other had joined, and hears nobody.** In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either, or was drained or replaced at the time.
 
 Two narrower ways are known from reading the code, and have no test. A partition that was created while a clone ran needed no comparison, so a voter that was away all that time has not met the clone.
 And a peer of an earlier release cannot say that the partition has other voters by now. The replica learns that from the metadata, which may arrive just after the peer's answer.

@@ -36,8 +36,8 @@ public interface ReplicaManager {
     /** The nodes that the metadata gives a replica of the partition. */
     List<Integer> replicasOf(long partitionId);
 
-    /** The cluster's nodes, but for those that are down for so long that they are replaced. */
-    List<Integer> nodesNotAway();
+    /** The cluster's nodes, but for those that are drained, or replaced after a long absence. */
+    List<Integer> activeNodes();
 
     /** Null if the metadata has no such partition. */
     @Nullable Versions versionsOf(long partitionId);

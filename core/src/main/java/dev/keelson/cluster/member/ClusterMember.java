@@ -171,10 +171,18 @@ public final class ClusterMember implements Cluster {
 
   @Override
   public boolean isReady() {
-    caughtUp = caughtUp || gossip.hasCaughtUp();
+    caughtUp = caughtUp || gossip.hasCaughtUp() || isControllerWithoutPeers();
     return registration.isCurrent()
         && (caughtUp || metadata().nodes().size() == 1)
         && (isSyncedWithController() || !awaitingController);
+  }
+
+  /** No node has newer metadata than this one, and none is there to tell it of leaders. */
+  private boolean isControllerWithoutPeers() {
+    return controller != null
+        && !controller.isOver()
+        && isSyncedWithController()
+        && peers.up().isEmpty();
   }
 
   @Override

@@ -70,9 +70,9 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
-  public List<Integer> nodesNotAway() {
+  public List<Integer> activeNodes() {
     return cluster.metadata().nodes().stream()
-        .filter(node -> node.state() != Node.State.AWAY)
+        .filter(node -> node.state() == Node.State.ACTIVE)
         .map(Node::id)
         .toList();
   }

@@ -33,8 +33,8 @@ final class LateDirectory implements Directory {
   }
 
   @Override
-  public List<Integer> nodesNotAway() {
-    return real == null ? List.of() : real.nodesNotAway();
+  public List<Integer> activeNodes() {
+    return real == null ? List.of() : real.activeNodes();
   }
 
   @Override

@@ -266,8 +266,8 @@ public final class LogComparison {
   }
 
   /**
-   * The controller's only replica also asks every other node that it knows of, or that has called.
-   * Their metadata shows if the controller has grown since.
+   * The controller's only replica also asks every other active node, and any that has called. Their
+   * metadata shows if the controller has grown since.
    */
   private IntStream assignedAndBystanders() {
     IntStream assigned = assignment().slotsAndLeaving().mapToInt(ReplicaSlot::node);
@@ -275,7 +275,7 @@ public final class LogComparison {
       return assigned;
     }
     IntStream bystanders =
-        Stream.of(directory.nodesNotAway(), links.up(), reports.keySet())
+        Stream.of(directory.activeNodes(), links.up(), reports.keySet())
             .flatMap(Collection::stream)
             .mapToInt(node -> node)
             .filter(node -> !runsEarlierRelease(node));
