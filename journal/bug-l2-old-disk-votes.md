@@ -33,6 +33,8 @@ A replica in doubt also waits for a frozen node that has the best durable log. T
 **A peer of an earlier release** has no report to give, and used to be excused. It does answer pre-votes. So a replica in doubt now asks it for one, and `InferredReports` makes a report of what comes back:
 a grant, the peer's own pre-vote, a leader's probe, or a refusal in a term whose leader has been heard. `RestartRuleTest.peerOfAnEarlierReleaseHasItsLogComparedToo`.
 The first start after an upgrade now waits for those answers. They name no voters, so if such a peer has the best log, every node of the assignment must answer.
+That assignment may be from before a move, and over a slow link the peer's answer outran the metadata. So the replica then asks the controller first, as an only voter does.
+`peerOfAnEarlierReleaseDoesNotHideThatThePartitionHasMoved`. The cost: in an upgrade, a restarted replica that is behind such a peer waits for the controller.
 
 **The controller's only replica** has no controller to ask whether it has been given others, and used to ask nobody. Seed 9013996 led alone while it had a link to a node that knew better.
 It now waits a second for callers, and then for the report of each node that it lists or that has called. Their metadata shows that the controller has grown.
@@ -53,11 +55,15 @@ The cost: the memo holds 100 runs. If more peers than that restart during one st
 
 ## Still open
 
-`RestartRuleTest` has an expected failure for each. Both need every peer that remembers better to be out of reach. In each, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
+`RestartRuleTest` has an expected failure for each. All need every peer that remembers better to be out of reach. In the first two, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
 
 - **A virtual machine goes back with its memory.** Node 3 is cut off, and node 2 stands still at some moment. In one run node 1 then dies, and node 2 goes on from that moment. In the other, node 2 first goes on, saves a message with node 1,
   and is put back to that moment as node 1 dies. Node 3 returns. Only node 1 saw the difference. To wait for it in the second run is to wait in the first, where one node of three has died.
 - **The first node goes back to before any other had joined, and hears nobody.** In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either, or was drained or replaced at the time.
 
-Two narrower ways are known from reading the code, and have no test. A partition that was created while a clone ran needed no comparison, so a voter that was away all that time has not met the clone.
-And a peer of an earlier release cannot say that the partition has other voters by now. The replica learns that from the metadata, which may arrive just after the peer's answer.
+For two narrower ways a fix may exist, and has not been tried.
+
+- **A partition is created while a clone runs.** It needs no comparison, so a voter that was away all that time has not met the clone, and elects the original. Every node that did meet the clone must be out of reach.
+  The controller could record the run of each node that starts in doubt, before that node trusts new slots. The original would then find a stranger's run in the same metadata that gives it the partition. That needs a new format.
+- **In an upgrade, the controller itself has moved.** A replica of the controller that goes back to before the move has no controller to ask, and a peer of an earlier release cannot name the new voters.
+  If that peer's answer arrives before its metadata, the replica votes without the new voter's report.

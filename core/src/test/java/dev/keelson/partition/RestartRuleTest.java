@@ -65,6 +65,9 @@ class RestartRuleTest extends OnePartition {
     leader.host().setLagNanos(isQuick ? 0 : millis(5));
     leader.start();
     cluster.await("the comparison", () -> !suspect.core().isWaitingAfterRestart(partitionId()));
+    if (isQuick) {
+      cluster.await("the parcel", () -> !suspect.replicas().isAnyInDoubt());
+    }
     leader.crash();
 
     cluster.runFor(seconds(60));
@@ -99,6 +102,72 @@ class RestartRuleTest extends OnePartition {
     new Operator(cluster).awaitWhole();
     leader.crash();
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 90, 120})
+  void peerOfAnEarlierReleaseDoesNotHideThatThePartitionHasMoved(int lagMillis) {
+    formWithEarlierReleaseOn(List.of(1));
+
+    goBackToBeforeAMove(partitionId(), () -> saveParcelVia(cluster.node(4)), millis(lagMillis));
+
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @Test
+  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED")
+  void peerOfAnEarlierReleaseDoesNotHideThatTheControllerHasMoved() {
+    var create = new Command.CreateTopics(List.of(NewTopic.named("late")));
+    for (int lagMillis : List.of(60, 90, 120)) {
+      formWithEarlierReleaseOn(List.of(1));
+
+      goBackToBeforeAMove(
+          CONTROLLER_PARTITION, () -> cluster.submit(cluster.node(4), create), millis(lagMillis));
+
+      assertThat(cluster.metadata().topic("late")).isNotNull();
+    }
+  }
+
+  /**
+   * The partition moves from node 2 to node 4, and only nodes 3 and 4 get the write. Node 3 goes
+   * back while node 4 is away. Over a slow link, node 1's answer then outruns its metadata.
+   */
+  private void goBackToBeforeAMove(long partitionId, Runnable write, long lagNanos) {
+    SimNode newcomer = cluster.addNode();
+    cluster.awaitReady();
+    cluster.runFor(seconds(3));
+    stale.crash();
+    SimDisk.Backup backup = suspect.disk().backup();
+    List<Integer> moved = List.of(1, 3, 4);
+    cluster.submit(
+        partitionId == CONTROLLER_PARTITION
+            ? new Command.DrainNode(stale.id())
+            : new Command.Reassign(List.of(new Command.Reassignment(partitionId, moved))));
+    // From as late as can be, so that node 1 has saved no later position of this disk.
+    while (requireNonNull(cluster.metadata().placement(partitionId)).slotOf(4) == null) {
+      backup = suspect.disk().backup();
+      cluster.runFor(millis(10));
+    }
+    cluster.await("the move", () -> cluster.votersOf(partitionId).equals(List.of(moved)));
+    cluster.runFor(millis(20));
+    leader.crash();
+    cluster.runFor(seconds(3));
+    write.run();
+    newcomer.crash();
+    leader.host().isolate();
+    leader.start();
+    stale.start();
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(seconds(3));
+
+    leader.host().setLagNanos(lagNanos);
+    leader.host().rejoin();
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.currentLeaderOf(partitionId)).isNull();
+    leader.host().setLagNanos(0);
+    newcomer.start();
+    cluster.runFor(seconds(5));
   }
 
   private void formWithEarlierReleaseOn(List<Integer> nodes) {

@@ -255,9 +255,14 @@ public final class LogComparison {
         : holders;
   }
 
-  /** An only voter can take on others with no witness. Only the controller knows of them all. */
+  /**
+   * An only voter can take on others with no witness, and the better log of a peer of an earlier
+   * release may have voters that its report cannot name. Only the controller knows of them all.
+   */
   private boolean needsController() {
-    return !assignmentIsCurrent && !replica.isController() && isOnlyVoter();
+    return !assignmentIsCurrent
+        && !replica.isController()
+        && (isOnlyVoter() || best().isInferred());
   }
 
   /** It has no controller to ask whether it has been given others. */

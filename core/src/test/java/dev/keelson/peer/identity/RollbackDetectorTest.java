@@ -3,12 +3,16 @@ package dev.keelson.peer.identity;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.peer.Boot;
 import dev.keelson.peer.DurableMark;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
+import dev.keelson.store.Store;
 import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RollbackDetectorTest {
@@ -45,8 +49,30 @@ class RollbackDetectorTest {
     assertThat(run.provesLoss(mark)).isTrue();
   }
 
-  private DiskStore storeOf(int node) throws IOException {
+  @Test
+  void runThatTheMemoHasNoRoomForIsNotedOnlyByTheDisk() throws IOException {
     var disk = new SimDisk(new SimLoop(scheduler));
+    var detector = new RollbackDetector(1, loop, storeOf(1, disk));
+    IntConsumer meet = node -> loop.execute(() -> detector.open(node, 7, new Boot(2, 9), () -> {}));
+    disk.freeze();
+    IntStream.range(0, Store.MAX_MEMO_BYTES / DurableMark.BYTES).map(i -> i + 3).forEach(meet);
+    scheduler.runFor(seconds(1));
+    assertThat(detector.hasNotedAllRuns()).isTrue();
+
+    meet.accept(2);
+    scheduler.runFor(seconds(1));
+
+    assertThat(detector.hasNotedAllRuns()).isFalse();
+    disk.thaw();
+    scheduler.runFor(seconds(1));
+    assertThat(detector.hasNotedAllRuns()).isTrue();
+  }
+
+  private DiskStore storeOf(int node) throws IOException {
+    return storeOf(node, new SimDisk(new SimLoop(scheduler)));
+  }
+
+  private DiskStore storeOf(int node, SimDisk disk) throws IOException {
     return DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(node, 256 << 10), _ -> {});
   }
 }
