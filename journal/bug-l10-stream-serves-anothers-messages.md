@@ -8,7 +8,7 @@ and when the rest returned, the stream that had never been created served the ot
 **Cause.** The recovery applied the whole of the survivor's log, committed or not. The entry that never committed had the same version and partition id as the one that took its place.
 
 **Fix.** Entries beyond the survivor's commit index are applied only if a majority of the voters have answered with their own logs, or copies of them. Then Raft's election rule holds, and no other entry can have
-been committed in their place. So it is if the survivor was the only voter. Otherwise they stay in the old log, which is [set aside](bug-l11-recovery-undoes-changes.md).
+been committed in their place. So it is if the survivor was the only voter. Otherwise the last is applied only [as far as it can do no harm](bug-n25-recovery-undoes-the-last-change.md).
 
 Those logs may be old copies, which nothing can tell from those of a power cut. So no two controllers give out the same partition id (`PartitionIds`). Each first commits a claim to ids a million beyond any that an earlier one can have used.
 A creation that never committed is then just another stream, and the one that did commit comes back with its nodes by the [usual merge](bug-l11-recovery-undoes-changes.md). To settle the ids afterwards was not enough:
@@ -21,6 +21,6 @@ So it is with the id of a partition that was added to a stream. A node that is o
 **Test.** In `HistoryTest`: `aChangeThatNeverCommittedDoesNotTakeAnotherStreamsLogs`, `aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes` and the two after it, and for level 3 those that set `IDS_MAY_BE_SHARED`.
 `RecoveryTest.aChangeThatIsOnlyInTheControllersLogIsKept` holds the other side.
 
-**Cost.** If most of the controller's disks are lost, and the survivor crashed within a moment of the last change, that change may be dropped though the survivor has it.
+**Cost.** If most of the controller's disks are lost, and the survivor crashed within a moment of the last change, that change may be dropped though the survivor has it, if it would delete more or move a replica.
 Partition ids, which name files and appear in logs, jump by a million with each new controller. Its first creation takes one more commit, unless it has changed something else before.
 Until the level is raised to 4, a stream whose ids were given away is only set aside, and a node that lost power as above is not protected.

@@ -44,7 +44,16 @@ record CommandOrder(MetadataDelta delta) {
    * the result of {@link #valueAt}.
    */
   Predicate<String> targetsAfter(long version) {
-    List<Receipt> receipts = delta.receiptsAfter(version);
+    return targetsAfter(version, _ -> true);
+  }
+
+  /** The same for the commands from that version on, but for those that {@code other} has too. */
+  Predicate<String> targetsUnknownTo(Metadata other, long version) {
+    return targetsAfter(version - 1, receipt -> !receipt.equals(other.receipt(receipt.request())));
+  }
+
+  private Predicate<String> targetsAfter(long version, Predicate<Receipt> counts) {
+    List<Receipt> receipts = delta.receiptsAfter(version).stream().filter(counts).toList();
     if (delta.committed().receiptsForgottenUpTo() > version
         || receipts.stream().anyMatch(receipt -> receipt.footprint() == null)) {
       return _ -> true;

@@ -132,7 +132,7 @@ public final class ControllerLog {
   }
 
   /** Applies a batch of the log to a copy of the metadata, and returns the offset after it. */
-  public static long apply(ByteBuffer batch, MetadataCache cache) {
+  private static long apply(ByteBuffer batch, MetadataCache cache) {
     RecordReader.forEachValue(
         batch,
         value -> {

@@ -391,7 +391,7 @@ final class ControllerLogic {
       return Verdict.NOT_FOUND;
     }
     deletions.delete(topic);
-    if (!TopicSettings.DEFAULT.cleanupPolicy().keepsAsMuchAs(topic.settings().cleanupPolicy())) {
+    if (!TopicSettings.DEFAULT.keepsAsMuchAs(topic.settings())) {
       deletedTopics.remember(topic.name());
     }
     return Verdict.DONE;

@@ -11,7 +11,6 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -36,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * undone either. So if one was aimed at a stream or an account, no change is taken that would
  * delete more of the stream, or allow the user more. The same holds for all that an overruled rival
  * has changed.
+ *
+ * <p>The last command before the fork may never have committed. The earlier history then lacks what
+ * it did to a stream, and has not taken it back. So it counts as a command since the recovery,
+ * unless the earlier history has its receipt.
  */
 final class HistoryMerge {
   private final MetadataDelta delta;
@@ -46,7 +49,8 @@ final class HistoryMerge {
   private final boolean isOfRival;
   private final History.Fork fork;
   private final Set<Long> stalled;
-  private final Predicate<String> isDecidedHere;
+  private final Predicate<String> isValueDecidedHere;
+  private final Predicate<String> isStreamDecidedHere;
   private final Map<String, Long> ourFacts;
   private final Map<String, Long> theirFacts;
 
@@ -65,7 +69,9 @@ final class HistoryMerge {
                 History.forkOfRival(theirs, ours), History.Fork.at(theirs, List.of(), List.of()))
             : stored;
     stalled = Set.copyOf(fork.stalled());
-    isDecidedHere = isOfRival ? _ -> true : new CommandOrder(delta).targetsAfter(fork.version());
+    var order = new CommandOrder(delta);
+    isValueDecidedHere = isOfRival ? _ -> true : order.targetsAfter(fork.version());
+    isStreamDecidedHere = isOfRival ? _ -> true : order.targetsUnknownTo(theirs, fork.version());
     ourFacts = History.factsOf(ours);
     theirFacts = History.factsOf(theirs);
   }
@@ -108,7 +114,7 @@ final class HistoryMerge {
     }
     var nextFork = History.Fork.at(theirs, fork.present(), fork.stalled());
     for (Topic topic : ours.topics()) {
-      if (theirs.topic(topic.id()) == null && isTheirChange(History.topicFact(topic))) {
+      if (isDeletedByThem(topic)) {
         if (hasSavedNothingSinceItsDeletion(topic)) {
           deletions.delete(topic);
         } else {
@@ -119,6 +125,14 @@ final class HistoryMerge {
     theirs.topics().forEach(this::mergePartitions);
     History.contestedIds(theirs, ours, fork).forEach(this::disownAbsentLogs);
     return nextFork;
+  }
+
+  /** A stream whose partition ids they have given to another makes way for that one if it can. */
+  private boolean isDeletedByThem(Topic topic) {
+    return theirs.topic(topic.id()) == null
+        && isTheirChange(History.topicFact(topic))
+        && (!isStreamDecidedHere.test(topic.name())
+            || topic.partitionIds().stream().anyMatch(id -> theirs.topicOf(id) != null));
   }
 
   /**
@@ -166,6 +180,7 @@ final class HistoryMerge {
     Topic our = ours.topic(their.id());
     boolean hasMorePartitions =
         isTheirChange(History.topicFact(their))
+            && (our == null || Set.copyOf(their.partitionIds()).containsAll(our.partitionIds()))
             && their.partitionIds().stream().allMatch(id -> isFreeOrOf(our, id));
     if (our == null && (!hasMorePartitions || delta.topic(their.name()) != null)) {
       return; // This history has deleted it, or has given its name to another topic.
@@ -211,13 +226,8 @@ final class HistoryMerge {
     TopicSettings merged = our.settings();
     for (TopicSetting setting : TopicSetting.values()) {
       if (isTheirChange(History.settingFact(their, setting))) {
-        SettingEdit edit =
-            their.settings().overridden().contains(setting)
-                ? SettingEdit.set(setting, their.settings().text(setting))
-                : SettingEdit.reset(setting);
-        TopicSettings edited = merged.with(List.of(edit));
-        if (!isDecidedHere.test(our.name())
-            || edited.cleanupPolicy().keepsAsMuchAs(our.settings().cleanupPolicy())) {
+        TopicSettings edited = merged.withSettingOf(their.settings(), setting);
+        if (!isStreamDecidedHere.test(our.name()) || edited.keepsAsMuchAs(our.settings())) {
           merged = edited;
         }
       }
@@ -276,7 +286,7 @@ final class HistoryMerge {
       if (value != null) {
         audit.restore(value);
       }
-    } else if (!isDecidedHere.test(CommandOrder.valueAt(key)) || isRevocation(key, value)) {
+    } else if (!isValueDecidedHere.test(CommandOrder.valueAt(key)) || isRevocation(key, value)) {
       if (AccountKeys.userOf(key) != null) {
         deletions.accountChanged();
       }

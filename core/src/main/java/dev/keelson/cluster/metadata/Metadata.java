@@ -251,7 +251,7 @@ public final class Metadata {
         atVersion, topics().stream().flatMap(topic -> topic.partitionIds().stream()).toList());
   }
 
-  @Nullable Receipt receipt(long request) {
+  public @Nullable Receipt receipt(long request) {
     return receipts.get(request);
   }
 

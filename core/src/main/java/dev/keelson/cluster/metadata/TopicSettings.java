@@ -96,6 +96,19 @@ public final class TopicSettings {
     return changed.equals(overrides) ? this : new TopicSettings(changed, internal);
   }
 
+  /** These settings, but with one as {@code other} has it. */
+  public TopicSettings withSettingOf(TopicSettings other, TopicSetting setting) {
+    return with(
+        List.of(
+            other.overridden().contains(setting)
+                ? SettingEdit.set(setting, other.text(setting))
+                : SettingEdit.reset(setting)));
+  }
+
+  public boolean keepsAsMuchAs(TopicSettings other) {
+    return cleanupPolicy().keepsAsMuchAs(other.cleanupPolicy());
+  }
+
   /**
    * Why a topic cannot have these settings, naming the setting at fault; or null if it can.
    *

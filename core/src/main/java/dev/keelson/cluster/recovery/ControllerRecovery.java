@@ -11,7 +11,6 @@ import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
-import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Verdict;
@@ -51,13 +50,13 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
    * What the new history starts from.
    *
    * @param plannedVersion of the metadata from which the plan was made
-   * @param certainOffset the log is applied below this offset. The absent voters may have committed
-   *     other changes in the place of those that follow, with the same partition ids.
+   * @param certainOffset below this offset the log is vouched for: see {@link ControllerTail}
    * @param present the nodes that answered
    * @param overruled the rival histories that the new one succeeds
    * @param aboveVersion of the highest recovery that those nodes have heard of, or that is
    *     overruled. They would take a lower version for an older recovery, and go on waiting.
    * @param stalled the partitions in which those nodes have no majority of the voters
+   * @param unknownLogs those nodes' logs of partitions that are newer than the metadata
    */
   record Start(
       long plannedVersion,
@@ -65,7 +64,8 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
       List<Integer> present,
       List<Long> overruled,
       long aboveVersion,
-      List<Long> stalled) {}
+      List<Long> stalled,
+      List<Long> unknownLogs) {}
 
   /**
    * Does nothing, and answers false, unless this node's metadata is at the planned version and
@@ -79,16 +79,15 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
       done.accept(false);
       return;
     }
-    var newest = new MetadataCache();
-    newest.replace(MetadataUpdate.Snapshot.of(cache.metadata()).toMetadata());
+    var tail = new ControllerTail(cache.metadata(), start);
     readFrom(
         ControllerLog.offsetAfter(cache.metadata()),
-        start.certainOffset,
-        newest,
+        tail,
         () -> {
           boolean unchanged = cache.version() == plannedVersion;
           if (unchanged) {
-            cache.replace(audited(recovered(newest.metadata(), start, order), actor, order));
+            Metadata newest = tail.finish(loop.random());
+            cache.replace(audited(recovered(newest, start, order), actor, order));
             LOG.warn(
                 "Recovered the controller from version {} of the metadata, as version {}",
                 newest.version(),
@@ -98,20 +97,18 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
         });
   }
 
-  private void readFrom(long offset, long endOffset, MetadataCache into, Runnable done) {
+  private void readFrom(long offset, ControllerTail into, Runnable done) {
     replicaRecovery.read(
         CONTROLLER_PARTITION,
         offset,
         batches -> {
           long next = offset;
           for (ByteBuffer batch : batches) {
-            if (RecordBatches.offsetAfter(batch) <= endOffset) {
-              next = ControllerLog.apply(batch, into);
-            }
+            into.add(batch);
+            next = RecordBatches.offsetAfter(batch);
           }
           long nextOffset = next;
-          loop.schedule(
-              0, next == offset ? done : () -> readFrom(nextOffset, endOffset, into, done));
+          loop.schedule(0, next == offset ? done : () -> readFrom(nextOffset, into, done));
         });
   }
 

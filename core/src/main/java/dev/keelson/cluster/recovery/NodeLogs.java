@@ -15,6 +15,7 @@ import java.util.List;
  * @param copiedFrom see {@link dev.keelson.store.CopiedFolder}
  * @param holdsBack see {@link HistoryKeeper}
  * @param recoveryVersion the highest at which the node has heard of a recovery
+ * @param unknownLogs the logs that it has of partitions which are newer than its metadata
  */
 record NodeLogs(
     int node,
@@ -25,7 +26,8 @@ record NodeLogs(
     List<LogSummary> leaderless,
     List<Integer> copiedFrom,
     boolean holdsBack,
-    long recoveryVersion) {
+    long recoveryVersion,
+    List<Long> unknownLogs) {
   static NodeLogs of(
       int node,
       int incarnation,
@@ -34,7 +36,8 @@ record NodeLogs(
       List<LogSummary> logs,
       List<Integer> copiedFrom,
       boolean holdsBack,
-      long recoveryVersion) {
+      long recoveryVersion,
+      List<Long> unknownLogs) {
     return new NodeLogs(
         node,
         incarnation,
@@ -44,7 +47,8 @@ record NodeLogs(
         logs.stream().filter(log -> !log.hasLeader()).toList(),
         copiedFrom,
         holdsBack,
-        recoveryVersion);
+        recoveryVersion,
+        unknownLogs);
   }
 
   ByteBuffer encode() {
@@ -53,7 +57,9 @@ record NodeLogs(
     out.list(led, out::number).list(leaderless, log -> write(out, log));
     out.ignorable(1, copiedFrom, List.<Integer>of(), all -> out.list(all, out::number));
     out.ignorable(2, holdsBack, false, out::flag);
-    return out.ignorable(3, recoveryVersion, 0L, out::number).end().written();
+    out.ignorable(3, recoveryVersion, 0L, out::number);
+    out.ignorable(4, unknownLogs, List.<Long>of(), ids -> out.list(ids, out::number));
+    return out.end().written();
   }
 
   static NodeLogs decode(ByteBuffer bytes) {
@@ -68,7 +74,8 @@ record NodeLogs(
             in.list(() -> in.end(readLog(in))),
             in.tagged(1, () -> in.list(in::integer), List.of()),
             in.tagged(2, in::flag, false),
-            in.tagged(3, in::number, 0L)));
+            in.tagged(3, in::number, 0L),
+            in.tagged(4, () -> in.list(in::number), List.of())));
   }
 
   private static void write(Encoder out, LogSummary log) {

@@ -20,6 +20,7 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.store.CopiedFolder;
 import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -69,6 +70,9 @@ public final class RecoveryCoordinator implements Recoveries {
   private final ReplicaRecovery replicaRecovery;
   private final ControllerRecovery controllerRecovery;
 
+  /** A crash can leave logs of partitions whose creation is in no checkpoint of the metadata. */
+  private final List<Long> logsAtStart;
+
   /** The answers take memory in proportion to the cluster, so one plan is made at a time. */
   private boolean planning;
 
@@ -85,6 +89,7 @@ public final class RecoveryCoordinator implements Recoveries {
     this.cluster = cluster;
     this.replicaRecovery = replicaRecovery;
     this.controllerRecovery = controllerRecovery;
+    logsAtStart = store.logs().stream().map(StoredLog::id).toList();
     peers
         .rpc()
         .respond(
@@ -224,6 +229,8 @@ public final class RecoveryCoordinator implements Recoveries {
     request.ignorable(3, start.overruled(), null, ids -> request.list(ids, request::number));
     request.ignorable(4, start.aboveVersion(), 0L, request::number);
     request.ignorable(5, start.stalled(), null, ids -> request.list(ids, request::number));
+    request.ignorable(
+        6, start.unknownLogs(), List.<Long>of(), ids -> request.list(ids, request::number));
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
@@ -291,7 +298,8 @@ public final class RecoveryCoordinator implements Recoveries {
             in.tagged(2, () -> in.list(in::integer), List.of()),
             in.tagged(3, () -> in.list(in::number), List.of()),
             in.tagged(4, in::number, 0L),
-            in.tagged(5, () -> in.list(in::number), List.of()));
+            in.tagged(5, () -> in.list(in::number), List.of()),
+            in.tagged(6, () -> in.list(in::number), List.of()));
     return new RecoverController(start, order, actor);
   }
 
@@ -304,6 +312,7 @@ public final class RecoveryCoordinator implements Recoveries {
         // The shards will have been told of this version, and of no later one, when they answer.
         long version = cluster.metadata().version();
         int incarnation = peers.incarnation();
+        long nextId = cluster.metadata().nextPartitionId();
         replicaRecovery.logs(
             logs ->
                 reply.accept(
@@ -315,7 +324,8 @@ public final class RecoveryCoordinator implements Recoveries {
                             logs,
                             CopiedFolder.originalsOf(store),
                             history.isHoldingBack(),
-                            peers.recoveryFence().highestRecoveryVersion())
+                            peers.recoveryFence().highestRecoveryVersion(),
+                            logsAtStart.stream().filter(id -> id >= nextId).toList())
                         .encode()));
       }
       case PassOn(var merge) -> history.passOn(merge, () -> reply.accept(ByteBuffer.allocate(0)));

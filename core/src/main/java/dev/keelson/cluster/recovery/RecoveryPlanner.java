@@ -149,6 +149,10 @@ final class RecoveryPlanner {
             metadata.placements().stream()
                 .filter(this::isStalled)
                 .map(Placement::partitionId)
+                .toList(),
+            answers.values().stream()
+                .flatMap(answer -> answer.unknownLogs().stream())
+                .distinct()
                 .toList()));
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.cluster.recovery;
 
 import static dev.keelson.cluster.Operator.setAsideOn;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
 import static dev.keelson.loop.Nanos.seconds;
@@ -15,6 +16,7 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -31,6 +33,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,11 +156,180 @@ class HistoryTest {
   @Test
   void aStreamWhoseIdsAnOldCopyGaveAwayComesBackWithItsNodes() {
     recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayroll, true);
-    startTheRest();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
 
     assertThat(cluster.metadata().topic("payroll")).as("the stream that had committed").isNotNull();
     assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
-    assertThat(cluster.metadata().topic("public")).isNull();
+    assertThat(operator.recover(cluster.node(4)).partitions())
+        .extracting(RecoveryPlan.Partition::stream)
+        .containsExactly("public");
+    operator.awaitWhole();
+    assertThat(cluster.readAll("public")).isEmpty();
+  }
+
+  /** Two of its nodes return with nothing to merge, and the third with a history that lacks it. */
+  @Test
+  void aStreamThatNeverCommittedKeepsWhatReturningNodesHaveSavedInIt() {
+    Runnable another =
+        () -> {
+          crash(4, 5);
+          cluster.submit(cluster.node(6), creation("payroll", List.of(6)));
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), another, true);
+    start(4, 5);
+    cluster.runFor(seconds(10));
+    save("public", "notice", 3);
+    startTheRest();
+
+    assertThat(cluster.metadata().topic("public")).isNotNull();
+    assertThat(cluster.readAll("public")).isEqualTo(texts("notice", 3));
+    assertThat(cluster.metadata().topic("payroll")).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartitionThatNeverCommittedKeepsWhatItHasSavedSince(boolean isAddedByBoth) {
+    Supplier<Command> add =
+        () -> new Command.AddPartitions(topic("first").id(), 2, List.of(List.of(1, 2, 3)), false);
+    Runnable addAnother =
+        () -> {
+          UUID first = requireNonNull(cluster.node(4).metadata().topic("first")).id();
+          cluster.submit(
+              cluster.node(4),
+              new Command.AddPartitions(first, 2, List.of(List.of(4, 5, 6)), false));
+          saveInSecondPartition(cluster.node(4), "salary");
+        };
+    recoverFromALogWith(add, isAddedByBoth ? addAnother : this::savePayroll, true);
+    recover(cluster.leaderOf(Cluster.CONTROLLER_PARTITION).id());
+    long added = saveInSecondPartition(cluster.leaderOf(Cluster.CONTROLLER_PARTITION), "notice");
+    startTheRest();
+
+    assertThat(topic("first").partitionIds()).hasSize(2).endsWith(added);
+    assertThat(setAsideOn(cluster.node(4)).contains("salary")).isEqualTo(isAddedByBoth);
+  }
+
+  private long saveInSecondPartition(SimNode via, String text) {
+    long partitionId = requireNonNull(via.metadata().topic("first")).partitionId(1);
+    var producer = cluster.producer(partitionId).via(() -> via);
+    producer.send(text);
+    cluster.await("the message", () -> producer.unsaved() == 0);
+    return partitionId;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetentionThatWasLiftedWithoutACommitStaysSo(boolean withAnOldCopy) {
+    beforeTheCut = () -> create("scans", List.of(4, 5, 6));
+    recoverFromALogWith(() -> alteration(set(RETENTION_MS, -1)), this::savePayroll, withAnOldCopy);
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
+    startTheRest();
+
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+  }
+
+  @Test
+  void ofAChangeThatNobodyVouchesForOnlyWhatKeepsMoreIsApplied() {
+    beforeTheCut = () -> create("scans", List.of(4, 5, 6));
+    recoverFromALogWith(
+        () -> alteration(set(RETENTION_MS, -1), set(RETENTION_BYTES, 1)), this::savePayroll, false);
+    assertThat(topic("scans").settings().retentionBytes()).isEqualTo(-1);
+    startTheRest();
+
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
+    assertThat(topic("scans").settings().retentionBytes()).isEqualTo(-1);
+  }
+
+  @Test
+  void aDeletionThatNobodyVouchesForIsNotApplied() {
+    beforeTheCut = () -> create("scans", List.of(1, 2, 3));
+    recoverFromALogWith(
+        () -> new Command.DeleteTopics(List.of(topic("scans").id())), this::savePayroll, false);
+
+    assertThat(cluster.metadata().topic("scans")).isNotNull();
+  }
+
+  @Test
+  void aRetentionThatWasLiftedJustBeforeMostDisksWereLostDeletesNothing() {
+    ofNodes(3);
+    create("scans", List.of(1, 2, 3));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    save("scans", "parcel", 3);
+    SimNode survivor = crashAllRightAfter(() -> alter(set(RETENTION_MS, -1)));
+    startTheRestOfTheVotersEmpty(survivor);
+    assertThat(requireNonNull(survivor.metadata().topic("scans")).settings().retentionMillis())
+        .isEqualTo(30_000);
+    recover(survivor.id());
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+  }
+
+  @Test
+  void aStreamThatWasCreatedJustBeforeMostDisksWereLostIsKept() {
+    ofNodes(3);
+    SimNode survivor =
+        crashAllRightAfter(() -> cluster.submit(creation("scans", List.of(1, 2, 3))));
+    startTheRestOfTheVotersEmpty(survivor);
+    assertThat(survivor.metadata().topic("scans")).isNull();
+    recover(survivor.id());
+
+    assertThat(cluster.metadata().topic("scans")).isNotNull();
+  }
+
+  /** Some nodes are absent, but the logs of others show that the creation committed. */
+  @Test
+  void soIsOneWhoseReplicasAreOnOtherNodes() {
+    ofNodes(6);
+    SimNode survivor =
+        crashAllRightAfter(
+            () -> {
+              cluster.submit(creation("scans", List.of(4, 5, 6)));
+              operator.save("scans", "parcel");
+            });
+    start(survivor.id(), 4, 5, 6);
+    assertThat(nodes(survivor.id(), 4, 5, 6))
+        .allMatch(node -> node.metadata().topic("scans") == null);
+    recover(survivor.id());
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.metadata().topic("scans")).isNotNull();
+    assertThat(cluster.readAll("scans")).containsExactly("parcel");
+  }
+
+  @Test
+  void aChangeThatAnotherFollowsInTheLogHasCommitted() {
+    ofNodes(3);
+    create("scans", List.of(1, 2, 3));
+    SimNode survivor =
+        crashAllRightAfter(
+            () -> {
+              alter(set(RETENTION_MS, 5_000_000));
+              put("later");
+            });
+    startTheRestOfTheVotersEmpty(survivor);
+    recover(survivor.id());
+
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(5_000_000);
+    assertThat(cluster.metadata().value("later")).isNotNull();
+  }
+
+  /** An earlier change puts the next checkpoint off. Returns the node that was the controller. */
+  private SimNode crashAllRightAfter(Runnable change) {
+    cluster.runFor(seconds(2));
+    cluster.submit(new Command.PutValue("large", ByteBuffer.allocate(16_000), false));
+    cluster.runFor(seconds(1) / 20);
+    change.run();
+    SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    cluster.nodes().forEach(SimNode::crash);
+    return controller;
+  }
+
+  private void startTheRestOfTheVotersEmpty(SimNode survivor) {
+    nodes(1, 2, 3).stream().filter(node -> !node.equals(survivor)).forEach(SimNode::wipe);
+    start(1, 2, 3);
+    cluster.runFor(seconds(5));
   }
 
   @Test
@@ -329,9 +502,14 @@ class HistoryTest {
     operator.awaitWhole();
   }
 
-  /** The creation never commits, and the next controller does something else {@code instead}. */
   private void recoverFromALogThatCreatesPublicOn(
       List<Integer> replicas, Runnable instead, boolean withAnOldCopy) {
+    recoverFromALogWith(() -> creation("public", replicas), instead, withAnOldCopy);
+  }
+
+  /** The command never commits, and the next controller does something else {@code instead}. */
+  private void recoverFromALogWith(
+      Supplier<Command> command, Runnable instead, boolean withAnOldCopy) {
     ofNodes(6);
     if (withAnOldCopy) {
       // Copysets follow the first stream. After those, both sides can end at the same version.
@@ -343,8 +521,8 @@ class HistoryTest {
     List<SimNode> rest = cluster.nodes().stream().filter(node -> !node.equals(cutOff)).toList();
     WatchedLog log = requireNonNull(cutOff.log(Cluster.CONTROLLER_PARTITION));
     long before = log.endOffset();
-    cutOff.core().cluster().submit(Operator.ACTOR, creation("public", replicas), _ -> {});
-    cluster.await("the creation to be in the log", () -> log.endOffset() > before);
+    cutOff.core().cluster().submit(Operator.ACTOR, command.get(), _ -> {});
+    cluster.await("the change to be in the log", () -> log.endOffset() > before);
     cutOff.host().isolate();
     rest.subList(0, 2).forEach(SimNode::restart); // The entry is on its way to them.
     SimDisk.Backup oldCopy = rest.getFirst().disk().backup();
@@ -699,7 +877,11 @@ class HistoryTest {
   }
 
   private void alter(SettingEdit... edits) {
-    cluster.submit(new Command.AlterSettings(topic("scans").id(), List.of(edits)));
+    cluster.submit(alteration(edits));
+  }
+
+  private Command alteration(SettingEdit... edits) {
+    return new Command.AlterSettings(topic("scans").id(), List.of(edits));
   }
 
   private Topic topic(String name) {

@@ -1,0 +1,18 @@
+# N26: A merge undoes a change that the recovery applied, with the messages saved since
+
+**Found by** a tester of recoveries.
+
+**How it showed.** A controller died with a new stream or partition in its log that never committed. It was recovered beside a backup of another voter, so the entry was applied, and messages were saved in it.
+When the absent nodes returned, the merge deleted the stream, or took the partition out of it. Nothing was set aside.
+
+**Cause.** The fork included the entry, and the returning metadata did not. To `HistoryMerge` that looked like a later change that had taken it back. A longer retention was shortened again in the same way.
+
+**Fix.** A command at the fork's version whose receipt the returning metadata lacks counts as a command since the recovery. No change is then taken that would delete more of its stream, and that now includes the stream's deletion.
+A list of partitions is taken only if it has all of ours. If both sides have added some, ours stay and theirs are set aside.
+
+To put the fork before the entry would have been simpler. But the entry has usually committed, and then every later change to its stream would have been a conflict, and been dropped.
+
+**Test.** In `HistoryTest`: `aStreamThatNeverCommittedKeepsWhatReturningNodesHaveSavedInIt` and the two after it.
+
+**Cost.** Such a stream stays even if it is empty, since the controller cannot know that. If most of its nodes had got past the fork, it has no leader until it is recovered or deleted. A stream that they created under the same name is set aside.
+A lost deletion is not repeated for a stream that has been given any command since the recovery. Below feature level 4, a stream whose ids the absent nodes gave to another is still deleted if too few of its nodes took part in the recovery.
