@@ -16,9 +16,11 @@ even if the other nodes returned intact. A stream that had just been created was
 Otherwise only its settings that keep more are applied. A merge [does not take those back](bug-n26-merge-undoes-what-a-recovery-applied.md).
 An answered deletion or change of an account needs none of this, since its answer waits for checkpoints.
 
+A node that returns reads its own log of the controller in the same way, and offers the result for the merge if that goes beyond the fork.
+
 The last delta cannot always be applied. In one world it shortened a retention and was answered. In the other it never committed, and the next controller went on under the long retention. The survivor's disk is the same in both.
 
-**Test.** In `HistoryTest`: `aRetentionThatWasLiftedJustBeforeMostDisksWereLostDeletesNothing` and the three after it. The two before it hold the other side.
+**Test.** In `HistoryTest`: `aRetentionThatWasLiftedJustBeforeMostDisksWereLostDeletesNothing` and the four after it. The two before it hold the other side.
 
 **Cost.** A harmless change whose client got no answer may take effect with a recovery. The last change is still undone if it would delete more or move a replica, and so is a creation if nodes are absent and none within reach has a replica of it.
 Below feature level 4 no creation in doubt is applied, since its ids may be another stream's. Its messages are set aside. Two messages between nodes have another ignorable field.

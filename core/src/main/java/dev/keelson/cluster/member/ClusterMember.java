@@ -140,7 +140,7 @@ public final class ClusterMember implements Cluster {
     cache.onChange(
         _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
     var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.recovery());
-    var history = new HistoryKeeper(loop, peers, cache, client);
+    var history = new HistoryKeeper(loop, peers, cache, client, replicaManager.recovery(), store);
     gossip.setHistoryGate(history);
     cache.onChange(_ -> announceIfHistoryIsNew());
     recoveries =

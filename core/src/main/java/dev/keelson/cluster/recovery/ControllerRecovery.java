@@ -5,7 +5,6 @@ import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.audit.AuditRecorder;
-import dev.keelson.cluster.controller.ControllerLog;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
@@ -16,9 +15,7 @@ import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaRecovery;
-import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Feature;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -79,14 +76,14 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
       done.accept(false);
       return;
     }
-    var tail = new ControllerTail(cache.metadata(), start);
-    readFrom(
-        ControllerLog.offsetAfter(cache.metadata()),
-        tail,
-        () -> {
+    ControllerTail.read(
+        loop,
+        replicaRecovery,
+        cache.metadata(),
+        new ControllerTail.Evidence(start.certainOffset, start.present, start.unknownLogs),
+        newest -> {
           boolean unchanged = cache.version() == plannedVersion;
           if (unchanged) {
-            Metadata newest = tail.finish(loop.random());
             cache.replace(audited(recovered(newest, start, order), actor, order));
             LOG.warn(
                 "Recovered the controller from version {} of the metadata, as version {}",
@@ -94,21 +91,6 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
                 cache.version());
           }
           done.accept(unchanged);
-        });
-  }
-
-  private void readFrom(long offset, ControllerTail into, Runnable done) {
-    replicaRecovery.read(
-        CONTROLLER_PARTITION,
-        offset,
-        batches -> {
-          long next = offset;
-          for (ByteBuffer batch : batches) {
-            into.add(batch);
-            next = RecordBatches.offsetAfter(batch);
-          }
-          long nextOffset = next;
-          loop.schedule(0, next == offset ? done : () -> readFrom(nextOffset, into, done));
         });
   }
 

@@ -1,6 +1,9 @@
 package dev.keelson.cluster.recovery;
 
+import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
+
 import dev.keelson.cluster.AccountKeys;
+import dev.keelson.cluster.controller.ControllerLog;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate;
@@ -9,6 +12,8 @@ import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.RecordReader;
 import dev.keelson.schema.Feature;
@@ -16,11 +21,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.random.RandomGenerator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a survivor's log of the controller adds to a copy of the metadata.
+ * What a node's log of the controller adds to a copy of the metadata.
  *
  * <p>Every decision rests on committed metadata, so a delta that another follows has committed.
  * Only the last is in doubt: it may have been answered, or the absent voters may have committed
@@ -28,18 +33,53 @@ import org.jspecify.annotations.Nullable;
  * harm in either case.
  */
 final class ControllerTail {
-  private final ControllerRecovery.Start start;
+  /**
+   * What is known of the last delta.
+   *
+   * @param certainOffset below this offset a majority of the logs vouches for it
+   * @param present the nodes that can return with no other delta in its place
+   * @param logs partitions of which a node has a log
+   */
+  record Evidence(long certainOffset, List<Integer> present, List<Long> logs) {}
+
+  private final Loop loop;
+  private final ReplicaRecovery replicas;
+  private final Evidence evidence;
   private Metadata metadata;
   private @Nullable Delta last;
   private long offsetAfterLast;
 
-  ControllerTail(Metadata known, ControllerRecovery.Start start) {
-    this.start = start;
+  private ControllerTail(Loop loop, ReplicaRecovery replicas, Metadata known, Evidence evidence) {
+    this.loop = loop;
+    this.replicas = replicas;
+    this.evidence = evidence;
     metadata = Snapshot.of(known).toMetadata();
   }
 
-  /** Takes the log's next batch. */
-  void add(ByteBuffer batch) {
+  /** Calls back with a copy of {@code known} to which this node's log, if any, has been applied. */
+  static void read(
+      Loop loop,
+      ReplicaRecovery replicas,
+      Metadata known,
+      Evidence evidence,
+      Consumer<Metadata> done) {
+    new ControllerTail(loop, replicas, known, evidence)
+        .readFrom(ControllerLog.offsetAfter(known), done);
+  }
+
+  private void readFrom(long offset, Consumer<Metadata> done) {
+    replicas.read(
+        CONTROLLER_PARTITION,
+        offset,
+        batches -> {
+          batches.forEach(this::add);
+          long next = batches.isEmpty() ? offset : RecordBatches.offsetAfter(batches.getLast());
+          loop.schedule(
+              0, next == offset ? () -> done.accept(finish()) : () -> readFrom(next, done));
+        });
+  }
+
+  private void add(ByteBuffer batch) {
     RecordReader.forEachValue(
         batch,
         value -> {
@@ -68,14 +108,13 @@ final class ControllerTail {
     }
   }
 
-  /** The metadata from which the new history starts. Call this once, at the log's end. */
-  Metadata finish(RandomGenerator random) {
+  private Metadata finish() {
     if (last != null) {
       List<Change> changes = last.changes();
-      if (offsetAfterLast > start.certainOffset()
+      if (offsetAfterLast > evidence.certainOffset()
           && !hasMadeALog(changes)
           && !changes.stream().allMatch(this::isHarmless)) {
-        changes = settingsThatKeepMore(changes, random);
+        changes = settingsThatKeepMore(changes);
       }
       if (!changes.isEmpty()) {
         metadata.apply(last.version(), changes);
@@ -86,7 +125,7 @@ final class ControllerTail {
 
   /** A node makes a replica only once its partition's creation has committed. */
   private boolean hasMadeALog(List<Change> changes) {
-    Set<Long> logs = Set.copyOf(start.unknownLogs());
+    Set<Long> logs = Set.copyOf(evidence.logs());
     return hasUniqueIds()
         && changes.stream()
             .anyMatch(
@@ -105,7 +144,7 @@ final class ControllerTail {
       case Change.Placed(var placement) ->
           metadata.placement(placement.partitionId()) == null
               && hasUniqueIds()
-              && metadata.nodes().stream().allMatch(node -> start.present().contains(node.id()));
+              && metadata.nodes().stream().allMatch(node -> evidence.present().contains(node.id()));
       case Change.ValuePut(String key, _) -> AccountKeys.userOf(key) == null;
       case Change.ValueDeleted(String key) -> AccountKeys.userOf(key) == null;
       case Change.Receipt _, Change.Copysets _, Change.CleanupGranted _, Change.CleanupEnded _ ->
@@ -119,7 +158,7 @@ final class ControllerTail {
   }
 
   /** The receipts stay to tell a merge of the commands' targets, but no longer answer a retry. */
-  private List<Change> settingsThatKeepMore(List<Change> changes, RandomGenerator random) {
+  private List<Change> settingsThatKeepMore(List<Change> changes) {
     var kept = new ArrayList<Change>();
     for (Change change : changes) {
       if (change instanceof Change.TopicPut(Topic topic)
@@ -138,7 +177,7 @@ final class ControllerTail {
     }
     for (Change change : changes) {
       if (!kept.isEmpty() && change instanceof Change.Receipt(_, long version, _, var footprint)) {
-        kept.add(new Change.Receipt(random.nextLong(), version, List.of(), footprint));
+        kept.add(new Change.Receipt(loop.random().nextLong(), version, List.of(), footprint));
       }
     }
     return kept;

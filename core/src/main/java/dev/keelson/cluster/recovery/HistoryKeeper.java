@@ -14,10 +14,14 @@ import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Encoder;
+import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,15 +42,25 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
   private final Peers peers;
   private final MetadataCache cache;
   private final ControllerClient client;
+  private final ReplicaRecovery replicas;
+  private final List<Long> logsAtStart;
 
   /** The neighbour whose history this node has put off adopting. */
   private int heldBackFrom = NOBODY;
 
-  public HistoryKeeper(Loop loop, Peers peers, MetadataCache cache, ControllerClient client) {
+  public HistoryKeeper(
+      Loop loop,
+      Peers peers,
+      MetadataCache cache,
+      ControllerClient client,
+      ReplicaRecovery replicas,
+      Store store) {
     this.loop = loop;
     this.peers = peers;
     this.cache = cache;
     this.client = client;
+    this.replicas = replicas;
+    logsAtStart = store.logs().stream().map(StoredLog::id).toList();
     cache.onChange(
         changed -> {
           if (changed.delta() == null) {
@@ -60,19 +74,50 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
     return heldBackFrom != NOBODY && peers.isUp(heldBackFrom);
   }
 
+  /** A crash can leave logs of partitions whose creation is in no checkpoint of the metadata. */
+  List<Long> unknownLogs() {
+    long nextId = cache.metadata().nextPartitionId();
+    return logsAtStart.stream().filter(id -> id >= nextId).toList();
+  }
+
   @Override
   public void consider(int from, Metadata theirs, Runnable adopt, Runnable decline) {
+    Metadata known = cache.metadata();
+    History.Fork fork = History.forkFrom(History.idOf(known), theirs);
     if (!peers.lineage().admits(from, History.lineageOf(theirs))) {
       decline.run();
-    } else if (!History.isUnmerged(cache.metadata(), theirs)) {
+    } else if (fork == null || known.placement(CONTROLLER_PARTITION) == null) {
+      adopt.run();
+    } else {
+      // After a crash the newest changes may be only in this node's log of the controller.
+      long version = cache.version();
+      ControllerTail.read(
+          loop,
+          replicas,
+          known,
+          new ControllerTail.Evidence(0, List.of(), unknownLogs()),
+          logged -> {
+            if (cache.version() != version) {
+              decline.run();
+            } else {
+              // The log's last delta is in doubt, so it must not displace one of the same version.
+              offer(
+                  logged.version() > fork.version() ? logged : known, from, theirs, adopt, decline);
+            }
+          });
+    }
+  }
+
+  private void offer(Metadata ours, int from, Metadata theirs, Runnable adopt, Runnable decline) {
+    if (!History.isUnmerged(ours, theirs)) {
       adopt.run();
     } else if (foundsControllerOf(theirs)) {
       // The controller that would merge the changes may need this node's vote.
-      var merge = new Merge(MetadataUpdate.Snapshot.of(cache.metadata()));
+      var merge = new Merge(MetadataUpdate.Snapshot.of(ours));
       adopt.run();
       submit(merge);
     } else {
-      holdBack(from, theirs, decline);
+      holdBack(ours, from, theirs, decline);
     }
   }
 
@@ -82,12 +127,12 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
   }
 
   /** The neighbour passes the metadata on, since this node does not know the new controller. */
-  private void holdBack(int from, Metadata theirs, Runnable askAgain) {
+  private void holdBack(Metadata ours, int from, Metadata theirs, Runnable askAgain) {
     if (heldBackFrom == NOBODY) {
       LOG.warn(
           "The controller was recovered without changes that this node has, up to version {}. This"
               + " node takes no part until the controller has merged them.",
-          cache.version());
+          ours.version());
     }
     heldBackFrom = from;
     if (peers.isUp(from)) {
@@ -99,7 +144,7 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
         .call(
             from,
             Service.RECOVERY,
-            request.bytes(cache.snapshot()).end().written(),
+            request.bytes(MetadataUpdate.Snapshot.of(ours).encode()).end().written(),
             OFFER_TIMEOUT_NANOS,
             ByteBuffer::remaining,
             _ -> askAgain.run());

@@ -20,7 +20,6 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.store.CopiedFolder;
 import dev.keelson.store.Store;
-import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -70,9 +69,6 @@ public final class RecoveryCoordinator implements Recoveries {
   private final ReplicaRecovery replicaRecovery;
   private final ControllerRecovery controllerRecovery;
 
-  /** A crash can leave logs of partitions whose creation is in no checkpoint of the metadata. */
-  private final List<Long> logsAtStart;
-
   /** The answers take memory in proportion to the cluster, so one plan is made at a time. */
   private boolean planning;
 
@@ -89,7 +85,6 @@ public final class RecoveryCoordinator implements Recoveries {
     this.cluster = cluster;
     this.replicaRecovery = replicaRecovery;
     this.controllerRecovery = controllerRecovery;
-    logsAtStart = store.logs().stream().map(StoredLog::id).toList();
     peers
         .rpc()
         .respond(
@@ -312,7 +307,7 @@ public final class RecoveryCoordinator implements Recoveries {
         // The shards will have been told of this version, and of no later one, when they answer.
         long version = cluster.metadata().version();
         int incarnation = peers.incarnation();
-        long nextId = cluster.metadata().nextPartitionId();
+        List<Long> unknownLogs = history.unknownLogs();
         replicaRecovery.logs(
             logs ->
                 reply.accept(
@@ -325,7 +320,7 @@ public final class RecoveryCoordinator implements Recoveries {
                             CopiedFolder.originalsOf(store),
                             history.isHoldingBack(),
                             peers.recoveryFence().highestRecoveryVersion(),
-                            logsAtStart.stream().filter(id -> id >= nextId).toList())
+                            unknownLogs)
                         .encode()));
       }
       case PassOn(var merge) -> history.passOn(merge, () -> reply.accept(ByteBuffer.allocate(0)));

@@ -315,6 +315,38 @@ class HistoryTest {
     assertThat(cluster.metadata().value("later")).isNotNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeThatReturningNodesHaveOnlyInTheControllersLogIsMerged(boolean isCreation) {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    save("scans", "parcel", 3);
+    crash(7);
+    crashAllRightAfter(
+        () -> {
+          if (isCreation) {
+            cluster.submit(creation("later", List.of(1, 2, 3)));
+            operator.save("later", "parcel");
+          } else {
+            alter(set(RETENTION_MS, -1));
+          }
+        });
+    start(7);
+    recover(7);
+    start(1, 2, 3);
+    cluster.runFor(seconds(5));
+    startTheRest();
+    cluster.runFor(seconds(60));
+
+    if (isCreation) {
+      assertThat(cluster.metadata().topic("later")).isNotNull();
+      assertThat(cluster.readAll("later")).containsExactly("parcel");
+    } else {
+      assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    }
+  }
+
   /** An earlier change puts the next checkpoint off. Returns the node that was the controller. */
   private SimNode crashAllRightAfter(Runnable change) {
     cluster.runFor(seconds(2));

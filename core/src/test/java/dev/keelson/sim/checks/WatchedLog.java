@@ -4,6 +4,7 @@ import static dev.keelson.sim.checks.Invariant.DAMAGE_IS_NEVER_SERVED;
 import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 import static dev.keelson.sim.checks.Invariant.RECOVERY_YIELDS_A_PREFIX;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
@@ -258,7 +259,7 @@ public final class WatchedLog implements StoredLog {
           } else {
             requireSound(
                 entry,
-                isGivenUp || history.mayHaveRivals()
+                isGivenUp || history.mayHaveRivals() || isReadForARecovery(entry)
                     ? history.find(entry.index(), entry.term())
                     : history.committedAt(entry.index()));
           }
@@ -266,6 +267,13 @@ public final class WatchedLog implements StoredLog {
       }
       done.accept(read);
     };
+  }
+
+  /** A recovery reads the controller's log to its end, and so does a node that returns after it. */
+  private boolean isReadForARecovery(Entry entry) {
+    return log.id() == Cluster.CONTROLLER_PARTITION
+        && (entry.index() > log.commitIndex()
+            || last.recoveryVersion < history.lastCommitted().recoveryVersion);
   }
 
   private void requireSound(Entry entry, @Nullable WrittenEntry expected) {
