@@ -1,6 +1,7 @@
 package dev.keelson.cluster.recovery;
 
 import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
+import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.controller.ControllerLog;
@@ -161,8 +162,8 @@ final class ControllerTail {
   private List<Change> settingsThatKeepMore(List<Change> changes) {
     var kept = new ArrayList<Change>();
     for (Change change : changes) {
-      if (change instanceof Change.TopicPut(Topic topic)
-          && metadata.topic(topic.id()) instanceof Topic before) {
+      if (change instanceof Change.TopicPut(Topic topic) && metadata.topic(topic.id()) != null) {
+        Topic before = requireNonNull(metadata.topic(topic.id()));
         TopicSettings settings = before.settings();
         for (TopicSetting setting : TopicSetting.values()) {
           TopicSettings edited = settings.withSettingOf(topic.settings(), setting);
