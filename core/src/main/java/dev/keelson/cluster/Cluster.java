@@ -28,6 +28,12 @@ public interface Cluster {
   Metadata metadata();
 
   /**
+   * Whether this node has an empty disk, and has yet to hear of a cluster. The metadata does not
+   * tell: it is empty on any node until the start has been recorded on disk.
+   */
+  boolean isEmptyNode();
+
+  /**
    * True once the metadata has this node's current registration, and gossip has told it the
    * partitions' leaders. It also waits for {@link #isSyncedWithController}, but only for a few
    * seconds, because partitions work without a controller.

@@ -23,9 +23,12 @@ public record RecoveryPlan(
     List<Partition> partitions,
     List<Skipped> skipped) {
 
-  /** A node of an earlier release answers with no {@code absent} and no {@code rivals}. */
+  /**
+   * A node of an earlier release answers with no {@code absent} and no {@code rivals}. Any node
+   * that it could not reach may be given up.
+   */
   public RecoveryPlan {
-    absent = Objects.requireNonNullElse(absent, List.of());
+    absent = Objects.requireNonNullElse(absent, partitions.isEmpty() ? List.of() : unreachable);
     rivals = Objects.requireNonNullElse(rivals, List.of());
   }
 

@@ -169,7 +169,7 @@ public final class Server {
   }
 
   private void explainIfEmpty() {
-    if (core.cluster().metadata().clusterId() == 0) {
+    if (core.cluster().isEmptyNode()) {
       LOG.info(
           "Node {} is empty, and waits to hear from its cluster. If the cluster is new, found it"
               + " with `keelson init --server {}` once every seed is up.",

@@ -144,7 +144,7 @@ public final class NodeMonitor {
     if (replicaManager.disk().fitness() == DiskReport.Fitness.LEAVING) {
       return "This node is shutting down.";
     }
-    if (cluster.metadata().clusterId() == 0) {
+    if (cluster.isEmptyNode()) {
       return "This node has not yet joined a cluster: it is empty, and waits for a member to answer."
           + " If the cluster is new, found it with `keelson init`.";
     }

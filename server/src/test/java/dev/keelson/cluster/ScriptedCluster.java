@@ -111,6 +111,11 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
+  public boolean isEmptyNode() {
+    return false;
+  }
+
+  @Override
   public boolean isSyncedWithController() {
     return checked;
   }

@@ -5,15 +5,20 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
+import dev.keelson.peer.FoundingResult;
+import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.disk.SimDisk.Kind;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an operator is told. */
 class StatusTest {
@@ -121,6 +126,69 @@ class StatusTest {
     } while (!verdict(node).startsWith("healthy"));
 
     assertThat(node.disk().files(Kind.SEGMENT)).contains(lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,0", "3,6", "5,0", "5,6"})
+  void aReplacedDiskIsNotCalledHealthyUntilItVotesInTheController(int nodes, int streams) {
+    var replaced = Simulation.ofNodes(nodes).withStreams("s", streams);
+    var api = new SimHttp(replaced);
+    for (int id = 1; id <= 3; id++) {
+      SimNode node = replaced.node(id);
+      SimNode asked = replaced.node(id % nodes + 1);
+      replaced.runFor(seconds(5));
+      assertThat(node.core().raftOf(Cluster.CONTROLLER_PARTITION)).isNotNull();
+      node.wipe();
+      node.disk().setSyncNanos(millis(40));
+      node.start();
+
+      for (int polls = 0;
+          !api.connect(asked).get("/v1/status").text("/health").equals("healthy");
+          polls++) {
+        assertThat(polls).isLessThan(3000);
+        replaced.runFor(millis(10));
+      }
+
+      assertThat(node.core().raftOf(Cluster.CONTROLLER_PARTITION))
+          .isNotNull()
+          .matches(Raft::isVoter);
+      node.disk().setSyncNanos(millis(1));
+    }
+  }
+
+  @Test
+  void aNodeThatIsSlowToStartOnItsOwnDiskIsNotCalledEmpty() {
+    cluster.nodes().forEach(SimNode::crash);
+    for (SimNode node : cluster.nodes()) {
+      node.start();
+      node.disk().freeze();
+    }
+    cluster.runFor(seconds(3));
+
+    assertThat(verdict()).startsWith("unknown").doesNotContain("empty", "keelson init");
+  }
+
+  @Test
+  void anOrderToFoundDoesNothingToNodesThatAreSlowToStart() {
+    long clusterId = cluster.metadata().clusterId();
+    cluster.nodes().forEach(SimNode::crash);
+    for (SimNode node : cluster.nodes()) {
+      node.disk().setSyncNanos(seconds(2));
+      node.start();
+    }
+    assertThat(cluster.node(1).metadata().clusterId()).isZero();
+
+    assertThat(cluster.init(cluster.node(1))).isEqualTo(new FoundingResult.Member(false));
+    assertThat(cluster.node(1).metadata().clusterId()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void aNodeOnAnEmptyDiskSaysSo() {
+    cluster.nodes().forEach(SimNode::wipe);
+    cluster.node(1).start();
+    cluster.runFor(seconds(3));
+
+    assertThat(verdict()).contains("it is empty", "keelson init");
   }
 
   @Test

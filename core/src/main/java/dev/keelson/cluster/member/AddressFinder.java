@@ -3,15 +3,18 @@ package dev.keelson.cluster.member;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.recovery.MovedNodes;
 import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,10 +27,15 @@ import java.util.stream.Stream;
  * which note its address. If it has a replica of the controller, it also links to them, and asks
  * them where the nodes that it misses are. It belongs to the control loop.
  */
-final class AddressFinder {
+final class AddressFinder implements MovedNodes {
   private static final long CALL_NANOS = Nanos.seconds(1);
   private static final int WIRE_VERSION = 3;
   private static final int MAX_SOUGHT_AT_ONCE = 32;
+
+  /** Each end of a link first tries the other's old address, and the caller then dials again. */
+  private static final long SEEK_NANOS = 4 * DuplicateIds.PROBE_TIMEOUT_NANOS;
+
+  private static final long SEEK_POLL_NANOS = Nanos.millis(100);
 
   private final Loop loop;
   private final Peers peers;
@@ -63,6 +71,35 @@ final class AddressFinder {
     } else if (!seeds.isEmpty()) {
       seeds.clear();
       peers.keep(Service.ADDRESSES, seeds);
+    }
+  }
+
+  @Override
+  public List<Address> newAddresses() {
+    var addresses = new ArrayList<Address>();
+    for (Node node : cluster.metadata().nodes()) {
+      Address now =
+          node.id() == peers.self() ? own : peers.duplicateIds().lastCalledFrom(node.id());
+      if (now != null && !now.equals(node.peer())) {
+        addresses.add(now);
+      }
+    }
+    return addresses;
+  }
+
+  @Override
+  public void seek(Set<Integer> nodes, List<Address> addresses, Runnable done) {
+    peers.keep(Service.RECOVERY, nodes);
+    lookAt(addresses);
+    awaitLinks(nodes, loop.nanos() + SEEK_NANOS, done);
+  }
+
+  private void awaitLinks(Set<Integer> nodes, long deadlineNanos, Runnable done) {
+    if (nodes.stream().allMatch(peers::isUp) || loop.nanos() >= deadlineNanos) {
+      peers.keep(Service.RECOVERY, Set.of());
+      done.run();
+    } else {
+      loop.schedule(SEEK_POLL_NANOS, () -> awaitLinks(nodes, deadlineNanos, done));
     }
   }
 

@@ -143,11 +143,11 @@ public final class ClusterMember implements Cluster {
     var history = new HistoryKeeper(loop, peers, cache, client);
     gossip.setHistoryGate(history);
     cache.onChange(_ -> announceIfHistoryIsNew());
+    addresses = new AddressFinder(loop, peers, this, settings.peer());
     recoveries =
         new RecoveryCoordinator(
-            peers, store, history, this, replicaManager.recovery(), controllerRecovery);
+            peers, store, history, this, replicaManager.recovery(), controllerRecovery, addresses);
     audit = new NodeAuditLog(loop, this, partitions, store);
-    addresses = new AddressFinder(loop, peers, this, settings.peer());
     cleanupBarrier = new CleanupBarrier(loop, peers, partitions, this);
     partitions.onLeadership(this::leadershipBegan);
     peers
@@ -167,6 +167,11 @@ public final class ClusterMember implements Cluster {
   @Override
   public Metadata metadata() {
     return cache.metadata();
+  }
+
+  @Override
+  public boolean isEmptyNode() {
+    return peers.knowsNoCluster();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.keelson.cluster.recovery;
 
 import dev.keelson.partition.LogSummary;
+import dev.keelson.peer.Address;
 import dev.keelson.raft.Membership;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -15,6 +16,7 @@ import java.util.List;
  * @param copiedFrom see {@link dev.keelson.store.CopiedFolder}
  * @param holdsBack see {@link HistoryKeeper}
  * @param recoveryVersion the highest at which the node has heard of a recovery
+ * @param newAddresses see {@link MovedNodes#newAddresses}
  */
 record NodeLogs(
     int node,
@@ -25,7 +27,8 @@ record NodeLogs(
     List<LogSummary> leaderless,
     List<Integer> copiedFrom,
     boolean holdsBack,
-    long recoveryVersion) {
+    long recoveryVersion,
+    List<Address> newAddresses) {
   static NodeLogs of(
       int node,
       int incarnation,
@@ -34,7 +37,8 @@ record NodeLogs(
       List<LogSummary> logs,
       List<Integer> copiedFrom,
       boolean holdsBack,
-      long recoveryVersion) {
+      long recoveryVersion,
+      List<Address> newAddresses) {
     return new NodeLogs(
         node,
         incarnation,
@@ -44,7 +48,8 @@ record NodeLogs(
         logs.stream().filter(log -> !log.hasLeader()).toList(),
         copiedFrom,
         holdsBack,
-        recoveryVersion);
+        recoveryVersion,
+        newAddresses);
   }
 
   ByteBuffer encode() {
@@ -53,7 +58,9 @@ record NodeLogs(
     out.list(led, out::number).list(leaderless, log -> write(out, log));
     out.ignorable(1, copiedFrom, List.<Integer>of(), all -> out.list(all, out::number));
     out.ignorable(2, holdsBack, false, out::flag);
-    return out.ignorable(3, recoveryVersion, 0L, out::number).end().written();
+    out.ignorable(3, recoveryVersion, 0L, out::number);
+    out.ignorable(5, newAddresses, List.<Address>of(), all -> out.list(all, at -> at.write(out)));
+    return out.end().written();
   }
 
   static NodeLogs decode(ByteBuffer bytes) {
@@ -68,7 +75,8 @@ record NodeLogs(
             in.list(() -> in.end(readLog(in))),
             in.tagged(1, () -> in.list(in::integer), List.of()),
             in.tagged(2, in::flag, false),
-            in.tagged(3, in::number, 0L)));
+            in.tagged(3, in::number, 0L),
+            in.tagged(5, () -> in.list(() -> Address.read(in)), List.of())));
   }
 
   private static void write(Encoder out, LogSummary log) {

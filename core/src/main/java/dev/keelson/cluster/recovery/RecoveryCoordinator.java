@@ -14,6 +14,7 @@ import dev.keelson.cluster.recovery.RecoveryPlanner.Planned;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaRecovery;
+import dev.keelson.peer.Address;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
@@ -68,6 +69,7 @@ public final class RecoveryCoordinator implements Recoveries {
   private final Cluster cluster;
   private final ReplicaRecovery replicaRecovery;
   private final ControllerRecovery controllerRecovery;
+  private final MovedNodes movedNodes;
 
   /** The answers take memory in proportion to the cluster, so one plan is made at a time. */
   private boolean planning;
@@ -78,13 +80,15 @@ public final class RecoveryCoordinator implements Recoveries {
       HistoryKeeper history,
       Cluster cluster,
       ReplicaRecovery replicaRecovery,
-      ControllerRecovery controllerRecovery) {
+      ControllerRecovery controllerRecovery,
+      MovedNodes movedNodes) {
     this.peers = peers;
     this.store = store;
     this.history = history;
     this.cluster = cluster;
     this.replicaRecovery = replicaRecovery;
     this.controllerRecovery = controllerRecovery;
+    this.movedNodes = movedNodes;
     peers
         .rpc()
         .respond(
@@ -137,9 +141,7 @@ public final class RecoveryCoordinator implements Recoveries {
       return;
     }
     planning = true;
-    askForLogs(
-        everyNode(),
-        false,
+    askEveryNode(
         answers -> {
           planning = false;
           Metadata metadata = cluster.metadata();
@@ -185,6 +187,25 @@ public final class RecoveryCoordinator implements Recoveries {
     nodes.add(peers.self());
     cluster.metadata().nodes().forEach(node -> nodes.add(node.id()));
     return nodes;
+  }
+
+  /** A node that has only moved must not be taken for lost, so it is looked for first. */
+  private void askEveryNode(Consumer<List<NodeLogs>> done) {
+    Collection<Integer> nodes = everyNode();
+    askForLogs(
+        nodes,
+        false,
+        answers -> {
+          var silent = new TreeSet<>(nodes);
+          answers.forEach(answer -> silent.remove(answer.node()));
+          List<Address> addresses =
+              answers.stream().flatMap(each -> each.newAddresses().stream()).distinct().toList();
+          if (silent.isEmpty() || addresses.isEmpty()) {
+            done.accept(answers);
+          } else {
+            movedNodes.seek(silent, addresses, () -> askForLogs(everyNode(), false, done));
+          }
+        });
   }
 
   private void askForLogs(
@@ -315,7 +336,8 @@ public final class RecoveryCoordinator implements Recoveries {
                             logs,
                             CopiedFolder.originalsOf(store),
                             history.isHoldingBack(),
-                            peers.recoveryFence().highestRecoveryVersion())
+                            peers.recoveryFence().highestRecoveryVersion(),
+                            movedNodes.newAddresses())
                         .encode()));
       }
       case PassOn(var merge) -> history.passOn(merge, () -> reply.accept(ByteBuffer.allocate(0)));

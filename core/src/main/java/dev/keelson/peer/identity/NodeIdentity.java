@@ -155,6 +155,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     return duplicateIds;
   }
 
+  public boolean knowsNoCluster() {
+    return bootstrap.founding() == null;
+  }
+
   public void whenFounded(Consumer<Founding> callback) {
     bootstrap.whenFounded(callback);
   }

@@ -248,6 +248,11 @@ public final class Links implements Peers {
   }
 
   @Override
+  public boolean knowsNoCluster() {
+    return identity.knowsNoCluster();
+  }
+
+  @Override
   public void found(long listenNanos, Consumer<FoundingResult> done) {
     identity.found(listenNanos, done);
   }

@@ -40,6 +40,9 @@ public interface Peers {
   /** Changes if this node finds that its disk has lost something. All its links go down first. */
   int incarnation();
 
+  /** Whether this node's disk names no cluster, and it has yet to hear of one. */
+  boolean knowsNoCluster();
+
   /** Calls back once, as soon as this node durably belongs to a cluster. No link is up before. */
   void whenFounded(Consumer<Founding> callback);
 

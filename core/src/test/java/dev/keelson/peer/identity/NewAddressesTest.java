@@ -3,9 +3,12 @@ package dev.keelson.peer.identity;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,6 +33,42 @@ class NewAddressesTest {
 
     assertThat(all).allMatch(node -> node.core().cluster().isReady());
     assertThat(cluster.readAll("scans")).containsExactly("parcel");
+  }
+
+  /** Copied folders elect no controller, so nothing spreads the new addresses. */
+  @ParameterizedTest
+  @CsvSource({"5,1,5", "5,1,1", "5,4,5", "8,1,8", "8,4,2", "20,1,20"})
+  void anyNodePlansARecoveryWithAllThatHaveMoved(int nodes, int firstMoved, int asked) {
+    Simulation cluster = movedWithCopiedFolders(nodes, firstMoved);
+    var operator = new Operator(cluster);
+
+    RecoveryPlan plan = operator.recover(cluster.node(asked));
+
+    assertThat(plan.unreachable()).isEmpty();
+    operator.awaitWhole();
+    assertThat(cluster.readAll("scans")).containsExactly("parcel");
+  }
+
+  @Test
+  void theSearchForMovedNodesEndsIfOneIsDown() {
+    Simulation cluster = movedWithCopiedFolders(6, 1);
+    cluster.node(4).crash();
+
+    assertThat(new Operator(cluster).plan(cluster.node(6)).unreachable()).containsExactly(4);
+  }
+
+  private static Simulation movedWithCopiedFolders(int nodes, int firstMoved) {
+    var cluster = Simulation.ofNodes(nodes).withStream("scans");
+    cluster.await("the publish", cluster.publish("scans", "parcel")::isSaved);
+    cluster.runFor(seconds(3));
+    cluster.nodes().forEach(SimNode::crash);
+    for (int id = firstMoved; id <= nodes; id++) {
+      cluster.readdress(cluster.node(id), 100 + id);
+    }
+    cluster.useSeedsFrom(firstMoved == 1 ? 101 : 1);
+    cluster.nodes().forEach(node -> node.restartOnCopyOf(node.disk().backup()));
+    cluster.runFor(seconds(25));
+    return cluster;
   }
 
   /** Each takes over the address of the next, as pods may. */

@@ -1,0 +1,54 @@
+package dev.keelson.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.junit.jupiter.api.Test;
+
+/** Against a node of an earlier release, whose plan does not say which nodes it gives up. */
+class RecoverCommandTest {
+  private static final String PLAN =
+      """
+      {"id":"deadb9894b2bb619","unreachable":[2,3],"partitions":[%s],"skipped":[]}""";
+
+  private static final String PARTITION =
+      """
+      {"stream":"scans","partition":0,"survivor":1,"savedOffset":2,"endOffset":2,"loss":"unknown",
+       "unreachable":[2,3],"empty":[],"replicas":[1,2,3],"minCopies":1}""";
+
+  @Test
+  void theOperatorIsToldToStopTheUnreachableNodes() throws IOException {
+    Ran ran = recover(PLAN.formatted(PARTITION));
+
+    assertThat(ran.out()).contains("make sure that they are stopped");
+    assertThat(ran.err()).contains("add --lost 2,3 --confirm deadb9894b2bb619");
+  }
+
+  @Test
+  void anEmptyPlanGivesNoNodeUp() throws IOException {
+    assertThat(recover(PLAN.formatted("")).output()).doesNotContain("--lost");
+  }
+
+  private static Ran recover(String plan) throws IOException {
+    byte[] body = plan.getBytes(UTF_8);
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Type", "application/json");
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    node.start();
+    try {
+      return Ran.keelson("recover", "--server", "127.0.0.1:" + node.getAddress().getPort());
+    } finally {
+      node.stop(0);
+    }
+  }
+}
