@@ -126,3 +126,6 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N22 | [Replacing a disk makes the healthy nodes run out of memory](bug-n22-large-batches-in-copies.md) | fixed |
 | N23 | [`tail --follow` skips messages of a partition that was down at its start](bug-n23-tail-skips.md) | fixed |
 | N24 | [A restart makes the other two nodes sick](bug-n24-restart-makes-peers-sick.md) | fixed |
+| N27 | [A recovery gives up a node that has only moved](bug-n27-moved-node-given-up.md) | fixed |
+| N28 | [A node that starts on its own disk says that it is empty](bug-n28-starting-node-called-empty.md) | fixed |
+| N29 | [`recover` gives up nodes without a warning if it asks an old node](bug-n29-no-warning-against-an-old-node.md) | fixed |
