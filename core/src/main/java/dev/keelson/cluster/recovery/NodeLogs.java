@@ -1,6 +1,7 @@
 package dev.keelson.cluster.recovery;
 
 import dev.keelson.partition.LogSummary;
+import dev.keelson.peer.Address;
 import dev.keelson.raft.Membership;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -16,6 +17,7 @@ import java.util.List;
  * @param holdsBack see {@link HistoryKeeper}
  * @param recoveryVersion the highest at which the node has heard of a recovery
  * @param unknownLogs the logs that it has of partitions which are newer than its metadata
+ * @param newAddresses see {@link MovedNodes#newAddresses}
  */
 record NodeLogs(
     int node,
@@ -27,7 +29,8 @@ record NodeLogs(
     List<Integer> copiedFrom,
     boolean holdsBack,
     long recoveryVersion,
-    List<Long> unknownLogs) {
+    List<Long> unknownLogs,
+    List<Address> newAddresses) {
   static NodeLogs of(
       int node,
       int incarnation,
@@ -37,7 +40,8 @@ record NodeLogs(
       List<Integer> copiedFrom,
       boolean holdsBack,
       long recoveryVersion,
-      List<Long> unknownLogs) {
+      List<Long> unknownLogs,
+      List<Address> newAddresses) {
     return new NodeLogs(
         node,
         incarnation,
@@ -48,7 +52,8 @@ record NodeLogs(
         copiedFrom,
         holdsBack,
         recoveryVersion,
-        unknownLogs);
+        unknownLogs,
+        newAddresses);
   }
 
   ByteBuffer encode() {
@@ -59,6 +64,7 @@ record NodeLogs(
     out.ignorable(2, holdsBack, false, out::flag);
     out.ignorable(3, recoveryVersion, 0L, out::number);
     out.ignorable(4, unknownLogs, List.<Long>of(), ids -> out.list(ids, out::number));
+    out.ignorable(5, newAddresses, List.<Address>of(), all -> out.list(all, at -> at.write(out)));
     return out.end().written();
   }
 
@@ -75,7 +81,8 @@ record NodeLogs(
             in.tagged(1, () -> in.list(in::integer), List.of()),
             in.tagged(2, in::flag, false),
             in.tagged(3, in::number, 0L),
-            in.tagged(4, () -> in.list(in::number), List.of())));
+            in.tagged(4, () -> in.list(in::number), List.of()),
+            in.tagged(5, () -> in.list(() -> Address.read(in)), List.of())));
   }
 
   private static void write(Encoder out, LogSummary log) {
