@@ -14,6 +14,7 @@ import dev.keelson.cluster.recovery.RecoveryPlanner.Planned;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaRecovery;
+import dev.keelson.peer.Address;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
@@ -68,6 +69,7 @@ public final class RecoveryCoordinator implements Recoveries {
   private final Cluster cluster;
   private final ReplicaRecovery replicaRecovery;
   private final ControllerRecovery controllerRecovery;
+  private final MovedNodes movedNodes;
 
   /** The answers take memory in proportion to the cluster, so one plan is made at a time. */
   private boolean planning;
@@ -78,13 +80,15 @@ public final class RecoveryCoordinator implements Recoveries {
       HistoryKeeper history,
       Cluster cluster,
       ReplicaRecovery replicaRecovery,
-      ControllerRecovery controllerRecovery) {
+      ControllerRecovery controllerRecovery,
+      MovedNodes movedNodes) {
     this.peers = peers;
     this.store = store;
     this.history = history;
     this.cluster = cluster;
     this.replicaRecovery = replicaRecovery;
     this.controllerRecovery = controllerRecovery;
+    this.movedNodes = movedNodes;
     peers
         .rpc()
         .respond(
@@ -137,9 +141,7 @@ public final class RecoveryCoordinator implements Recoveries {
       return;
     }
     planning = true;
-    askForLogs(
-        everyNode(),
-        false,
+    askEveryNode(
         answers -> {
           planning = false;
           Metadata metadata = cluster.metadata();
@@ -187,6 +189,25 @@ public final class RecoveryCoordinator implements Recoveries {
     return nodes;
   }
 
+  /** A node that has only moved must not be taken for lost, so it is looked for first. */
+  private void askEveryNode(Consumer<List<NodeLogs>> done) {
+    Collection<Integer> nodes = everyNode();
+    askForLogs(
+        nodes,
+        false,
+        answers -> {
+          var silent = new TreeSet<>(nodes);
+          answers.forEach(answer -> silent.remove(answer.node()));
+          List<Address> addresses =
+              answers.stream().flatMap(each -> each.newAddresses().stream()).distinct().toList();
+          if (silent.isEmpty() || addresses.isEmpty()) {
+            done.accept(answers);
+          } else {
+            movedNodes.seek(silent, addresses, () -> askForLogs(everyNode(), false, done));
+          }
+        });
+  }
+
   private void askForLogs(
       Collection<Integer> nodes, boolean isConfirmed, Consumer<List<NodeLogs>> done) {
     var awaited = new TreeSet<>(nodes);
@@ -224,6 +245,8 @@ public final class RecoveryCoordinator implements Recoveries {
     request.ignorable(3, start.overruled(), null, ids -> request.list(ids, request::number));
     request.ignorable(4, start.aboveVersion(), 0L, request::number);
     request.ignorable(5, start.stalled(), null, ids -> request.list(ids, request::number));
+    request.ignorable(
+        6, start.unknownLogs(), List.<Long>of(), ids -> request.list(ids, request::number));
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
@@ -291,7 +314,8 @@ public final class RecoveryCoordinator implements Recoveries {
             in.tagged(2, () -> in.list(in::integer), List.of()),
             in.tagged(3, () -> in.list(in::number), List.of()),
             in.tagged(4, in::number, 0L),
-            in.tagged(5, () -> in.list(in::number), List.of()));
+            in.tagged(5, () -> in.list(in::number), List.of()),
+            in.tagged(6, () -> in.list(in::number), List.of()));
     return new RecoverController(start, order, actor);
   }
 
@@ -304,6 +328,7 @@ public final class RecoveryCoordinator implements Recoveries {
         // The shards will have been told of this version, and of no later one, when they answer.
         long version = cluster.metadata().version();
         int incarnation = peers.incarnation();
+        List<Long> unknownLogs = history.unknownLogs();
         replicaRecovery.logs(
             logs ->
                 reply.accept(
@@ -315,7 +340,9 @@ public final class RecoveryCoordinator implements Recoveries {
                             logs,
                             CopiedFolder.originalsOf(store),
                             history.isHoldingBack(),
-                            peers.recoveryFence().highestRecoveryVersion())
+                            peers.recoveryFence().highestRecoveryVersion(),
+                            unknownLogs,
+                            movedNodes.newAddresses())
                         .encode()));
       }
       case PassOn(var merge) -> history.passOn(merge, () -> reply.accept(ByteBuffer.allocate(0)));
