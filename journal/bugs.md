@@ -129,3 +129,4 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N27 | [A recovery gives up a node that has only moved](bug-n27-moved-node-given-up.md) | fixed |
 | N28 | [A node that starts on its own disk says that it is empty](bug-n28-starting-node-called-empty.md) | fixed |
 | N29 | [`recover` gives up nodes without a warning if it asks an old node](bug-n29-no-warning-against-an-old-node.md) | fixed |
+| N30 | [Messages of 8 MB take a node past the memory that is promised](bug-n30-large-messages-pass-the-memory.md) | **open** |

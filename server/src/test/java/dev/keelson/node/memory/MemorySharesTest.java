@@ -2,6 +2,7 @@ package dev.keelson.node.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
@@ -75,6 +76,22 @@ class MemorySharesTest {
     assertThat(Files.readString(Path.of("bin/keelson")))
         .contains("direct_mib=$((half_mib * 9 / 8 + 256))");
     var memory = new Memory(mib << 20);
+
+    assertThat(mostDirectBytes(memory)).isLessThan(memory.heapBytes() * 9 / 8 + (256 << 20));
+  }
+
+  /** The JVM itself takes all of the 250 MB that promise 11 allows beyond {@code --memory}. */
+  @Test
+  @KnownBug(id = "N30", failsWith = "direct buffers at their most")
+  void directBuffersStayWithinTheirHalfOfTheMemory() {
+    var memory = new Memory(384L << 20);
+
+    assertThat(mostDirectBytes(memory))
+        .as("direct buffers at their most")
+        .isLessThanOrEqualTo(memory.totalBytes() - memory.heapBytes());
+  }
+
+  private static long mostDirectBytes(Memory memory) {
     long largestBytes = Partitions.MAX_BATCH_BYTES;
     // The ceiling for requests, and finishers of three sizes, the largest of which may be 16 MiB.
     long kafkaRequestBytes = memory.kafkaListenerBytes() * 9 / 4 + (18 << 20);
@@ -84,16 +101,14 @@ class MemorySharesTest {
     // Each of eight shards has a read buffer, and may keep one read more than the budget allows.
     long shardBytes = 8 * 2 * (256 << 10);
 
-    assertThat(
-            memory.storeBytes()
-                + StoreSettings.of(1, memory.storeBytes()).cleanerMapBytes()
-                + kafkaRequestBytes
-                + kafkaAnswerBytes
-                + httpAnswerBytes
-                + memory.connectionBufferBytes()
-                + linkBytes
-                + shardBytes)
-        .isLessThan(memory.heapBytes() * 9 / 8 + (256 << 20));
+    return memory.storeBytes()
+        + StoreSettings.of(1, memory.storeBytes()).cleanerMapBytes()
+        + kafkaRequestBytes
+        + kafkaAnswerBytes
+        + httpAnswerBytes
+        + memory.connectionBufferBytes()
+        + linkBytes
+        + shardBytes;
   }
 
   /** As the node's parts open them. */
