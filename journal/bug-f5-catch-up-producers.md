@@ -32,6 +32,24 @@ It holds the room until the newcomer votes, or is deleted.
 **Cost.** A request with wire version 4, before each move of a partition that has producers. A move, and so a drain, waits for as long as there is no room.
 To keep repairs going in a cluster that is nearly full, one may take a node to twice its room, and repairs have eight turns on each node beside those of other moves. A recovery does not ask, nor does a node that comes back with an empty disk.
 
+**Still open.** Those three can take a node beyond its room, and far enough beyond it the heap runs out. To refuse would leave a partition short of replicas, or after a recovery unable to take messages.
+`repairKeepsANodeWithinItsRoom`, `recoveryKeepsANodeWithinItsRoom` and `nodeThatComesBackEmptyAndWithLessMemoryStaysWithinItsRoom` are the expected failures.
+
+## A relative: moves that wait for room hold up those that would make it
+
+**Found by** a tester of the fix above, which caused it.
+
+**How it showed.** One of four nearly full nodes was drained, and the drain waited for room. A fifth node was added and got no replica, the drain never ended, and the status said `healthy`.
+
+**Cause.** A move that waited kept one of the eight turns on each of its nodes.
+
+**Fix.** A node that has refused a move in the last 3 s says so in its gossip, and the status is degraded and names it. Moves to such a node queue on it alone, in turns of their own.
+After a minute of that, a replica that must leave its node goes to another, as it does when its new node's disk has stalled. Moves that only even out the load, or were asked for by hand, go on waiting.
+
+**Test.** `ProducerRoomTest.drainThatWaitsForRoomEndsOnceANodeIsAdded`, `drainGoesToAnotherNodeIfItsFirstChoiceStaysFull`, and `WaitingMovesTest`.
+
+**Cost.** An ignorable field in a node's health. A node can be the source of eight more moves for each node that is short of room.
+
 ## A relative: a follower that forgot ahead differs from the others
 
 **How it showed.** By reading, and then in tests. Such a follower keeps too many producers if it restarts midway through a log from before level 3, and too few if a recovery gives up

@@ -163,5 +163,8 @@ public interface ReplicaManager {
   /** The memory that they take, counted in idle producers. */
   long producerWeight();
 
+  /** Whether replicas are waiting to move to this node, for lack of room for their producers. */
+  boolean keepsMovesWaiting();
+
   void onEvent(Consumer<NodeEvent> listener);
 }

@@ -192,6 +192,13 @@ public final class NodeMonitor {
 
   private List<Notice> allNotices() {
     var all = new ArrayList<>(notices.get());
+    if (replicaManager.keepsMovesWaiting()) {
+      all.add(
+          new Notice(
+              true,
+              "replicas wait to move to node %d, which has no room for their producers"
+                  .formatted(cluster.self())));
+    }
     for (int peer : replicaManager.unsteadyPeers()) {
       all.add(
           new Notice(

@@ -20,13 +20,13 @@ import dev.keelson.cluster.placement.Rebalance.Move;
 import dev.keelson.cluster.placement.StalledRepairs;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,13 +156,17 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       replanSoon();
     }
     unfit = unfitNow;
-    findStalledNodes();
+    findStalledNodes(delta.committed());
     markLongDownNodesAway(delta);
   }
 
   /** A node that is down is left to {@link #markLongDownNodesAway}. */
-  private void findStalledNodes() {
-    List<Integer> lagging = unfit.stream().filter(health::isUp).toList();
+  private void findStalledNodes(Metadata metadata) {
+    List<Integer> lagging =
+        metadata.nodes().stream()
+            .map(Node::id)
+            .filter(id -> health.isUp(id) && !takesMoves(id))
+            .toList();
     unfitSinceNanos.keySet().retainAll(lagging);
     lagging.forEach(id -> unfitSinceNanos.putIfAbsent(id, loop.nanos()));
     List<Integer> stalledNow =
@@ -175,6 +179,10 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       replanSoon();
     }
     stalled = stalledNow;
+  }
+
+  private boolean takesMoves(int node) {
+    return health.keepsUp(node) && !health.keepsMovesWaiting(node);
   }
 
   /**
@@ -218,7 +226,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     }
     if (!stalled.isEmpty()) {
       List<Move> rerouted =
-          new StalledRepairs(delta.committed(), health::keepsUp, stalled::contains)
+          new StalledRepairs(delta.committed(), this::takesMoves, stalled::contains)
               .reroute(planned);
       planned.clear();
       planned.addAll(rerouted);
@@ -295,35 +303,49 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   }
 
   /**
-   * The moves under way on each node. Those that involve a stalled node may never end, so they are
-   * counted apart, and do not hold up the others. So are repairs, since any other move may be
-   * waiting for its new node to have room for its producers.
+   * The kinds of move that have turns of their own. One that involves a stalled node may never end,
+   * and must not hold up the others. Nothing else may hold up a repair.
    */
+  private enum Kind {
+    SOUND,
+    DOUBTFUL,
+    REPAIR
+  }
+
+  private record Turn(int node, Kind kind, boolean waitsForRoom) {}
+
+  /** The moves under way on each node. */
   private final class Workload {
-    private final Int2IntCounterMap sound = new Int2IntCounterMap(0);
-    private final Int2IntCounterMap doubtful = new Int2IntCounterMap(0);
-    private final Int2IntCounterMap repairs = new Int2IntCounterMap(0);
+    private final Map<Turn, Integer> taken = new HashMap<>();
 
     void add(Placement placement) {
-      Int2IntCounterMap moves = countsFor(placement);
-      placement.allSlots().forEach(slot -> moves.incrementAndGet(slot.node()));
+      turnsFor(placement).forEach(turn -> taken.merge(turn, 1, Integer::sum));
     }
 
     boolean hasRoomFor(Placement placement) {
-      Int2IntCounterMap moves = countsFor(placement);
-      return placement.allSlots().stream()
-          .allMatch(slot -> moves.get(slot.node()) < MOVES_AT_ONCE_PER_NODE);
+      return turnsFor(placement).stream()
+          .allMatch(turn -> taken.getOrDefault(turn, 0) < MOVES_AT_ONCE_PER_NODE);
     }
 
-    private Int2IntCounterMap countsFor(Placement placement) {
-      boolean isDoubtful =
-          placement.allSlots().stream().anyMatch(slot -> stalled.contains(slot.node()));
-      if (isDoubtful) {
-        return doubtful;
+    /**
+     * A move to a node that lacks room for producers queues on that node alone, and apart from the
+     * others there, since those are the moves that can make the room.
+     */
+    private List<Turn> turnsFor(Placement placement) {
+      List<Integer> nodes = placement.allSlots().stream().map(ReplicaSlot::node).toList();
+      List<Integer> full = placement.joining().stream().filter(health::keepsMovesWaiting).toList();
+      Kind kind = kindOf(placement, nodes);
+      return (full.isEmpty() ? nodes : full)
+          .stream().map(node -> new Turn(node, kind, !full.isEmpty())).toList();
+    }
+
+    private Kind kindOf(Placement placement, List<Integer> nodes) {
+      if (nodes.stream().anyMatch(node -> stalled.contains(node) && unfit.contains(node))) {
+        return Kind.DOUBTFUL;
       }
       return placement.leaving().stream().allMatch(slot -> health.isUp(slot.node()))
-          ? sound
-          : repairs;
+          ? Kind.SOUND
+          : Kind.REPAIR;
     }
   }
 

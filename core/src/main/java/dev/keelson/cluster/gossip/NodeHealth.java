@@ -55,8 +55,23 @@ public final class NodeHealth {
   private static final Fitness[] FITNESSES = Fitness.values();
 
   /** What is known of one node. Only that node itself raises the sequence number. */
-  record Status(long sequence, boolean suspected, Fitness fitness) {
-    static final Status UNHEARD = new Status(0, false, Fitness.FIT);
+  record Status(long sequence, boolean suspected, Fitness fitness, boolean keepsMovesWaiting) {
+    static final Status UNHEARD = new Status(0, false, Fitness.FIT, false);
+
+    static Status read(Decoder in) {
+      return in.end(
+          new Status(
+              in.number(), in.flag(), in.constant(FITNESSES), in.tagged(1, in::flag, false)));
+    }
+
+    Status with(long newSequence, boolean isSuspected) {
+      return new Status(newSequence, isSuspected, fitness, keepsMovesWaiting);
+    }
+
+    /** An earlier release leaves out the last field when it passes a status on. */
+    boolean isEchoOf(Status own) {
+      return equals(own) || equals(new Status(own.sequence, own.suspected, own.fitness, false));
+    }
 
     boolean supersedes(Status other) {
       return sequence != other.sequence ? sequence > other.sequence : suspected && !other.suspected;
@@ -123,17 +138,22 @@ public final class NodeHealth {
         && fitnessOf(node) != Fitness.SICK;
   }
 
+  /** Whether replicas are waiting to move to the node, for lack of room for their producers. */
+  public boolean keepsMovesWaiting(int node) {
+    return statusOf(node).keepsMovesWaiting();
+  }
+
   /** Whether the node is well, and has been for long enough to be made a preferred leader. */
   public boolean canBePreferred(int node) {
     return isUp(node) && fitnessOf(node) == Fitness.FIT;
   }
 
   /** Called every {@link #CHECK_NANOS}. It sends nothing unless something has changed. */
-  public void check(Fitness ownFitness) {
+  public void check(Fitness ownFitness, boolean keepsMovesWaiting) {
     awakeClock = new AwakeClock(loop.nanos(), awakeNanos());
     Status own = statusOf(peers.self());
-    if (own.fitness() != ownFitness) {
-      put(peers.self(), new Status(own.sequence() + 1, false, ownFitness));
+    if (own.fitness() != ownFitness || own.keepsMovesWaiting() != keepsMovesWaiting) {
+      put(peers.self(), new Status(own.sequence() + 1, false, ownFitness, keepsMovesWaiting));
     }
     suspectAtNanos.keySet().retainAll(gossipPeers.chosen());
     firstLinkedAtNanos.keySet().retainAll(gossipPeers.chosen());
@@ -162,10 +182,7 @@ public final class NodeHealth {
   }
 
   static List<Map.Entry<Integer, Status>> decode(Decoder in) {
-    return in.list(
-        () ->
-            Map.entry(
-                in.integer(), in.end(new Status(in.number(), in.flag(), in.constant(FITNESSES)))));
+    return in.list(() -> Map.entry(in.integer(), Status.read(in)));
   }
 
   void received(List<Map.Entry<Integer, Status>> heard) {
@@ -178,7 +195,7 @@ public final class NodeHealth {
     if (nowNanos >= suspectAtNanos.computeIfAbsent(node, _ -> firstSuspicionNanos)) {
       suspectAtNanos.put(node, nowNanos + SUSPECT_AGAIN_NANOS);
       Status known = statusOf(node);
-      learn(node, new Status(known.sequence(), true, known.fitness()));
+      learn(node, known.with(known.sequence(), true));
     }
   }
 
@@ -186,8 +203,8 @@ public final class NodeHealth {
     Status known = statusOf(node);
     if (node == peers.self()) {
       // Refutes a suspicion of this node, or overrides a status that it sent before it restarted.
-      if (heard.sequence() >= known.sequence() && !heard.equals(known)) {
-        put(node, new Status(heard.sequence() + 1, false, known.fitness()));
+      if (heard.sequence() >= known.sequence() && !heard.isEchoOf(known)) {
+        put(node, known.with(heard.sequence() + 1, false));
       }
     } else if (heard.supersedes(known) && statuses.size() < MAX_NODES) {
       put(node, heard);
@@ -234,7 +251,9 @@ public final class NodeHealth {
     for (int node : nodes) {
       Status status = statusOf(node);
       out.number(node).number(status.sequence()).flag(status.suspected());
-      out.constant(status.fitness()).end();
+      out.constant(status.fitness())
+          .ignorable(1, status.keepsMovesWaiting(), false, out::flag)
+          .end();
     }
     return out.end().written();
   }

@@ -315,7 +315,7 @@ public final class ClusterMember implements Cluster {
   }
 
   private void check() {
-    gossip.health().check(replicaManager.disk().fitness());
+    gossip.health().check(replicaManager.disk().fitness(), replicaManager.keepsMovesWaiting());
     registration.check();
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {

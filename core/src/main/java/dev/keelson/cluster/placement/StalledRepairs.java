@@ -13,8 +13,8 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Finds another node for a replica that must leave its own, if the node that was chosen for it has
- * long been unable to keep up. A node that the partition is already leaving is never the
- * substitute, so the replica cannot go to and fro.
+ * long been unable to keep up, or to find room. A node that the partition is already leaving is
+ * never the substitute, so the replica cannot go to and fro.
  */
 public final class StalledRepairs {
   private final Metadata metadata;

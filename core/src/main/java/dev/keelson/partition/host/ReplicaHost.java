@@ -370,6 +370,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     return producerRoom.weight();
   }
 
+  @Override
+  public boolean keepsMovesWaiting() {
+    return producerRoom.keepsMovesWaiting();
+  }
+
   public int replicaCount() {
     return leaderships.replicas();
   }

@@ -38,6 +38,9 @@ public final class ProducerRoom implements Peers.Listener {
   /** An earlier release that is short of room says so at each of its reviews. */
   private static final long EVICTION_HOLDS_NANOS = Nanos.seconds(1);
 
+  /** A leader that is refused asks again well within this time. */
+  private static final long REFUSAL_HOLDS_NANOS = Nanos.seconds(3);
+
   /** Between two reviews a node gives away this part of the free room, since its peers do too. */
   private static final int PARTS = 8;
 
@@ -69,6 +72,7 @@ public final class ProducerRoom implements Peers.Listener {
   /** What is set aside for replicas that are moving here: see {@link MovingProducers}. */
   private final AtomicLong reserved = new AtomicLong();
 
+  private volatile long movesWaitUntilNanos = Long.MIN_VALUE;
   private volatile long warnOfMovesAfterNanos;
   private volatile long capacity;
   private volatile long free;
@@ -106,6 +110,11 @@ public final class ProducerRoom implements Peers.Listener {
   /** The memory that they take, counted in idle producers. Any loop may ask. */
   public long weight() {
     return shards.stream().mapToLong(RememberedProducers::lastWeight).sum();
+  }
+
+  /** Whether replicas are waiting to move here, for lack of room for their producers. */
+  public boolean keepsMovesWaiting() {
+    return loop.nanos() < movesWaitUntilNanos;
   }
 
   private long capacityNow() {
@@ -278,6 +287,7 @@ public final class ProducerRoom implements Peers.Listener {
     if (reserved.addAndGet(producers) + count() <= (isRepair ? 2 : 1) * capacity) {
       return true;
     }
+    movesWaitUntilNanos = nowNanos + REFUSAL_HOLDS_NANOS;
     // Another move holds its room twice over while it copies, so this one may fit after it.
     if (reserved.addAndGet(-producers) == 0 && nowNanos >= warnOfMovesAfterNanos) {
       warnOfMovesAfterNanos = nowNanos + BETWEEN_WARNINGS_NANOS;

@@ -5,7 +5,9 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Operator;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.host.ReplicaHost;
@@ -203,6 +205,114 @@ class ProducerRoomTest {
     cluster.runFor(seconds(120));
 
     assertThat(isVoter(4, "hurt")).as("the dead node still votes").isFalse();
+  }
+
+  @Test
+  void drainThatWaitsForRoomEndsOnceANodeIsAdded() {
+    cluster = Simulation.setup(4).maxProducers(112).start().withStreams("s", 64);
+    for (int i = 0; i < 64; i++) {
+      for (int producer = 1; producer <= 2; producer++) {
+        assertThat(send("s" + i, 0, producer, 0)).isInstanceOf(Outcome.Saved.class);
+      }
+    }
+    cluster.submit(new Command.DrainNode(4));
+    cluster.runFor(seconds(20));
+    assertThat(cluster.nodes()).anyMatch(ProducerRoomTest::keepsMovesWaiting);
+
+    cluster.addNode();
+    cluster.runFor(seconds(30));
+
+    assertThat(cluster.metadata().partitionsOn(4)).as("replicas on the drained node").isZero();
+    assertThat(cluster.nodes()).noneMatch(ProducerRoomTest::keepsMovesWaiting);
+    assertThat(cluster.nodes()).allMatch(node -> node.core().replicaManager().producers() <= 112);
+  }
+
+  /** What fills the other nodes was placed there by hand, so no move makes room on them. */
+  @Test
+  void drainGoesToAnotherNodeIfItsFirstChoiceStaysFull() {
+    fillFourNodes();
+    cluster.submit(new Command.DrainNode(4));
+    cluster.runFor(seconds(20));
+    assertThat(cluster.nodes()).anyMatch(ProducerRoomTest::keepsMovesWaiting);
+
+    SimNode added = cluster.addNode();
+    cluster.runFor(seconds(90));
+
+    assertThat(cluster.leaderOf("s4")).isEqualTo(added);
+    assertThat(cluster.metadata().partitionsOn(4)).as("replicas on the drained node").isZero();
+  }
+
+  private void fillFourNodes() {
+    cluster = start(4, seconds(600));
+    for (int node = 1; node <= 4; node++) {
+      cluster.withStream("s" + node, 1);
+      move(List.of("s" + node), node);
+      assertThat(fill("s" + node, 0)).isBetween(51, 100);
+    }
+  }
+
+  private static boolean keepsMovesWaiting(SimNode node) {
+    return node.core().replicaManager().keepsMovesWaiting();
+  }
+
+  @Test
+  @KnownBug(id = "F5", failsWith = "producers on the spare")
+  void repairKeepsANodeWithinItsRoom() {
+    SimNode spare = fillAStreamAndItsSpare();
+    List<SimNode> holders = cluster.replicasOf("s0");
+
+    holders.getLast().crash();
+    move(List.of("s0"), holders.get(0).id(), holders.get(1).id(), spare.id());
+
+    assertIsWithinItsRoom(spare);
+  }
+
+  @Test
+  @KnownBug(id = "F5", failsWith = "producers on the spare")
+  void recoveryKeepsANodeWithinItsRoom() {
+    SimNode spare = fillAStreamAndItsSpare();
+    List<SimNode> holders = cluster.replicasOf("s0");
+
+    holders.subList(1, 3).forEach(SimNode::cutPower);
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(holders.getFirst());
+    cluster.runFor(seconds(30));
+
+    assertIsWithinItsRoom(spare);
+  }
+
+  @Test
+  @KnownBug(id = "F5", failsWith = "producers on the emptied node")
+  void nodeThatComesBackEmptyAndWithLessMemoryStaysWithinItsRoom() {
+    cluster = start(3, seconds(600)).withStream("s0");
+    fill("s0", 0);
+    SimNode emptied = cluster.followersOf("s0").getFirst();
+
+    emptied.wipe();
+    cluster.setup.maxProducers(30);
+    emptied.start();
+    cluster.runFor(seconds(30));
+
+    assertThat(emptied.core().replicaManager().producers())
+        .as("producers on the emptied node")
+        .isLessThanOrEqualTo(30);
+  }
+
+  private SimNode fillAStreamAndItsSpare() {
+    cluster = start(4, seconds(600)).withStream("s0").withStream("s1", 1);
+    List<SimNode> holders = cluster.replicasOf("s0");
+    SimNode spare =
+        cluster.nodes().stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+    move(List.of("s1"), spare.id());
+    fill("s0", 0);
+    fill("s1", 0);
+    return spare;
+  }
+
+  private static void assertIsWithinItsRoom(SimNode spare) {
+    assertThat(spare.core().replicaManager().producers())
+        .as("producers on the spare")
+        .isLessThanOrEqualTo(100);
   }
 
   private boolean isVoter(int node, String name) {
