@@ -15,13 +15,27 @@ That would have mended groups alone.
 
 **Test.** `LastCopyTest.aReaderThatWasAheadOfTheSurvivorMissesNoNewMessage`.
 
-**Still open.** A survivor that was a cut-off leader may hold unsaved messages at offsets where the lost majority saved others. The recovery keeps them, since it cannot tell them from saved ones, and a reader that had passed those offsets never sees them.
-The plan shows the range, from `SAFE BELOW` to `END OFFSET`.
-
-No fix is possible. Let the survivor hold X at offset 1, not known to be committed, and let a reader come back at offset 2. In one world X was saved, and the reader has read it. In the other the lost majority saved Y there, and the reader has read that.
-The survivor's disk and the reader's request are the same in both. If X is dropped, the first world loses a saved message. If X is served at 2 or later, the first world's reader gets it twice. If X stays at 1, the second world's reader misses it.
-A Kafka reader's leader epoch does not separate the worlds: in both, it may have gone on to read a later leader's message. Nodes that return do, but by then other readers may have read X at offset 1, so it can be neither dropped nor moved.
-The third choice is taken, because X was then never acknowledged.
-`aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad` shows it, and is expected to fail.
-
 **Cost.** It needs feature level 3. After a recovery, the distance between two offsets is no count of messages: a group's lag is over a billion until it has committed beyond the gap, and `from=-N` over HTTP stops at the gap.
+
+## A relative: messages that only the survivor had
+
+A survivor that was a cut-off leader may hold unsaved messages at offsets where the lost majority saved others. The recovery keeps them, since it cannot tell them from saved ones, and a reader that had passed those offsets never saw them.
+The plan shows the range, from `SAFE BELOW` to `END OFFSET`. This page said that no fix was possible. A tester of the fix found that this claimed too much for Kafka's readers.
+
+**Fix.** A Kafka reader asks where the leader epoch of its last message ended. If that epoch is after the survivor's last and before the recovery's, the reader has read something that was given up.
+It is now told `SAFE BELOW`, or the start of the survivor's last epoch if that is later, where it was told `END OFFSET`. The client goes back there, or reports a truncation, as it does with Kafka.
+
+**Test.** `LastCopyTest.aReaderWithALostEpochIsSentBackToTheMessagesThatOnlyTheSurvivorHad`, and `LeaderEpochsTest.onlyAConsumerWithALostEpochIsSentBackToWhatWasCertain`.
+
+**Cost.** If the messages in that range were saved after all, such a reader gets them again, at the same offsets, after it was told of the truncation. It needs feature level 4 at the time of the recovery.
+
+**Still open.** These readers still miss such messages:
+
+- One that has only an offset: over HTTP, or with a position that was stored without its epoch.
+- One whose epoch is the survivor's last. A leader that loses unsynced messages and is then elected again keeps its epoch, so a follower that survives may hold others under the same one.
+- One that stayed away through a further recovery, or any if `SAFE BELOW` was 0. Only the last recovery's offset is kept, and 0 there stands for none. These two could be mended with more in the metadata, and are not.
+
+For the first two, no answer gives every reader each message once. Let the survivor hold X at offset 1, not known to be committed, and let a reader come back at offset 2. In one world X was saved, and the reader has read it. In the other the lost majority saved Y there, and the reader has read that.
+The survivor's disk and the reader's request are the same in both. If X is dropped, the first world loses a saved message. If X is served again, the first world's reader gets it twice, though it read nothing that was given up. If X stays at 1, the second world's reader misses it.
+Nodes that return separate the worlds, but by then other readers may have read X at offset 1, so it can be neither dropped nor moved. The third choice is taken, because X was then never acknowledged.
+`aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad` shows it, and is expected to fail.

@@ -7,6 +7,7 @@ import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
@@ -46,6 +47,7 @@ public final class LocalLeader implements LeaderHandle {
   private final Cleanup cleanup;
   private final int epoch;
   private final LeaderEpochs epochs;
+  private final RecoveryPoint recovery;
   private final StoredLog.Recent recent;
   private final Queue<Runnable> watchers = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<PendingReadIndex> pendingReadIndexes = new ArrayDeque<>(0);
@@ -75,6 +77,8 @@ public final class LocalLeader implements LeaderHandle {
     this.diskReads = new DiskReads(loop, coldReads);
     this.recent = replica.log().recent();
     this.epochs = replica.state().epochs().copy();
+    Assignment assignment = replica.assignment();
+    this.recovery = assignment == null ? RecoveryPoint.NONE : assignment.recovery();
     this.epoch = replica.state().logEpoch().number();
     onCommit();
     watchedOffset = endOffset;
@@ -291,7 +295,7 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public EpochEnd endOfEpoch(int asked) {
-    return epochs.endOf(asked, endOffset());
+    return epochs.endForConsumer(asked, endOffset(), recovery);
   }
 
   @Override

@@ -63,7 +63,7 @@ public final class LeaderEpochs {
    * Keeps to an equal share of what a node remembers for all its {@code replicas}. An epoch that
    * has been forgotten seems to end where the next that is remembered begins. That misleads no
    * consumer, since none has read beyond an epoch's end, unless a recovery cut the log there. So
-   * the first epoch after each recovery stays.
+   * the epochs on both sides of each recovery stay.
    *
    * @param recoveryEpoch the lowest leader epoch since the last recovery, or 0
    */
@@ -72,19 +72,23 @@ public final class LeaderEpochs {
     if (epochs.size() <= share) {
       return;
     }
-    List<Epoch> oldest = epochs.subList(0, epochs.size() - share);
-    var cuts = new ArrayList<Epoch>();
-    int before = 0;
-    for (Epoch epoch : oldest) {
-      // The plan may not have known of the survivor's last few epochs, so half the gap is enough.
-      if (epoch.number - before >= RecoveryPoint.EPOCH_GAP / 2
-          || (before < recoveryEpoch && recoveryEpoch <= epoch.number)) {
-        cuts.add(epoch);
+    int oldest = epochs.size() - share;
+    var kept = new ArrayList<Epoch>();
+    for (int i = 0; i < oldest; i++) {
+      if (followsCut(i, recoveryEpoch) || followsCut(i + 1, recoveryEpoch)) {
+        kept.add(epochs.get(i));
       }
-      before = epoch.number;
     }
-    oldest.clear();
-    epochs.addAll(0, cuts);
+    epochs.subList(0, oldest).clear();
+    epochs.addAll(0, kept);
+  }
+
+  private boolean followsCut(int index, int recoveryEpoch) {
+    int before = index == 0 ? 0 : epochs.get(index - 1).number;
+    int number = epochs.get(index).number;
+    // The plan may not have known of the survivor's last few epochs, so half the gap is enough.
+    return number - before >= RecoveryPoint.EPOCH_GAP / 2
+        || (before < recoveryEpoch && recoveryEpoch <= number);
   }
 
   /** Forgets the epochs that have no message below {@code offset}. */
@@ -107,6 +111,28 @@ public final class LeaderEpochs {
       end = epoch.startOffset;
     }
     return new EpochEnd(number, end);
+  }
+
+  /**
+   * As {@link #endOf}, for a consumer. One whose epoch the last recovery gave up may have read
+   * other messages than those that the survivor did not know to be committed, and is sent back to
+   * them.
+   */
+  public EpochEnd endForConsumer(int number, long endOffset, RecoveryPoint recovery) {
+    EpochEnd end = endOf(number, endOffset);
+    for (Epoch survivors : epochs.reversed()) {
+      if (survivors.number < recovery.epoch()) {
+        if (recovery.savedOffset() == 0
+            || number <= survivors.number
+            || number >= recovery.epoch()) {
+          break;
+        }
+        // A leader takes no message until all before its epoch has committed.
+        long certainOffset = Math.max(recovery.savedOffset(), survivors.startOffset);
+        return new EpochEnd(end.epoch(), Math.min(end.endOffset(), certainOffset));
+      }
+    }
+    return end;
   }
 
   int encodedBytes() {

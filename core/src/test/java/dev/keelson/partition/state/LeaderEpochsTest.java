@@ -6,9 +6,11 @@ import dev.keelson.KnownBug;
 import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
+import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderEpochsTest {
@@ -77,6 +79,26 @@ class LeaderEpochsTest {
               .isEqualTo(cut);
         });
     assertThat(epochs.encodedBytes()).isLessThan(replicas == 3 ? 16_500 : 700);
+  }
+
+  /** The survivor's last epoch was 5, from 50 to 60, and epochs up to 1,004 were given up. */
+  @ParameterizedTest
+  @CsvSource({"53, 53", "20, 50", "60, 60", "0, 60"})
+  void onlyAConsumerWithALostEpochIsSentBackToWhatWasCertain(long savedOffset, long expected) {
+    elect(5);
+    for (int i = 0; i < 100; i++) {
+      epochs.add(new Epoch(1_005 + i, i % 3, 60 + i));
+    }
+    var recovery = new RecoveryPoint(9, 0, 0, 0, 0, 0, 1_005, 2, 0, List.of(), savedOffset);
+
+    for (int replicas : List.of(3, 100_000)) {
+      epochs.keepShareAmong(replicas, recovery.epoch());
+
+      assertThat(epochs.endForConsumer(6, 900, recovery)).isEqualTo(new EpochEnd(5, expected));
+      assertThat(epochs.endForConsumer(5, 900, recovery)).isEqualTo(new EpochEnd(5, 60));
+      assertThat(epochs.endForConsumer(4, 900, recovery).endOffset()).isEqualTo(50);
+      assertThat(epochs.endForConsumer(1_005, 900, recovery).endOffset()).isGreaterThan(60);
+    }
   }
 
   /** No consumer can have read beyond the true end, so only a tool that asks can tell. */
