@@ -23,3 +23,17 @@ For a damaged record no fix is safe in general. If a saved message replaced it, 
 Its key is on no disk, so the two cases look the same. Going on was tried, and broke the simulator's `LATEST_VALUE_SURVIVES`. Reads stop with an error instead, and the partition gets no new voters.
 `aDamagedValueThatASavedMessageReplacedStopsNothing` is the expected failure. Two narrower cases could be repaired, and are not: a sound record that damage only hides, and damage after which
 the survivor has a value for every key of the given-up messages.
+
+## A relative: one purged tombstone stopped the repair of all older data
+
+**Found by** a tester of the fix.
+
+**How it showed.** A key was written and deleted after 2,000 others, and its tombstone was purged. Reads then stopped at damage among the 2,000, though two whole copies were set aside.
+
+**Cause.** A file may hold a value whose tombstone the survivor has purged, and nothing said whether it did. So the survivor took nothing from below such a tombstone.
+
+**Fix.** The name of a file of compacted data says how far its log was compacted, up to the recovery's saved offset. The survivor takes from it if that covers all that it has purged, which is the rule between live replicas too.
+
+**Test.** `LastCopyTest.aPurgedTombstoneDoesNotStopTheRepairOfOlderData`, and `filesThatWereNotCompactedAsFarAsThatTombstoneRepairNothing`.
+
+**Cost.** A longer name, at feature level 4. A purge waits until every replica has compacted that far, so a file is refused only if its disk went back, or if the purge passed the saved offset.

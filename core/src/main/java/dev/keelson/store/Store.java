@@ -76,9 +76,12 @@ public interface Store {
    */
   void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done);
 
+  /** Entries of one file. None has a record that was replaced below {@code cleanedOffset}. */
+  record SetAside(List<Entry> entries, long cleanedOffset) {}
+
   /** As {@link #readSetAside}, from the entry that holds {@code offset}, under one version. */
   void readSetAsideAt(
-      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<List<Entry>> done);
+      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<SetAside> done);
 
   /** The newest value put under {@code key}, durable or not. */
   byte @Nullable [] note(String key);

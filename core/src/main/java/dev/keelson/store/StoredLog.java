@@ -241,8 +241,10 @@ public interface StoredLog extends Log {
    * log meanwhile.
    *
    * @param recoveryVersion goes into the names of the files
+   * @param savedOffset the names also say how far the log was compacted, up to this offset. An
+   *     earlier release cannot read such a name, and 0 keeps to those that it can.
    */
-  void setAsideAfter(long index, long recoveryVersion, Consumer<Cut> done);
+  void setAsideAfter(long index, long recoveryVersion, long savedOffset, Consumer<Cut> done);
 
   /** Removes the log and its files. The owner hears nothing more. */
   void delete();

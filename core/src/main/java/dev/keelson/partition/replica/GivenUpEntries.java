@@ -55,6 +55,7 @@ final class GivenUpEntries {
     log.setAsideAfter(
         keptIndex,
         point.versionToSetAside(log, replica.stateIndex(), replica.state().endOffset()),
+        point.savedOffset(),
         cut -> {
           if (keptIndex == RecoveryPoint.NOTHING) {
             wholeLogIsSetAside = !cut.isStale();

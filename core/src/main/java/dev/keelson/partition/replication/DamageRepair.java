@@ -299,7 +299,7 @@ public final class DamageRepair {
         assignment.recovery().savedOffset() - 1,
         1,
         found -> {
-          if (!found.isEmpty() && found.getFirst().term() == 0) {
+          if (!found.entries().isEmpty() && found.entries().getFirst().term() == 0) {
             reply.accept(ByteBuffer.allocate(COMPACTED_BYTES));
           } else {
             otherwise.run();

@@ -186,7 +186,7 @@ final class RetainedDataCopier {
       if (copy.salvages) {
         calls.takeRoom(Partitions.MAX_BATCH_BYTES, room -> salvage(copy, history, room));
       } else {
-        call(copy, history, false);
+        call(copy, history, null);
       }
     }
   }
@@ -201,20 +201,18 @@ final class RetainedDataCopier {
             own -> {
               if (!own.payloads().isEmpty()) {
                 onReply(copy, offset, own, room::release);
-              } else if (own.marks().purgedOffset() > offset) {
-                // The files may have a value whose tombstone is gone.
-                onReply(copy, offset, null, room::release);
               } else {
                 room.release();
-                call(copy, history, true);
+                call(copy, history, own.marks());
               }
             });
   }
 
-  private void call(Copy copy, long history, boolean isForSetAside) {
+  /** With the marks of the log that it salvages, it asks for the files that were set aside. */
+  private void call(Copy copy, long history, @Nullable CleanerMarks salvaged) {
     long offset = copy.rebuild.nextOffset();
     var request = ByteBuffer.allocate(25).putLong(copy.replica.partitionId());
-    request.putLong(history).putLong(offset).put((byte) (isForSetAside ? 1 : 0));
+    request.putLong(history).putLong(offset).put((byte) (salvaged == null ? 0 : 1));
     calls.call(
         copy.source,
         Service.RETAINED_DATA,
@@ -222,8 +220,13 @@ final class RetainedDataCopier {
         copy.expectedBytes,
         copy.timeoutNanos,
         RetainedDataCopier::decode,
-        (reply, room) ->
-            onReply(copy, offset, reply == null ? null : reply.orElse(null), room::release));
+        (reply, room) -> {
+          Piece piece = reply == null ? null : reply.orElse(null);
+          // A file that was compacted less far may have a value whose tombstone is gone here.
+          boolean fits =
+              piece == null || salvaged == null || salvaged.join(piece.marks()).areSafe();
+          onReply(copy, offset, fits ? piece : null, room::release);
+        });
   }
 
   private void onReply(Copy copy, long offset, @Nullable Piece piece, Runnable releaseRoom) {
@@ -321,10 +324,10 @@ final class RetainedDataCopier {
    * that is missing may have been replaced only by one that the recovery gave up. Without it, an
    * older value of its key would pass for the latest.
    */
-  private static Piece wholePiece(List<Entry> entries, long offset, long savedOffset) {
+  private static Piece wholePiece(Store.SetAside found, long offset, long savedOffset) {
     var payloads = new ArrayList<ByteBuffer>();
     long next = offset;
-    for (Entry entry : entries) {
+    for (Entry entry : found.entries()) {
       if (entry.records() > 0) {
         ByteBuffer payload = entry.payload();
         if (Payload.baseOffset(payload) != next
@@ -336,7 +339,8 @@ final class RetainedDataCopier {
         next += Payload.records(payload);
       }
     }
-    return new Piece(offset, new CleanerMarks(offset, 0), payloads);
+    return new Piece(
+        offset, new CleanerMarks(Math.max(offset, found.cleanedOffset()), 0), payloads);
   }
 
   private static int encodedBytes(Piece piece) {

@@ -250,7 +250,7 @@ public final class DiskStore implements Store {
 
   @Override
   public void readSetAsideAt(
-      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<List<Entry>> done) {
+      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<SetAside> done) {
     shardOf(logId).cutter.readSetAsideAt(logId, recoveryVersion, offset, maxBytes, done);
   }
 

@@ -472,10 +472,11 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
-  public void setAsideAfter(long index, long recoveryVersion, Consumer<Cut> done) {
+  public void setAsideAfter(
+      long index, long recoveryVersion, long savedOffset, Consumer<Cut> done) {
     settingAside = true;
     compact(null);
-    cutter.setAsideAfter(this, index, recoveryVersion, done);
+    cutter.setAsideAfter(this, index, recoveryVersion, savedOffset, done);
   }
 
   /** See {@link Cut#apply}. {@code segment} is null if the point is beyond all segments. */

@@ -3,6 +3,7 @@ package dev.keelson.store.log;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.Store.SetAside;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.Disk;
@@ -66,16 +67,22 @@ public final class LogCutter {
   }
 
   /** No new flush of the log may begin meanwhile. One that is under way is waited for. */
-  void setAsideAfter(DiskLog log, long index, long recoveryVersion, Consumer<StoredLog.Cut> done) {
+  void setAsideAfter(
+      DiskLog log,
+      long index,
+      long recoveryVersion,
+      long savedOffset,
+      Consumer<StoredLog.Cut> done) {
     if (log.isDeleted()) {
       return;
     }
     LogState state = log.state();
     if (!state.seal() || !space.claim(state.unflushedBytes() + 2 * FreeSpace.BLOCK_BYTES)) {
-      loop.schedule(RETRY_NANOS, () -> setAsideAfter(log, index, recoveryVersion, done));
+      loop.schedule(
+          RETRY_NANOS, () -> setAsideAfter(log, index, recoveryVersion, savedOffset, done));
       return;
     }
-    var cut = new Cut(log, index, recoveryVersion);
+    var cut = new Cut(log, index, recoveryVersion, savedOffset);
     worker.call(
         cut::setAside,
         point -> {
@@ -93,11 +100,11 @@ public final class LogCutter {
 
   /** See {@link dev.keelson.store.Store#readSetAsideAt}. */
   public void readSetAsideAt(
-      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<List<Entry>> done) {
+      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<SetAside> done) {
     worker.read(
         loop,
         () -> SetAsideFile.findByOffset(disk, logId, recoveryVersion, offset, maxBytes),
-        all -> all,
+        SetAside::entries,
         done);
   }
 
@@ -105,6 +112,11 @@ public final class LogCutter {
     private final DiskLog log;
     private final long recoveryVersion;
     private final List<Segment> segments;
+
+    /** The segments of compacted data, and how far they are cleaned in the saved messages. */
+    private final List<Segment> retained;
+
+    private final long cleanedOffset;
 
     /** The segment in which the cut falls, if it falls in one. */
     private final @Nullable Segment divided;
@@ -117,11 +129,13 @@ public final class LogCutter {
     /** The place of the cut. In a segment, only its index is known before the disk is read. */
     private Point point;
 
-    Cut(DiskLog log, long index, long recoveryVersion) {
+    Cut(DiskLog log, long index, long recoveryVersion, long savedOffset) {
       LogState state = log.state();
       this.log = log;
       this.recoveryVersion = recoveryVersion;
       segments = state.allAndSuperseded();
+      retained = state.retained().segments();
+      cleanedOffset = Math.min(state.marks().cleanedOffset(), savedOffset);
       divided = index < log.baseIndex() ? null : state.segmentAt(index + 1);
       long first = Math.max(index, state.flushedIndex()) + 1;
       long offset = first > log.lastIndex() ? log.endOffset() : state.tail().offset(first);
@@ -176,7 +190,9 @@ public final class LogCutter {
 
     private String nameFor(Segment segment, Point at) {
       long fromOffset = Math.max(at.offset(), segment.firstOffset());
-      return new SetAsideFile(segment.log(), segment.serial(), recoveryVersion, fromOffset).name();
+      long cleaned = retained.contains(segment) ? cleanedOffset : 0;
+      return new SetAsideFile(segment.log(), segment.serial(), recoveryVersion, fromOffset, cleaned)
+          .name();
     }
 
     @Override

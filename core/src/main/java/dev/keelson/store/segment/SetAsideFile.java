@@ -1,6 +1,7 @@
 package dev.keelson.store.segment;
 
 import dev.keelson.raft.Entry;
+import dev.keelson.store.Store.SetAside;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import java.io.IOException;
@@ -23,11 +24,15 @@ import org.slf4j.LoggerFactory;
  * reader needs.
  *
  * @param fromOffset the first offset that was given up. The file may begin earlier.
+ * @param cleanedOffset the file has no record that was replaced by one below this offset, or 0
  */
-public record SetAsideFile(long log, long serial, long recoveryVersion, long fromOffset) {
+public record SetAsideFile(
+    long log, long serial, long recoveryVersion, long fromOffset, long cleanedOffset) {
   private static final Logger LOG = LoggerFactory.getLogger(SetAsideFile.class);
   private static final Pattern NAME =
-      Pattern.compile("stream(\\d{1,18})-(\\d{1,18})\\.set-aside-(\\d{1,18})-from-(\\d{1,18})");
+      Pattern.compile(
+          "stream(\\d{1,18})-(\\d{1,18})\\.set-aside-(\\d{1,18})-from-(\\d{1,18})"
+              + "(?:-cleaned-(\\d{1,18}))?");
 
   /** Null if the name is not that of such a file. */
   public static @Nullable SetAsideFile named(String name) {
@@ -37,12 +42,21 @@ public record SetAsideFile(long log, long serial, long recoveryVersion, long fro
             Long.parseLong(parts.group(1)),
             Long.parseLong(parts.group(2)),
             Long.parseLong(parts.group(3)),
-            Long.parseLong(parts.group(4)))
+            Long.parseLong(parts.group(4)),
+            parts.group(5) == null ? 0 : Long.parseLong(parts.group(5)))
         : null;
   }
 
   public String name() {
-    return "stream" + log + "-" + serial + ".set-aside-" + recoveryVersion + "-from-" + fromOffset;
+    return "stream"
+        + log
+        + "-"
+        + serial
+        + ".set-aside-"
+        + recoveryVersion
+        + "-from-"
+        + fromOffset
+        + (cleanedOffset > 0 ? "-cleaned-" + cleanedOffset : "");
   }
 
   /**
@@ -51,14 +65,15 @@ public record SetAsideFile(long log, long serial, long recoveryVersion, long fro
    */
   public static List<Entry> find(Disk disk, long log, long index, int maxBytes) throws IOException {
     return find(
-        disk,
-        file -> file.log == log,
-        header -> Long.compare(header.getLong(Segment.RECORD_HEADER_BYTES), index),
-        maxBytes);
+            disk,
+            file -> file.log == log,
+            header -> Long.compare(header.getLong(Segment.RECORD_HEADER_BYTES), index),
+            maxBytes)
+        .entries();
   }
 
   /** As {@link #find}, from the entry that holds {@code offset}, in one recovery's files. */
-  public static List<Entry> findByOffset(
+  public static SetAside findByOffset(
       Disk disk, long log, long recoveryVersion, long offset, int maxBytes) throws IOException {
     return find(
         disk,
@@ -73,7 +88,7 @@ public record SetAsideFile(long log, long serial, long recoveryVersion, long fro
   }
 
   /** {@code place} is negative for a header before the entry that is wanted, and 0 for its own. */
-  private static List<Entry> find(
+  private static SetAside find(
       Disk disk, Predicate<SetAsideFile> mayHaveIt, ToIntFunction<ByteBuffer> place, int maxBytes)
       throws IOException {
     List<SetAsideFile> newestFirst =
@@ -83,19 +98,20 @@ public record SetAsideFile(long log, long serial, long recoveryVersion, long fro
             .sorted(
                 Comparator.comparingLong(SetAsideFile::recoveryVersion)
                     .thenComparingLong(SetAsideFile::fromOffset)
+                    .thenComparingLong(SetAsideFile::cleanedOffset)
                     .reversed())
             .toList();
     for (SetAsideFile file : newestFirst) {
       try (Disk.File open = disk.open(file.name())) {
         List<Entry> entries = file.entriesFrom(open, place, maxBytes);
         if (!entries.isEmpty()) {
-          return entries;
+          return new SetAside(entries, file.cleanedOffset);
         }
       } catch (IOException e) {
         LOG.warn("{} cannot be read: {}", file.name(), e.toString());
       }
     }
-    return List.of();
+    return new SetAside(List.of(), 0);
   }
 
   /** Steps from header to header, and reads and checks only the entries that it returns. */

@@ -4,6 +4,7 @@ import static dev.keelson.cluster.Operator.partOf;
 import static dev.keelson.cluster.Operator.setAsideOn;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
@@ -14,6 +15,7 @@ import static dev.keelson.sim.clients.SimBatches.keyed;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
@@ -23,6 +25,7 @@ import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.transport.Service;
@@ -34,6 +37,7 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.Publish.Sequence;
 import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.sim.clients.SimConsumer;
+import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.disk.SimDisk.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -375,6 +379,33 @@ class LastCopyTest {
     assertThat(replyBytes).isPositive().isLessThan(keyedTexts(1, 2).getFirst().length());
   }
 
+  /** The same history, from end to end: the survivor's own message is damaged. */
+  @Test
+  void compactedDataOfAnEarlierHistoryRepairsNothing() {
+    start(Simulation.ofNodes(3), compacted());
+    save(keyedTexts(0, 1));
+    survivor = cluster.leaderOf("scans");
+    others = cluster.followersOf("scans");
+    survivor.host().isolate();
+    cluster.publish(survivor, "scans", keyed("unsaved"));
+    cluster.runFor(seconds(3));
+    save(keyedTexts(1, 40));
+    awaitCompactionOnTheOthers();
+    others.forEach(SimNode::cutPower);
+    survivor.host().rejoin();
+    operator.recover(survivor);
+    cluster.runFor(seconds(5));
+    survivor.cutPower();
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, "unsaved"));
+    survivor.restartOnCopyOf(survivor.disk().backup());
+    cluster.runFor(seconds(5));
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+
+    assertThat(readForAWhile()).doesNotContainAnyElementsOf(keyedTexts(1, 40));
+    others.forEach(node -> assertThat(setAsideOn(node)).containsAll(keyedTexts(1, 40)));
+  }
+
   private List<String> readForAWhile() {
     var read = new ArrayList<String>();
     new SimConsumer(
@@ -410,6 +441,61 @@ class LastCopyTest {
     operator.awaitWhole();
   }
 
+  @Test
+  void aPurgedTombstoneDoesNotStopTheRepairOfOlderData() {
+    List<String> shared = recoverWithDamageBelowAPurgedTombstone();
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).startsWith(shared.toArray(String[]::new)).hasSize(21);
+  }
+
+  /** The tombstone was at offset 21. */
+  @Test
+  void filesThatWereNotCompactedAsFarAsThatTombstoneRepairNothing() {
+    List<String> shared = recoverWithDamageBelowAPurgedTombstone();
+    others.forEach(SimNode::start);
+    long version = survivor.metadata().lastRecoveryVersion();
+    cluster.await(
+        "the news", () -> others.stream().allMatch(node -> node.metadata().version() >= version));
+    survivor.crash();
+    cluster.runFor(seconds(5));
+    for (SimNode node : others) {
+      node.crash();
+      node.rot(disk -> renameCleanedFiles(disk, 21));
+      node.start();
+    }
+    survivor.start();
+
+    assertThat(readForAWhile()).isSubsetOf(shared.subList(0, 3));
+  }
+
+  private static void renameCleanedFiles(SimDisk disk, long cleanedOffset) {
+    List<String> names = disk.list().stream().filter(name -> name.contains("-cleaned-")).toList();
+    assertThat(names).isNotEmpty();
+    for (String name : names) {
+      assertThatNoException()
+          .isThrownBy(() -> disk.rename(name, name.replaceAll("\\d+$", "" + cleanedOffset)));
+    }
+  }
+
+  private List<String> recoverWithDamageBelowAPurgedTombstone() {
+    List<String> shared = keyedTexts(0, 20);
+    start(Simulation.ofNodes(3), compacted().with(List.of(set(DELETE_RETENTION_MS, 1_000))));
+    save(shared);
+    save(List.of(keyed("gone") + "value", keyed("gone"), keyed("last") + "value"));
+    cluster.runFor(seconds(60));
+    assertThat(cluster.readAll("scans")).as("with the tombstone purged").hasSize(21);
+    survivor.crash();
+    save(keyedTexts(20, 40));
+    cluster.runFor(seconds(30));
+    loseTheOthers();
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+    operator.recover(survivor);
+    return shared;
+  }
+
   private void loseTheOthersAfterTheyCompact(
       List<String> shared, List<String> lost, boolean survivorHasCompacted) {
     start(
@@ -427,12 +513,42 @@ class LastCopyTest {
     loseTheOthers();
   }
 
-  /**
-   * The survivor led last, and its unsaved messages have the offsets of saved ones that are lost.
-   */
+  /** It has only an offset, with no leader epoch. */
   @Test
   @KnownBug(id = "W13", failsWith = "the reader's messages.*unsaved")
   void aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad() {
+    recoverFromALeaderThatWasCutOff();
+
+    var read = new ArrayList<>(List.of(SHARED.getFirst(), AHEAD.getFirst()));
+    read.addAll(operator.readByOffset("scans").tailMap(2L).values());
+
+    assertThat(read).as("the reader's messages").containsAll(cluster.readAll("scans"));
+  }
+
+  @Test
+  void aReaderWithALostEpochIsSentBackToTheMessagesThatOnlyTheSurvivorHad() {
+    int lostEpoch = recoverFromALeaderThatWasCutOff();
+    operator.save("scans", "new");
+    assertThat(operator.readByOffset("scans")).containsEntry(1L, "unsaved");
+
+    assertThat(endOfEpoch(lostEpoch)).isEqualTo(1);
+    assertThat(endOfEpoch(lostEpoch - 1)).as("the survivor's epoch").isEqualTo(2);
+
+    survivor.crash();
+    cluster.runFor(seconds(3));
+    assertThat(endOfEpoch(lostEpoch)).as("under the next leader").isEqualTo(1);
+  }
+
+  private long endOfEpoch(int epoch) {
+    return leadership().endOfEpoch(epoch).endOffset();
+  }
+
+  private LeaderHandle leadership() {
+    return requireNonNull(cluster.leaderOf("scans").leadership(cluster.partitionOf("scans")));
+  }
+
+  /** Its unsaved message has the offset of a saved one that is lost. Returns that one's epoch. */
+  private int recoverFromALeaderThatWasCutOff() {
     save(SHARED.subList(0, 1));
     survivor = cluster.leaderOf("scans");
     others = cluster.followersOf("scans");
@@ -440,16 +556,13 @@ class LastCopyTest {
     cluster.publish(survivor, "scans", "unsaved");
     cluster.runFor(seconds(3));
     save(AHEAD.subList(0, 1));
+    int lostEpoch = leadership().epoch();
     others.forEach(SimNode::cutPower);
     survivor.host().rejoin();
     operator.recover(survivor);
     others.forEach(SimNode::start);
     operator.awaitWhole();
-
-    var read = new ArrayList<>(List.of(SHARED.getFirst(), AHEAD.getFirst()));
-    read.addAll(operator.readByOffset("scans").tailMap(2L).values());
-
-    assertThat(read).as("the reader's messages").containsAll(cluster.readAll("scans"));
+    return lostEpoch;
   }
 
   /** Groups trim once they have copied their records, and the copies may be given up too. */

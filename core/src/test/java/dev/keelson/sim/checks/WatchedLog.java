@@ -146,9 +146,10 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
-  public void setAsideAfter(long index, long recoveryVersion, Consumer<Cut> done) {
+  public void setAsideAfter(
+      long index, long recoveryVersion, long savedOffset, Consumer<Cut> done) {
     node.trace(() -> history + " sets aside what follows " + index);
-    log.setAsideAfter(index, recoveryVersion, cut -> done.accept(new WatchedCut(cut)));
+    log.setAsideAfter(index, recoveryVersion, savedOffset, cut -> done.accept(new WatchedCut(cut)));
     isGivenUp = true;
   }
 

@@ -124,7 +124,7 @@ public final class WatchedStore implements Store {
 
   @Override
   public void readSetAsideAt(
-      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<List<Entry>> done) {
+      long logId, long recoveryVersion, long offset, int maxBytes, Consumer<SetAside> done) {
     store.readSetAsideAt(logId, recoveryVersion, offset, maxBytes, done);
   }
 

@@ -123,7 +123,7 @@ class DamageTest {
     log.repair(entries(5, 40), () -> isWritten.set(true));
 
     var isCut = new AtomicBoolean();
-    log.setAsideAfter(3, 9, cut -> cut.apply(() -> isCut.set(true)));
+    log.setAsideAfter(3, 9, 0, cut -> cut.apply(() -> isCut.set(true)));
     rig.runUntil(isCut::get);
     log.setGeneration(9);
     var expected = new ArrayList<>(entries(1, 3));
