@@ -16,6 +16,7 @@ import java.util.List;
  * @param copiedFrom see {@link dev.keelson.store.CopiedFolder}
  * @param holdsBack see {@link HistoryKeeper}
  * @param recoveryVersion the highest at which the node has heard of a recovery
+ * @param unknownLogs the logs that it has of partitions which are newer than its metadata
  * @param newAddresses see {@link MovedNodes#newAddresses}
  */
 record NodeLogs(
@@ -28,6 +29,7 @@ record NodeLogs(
     List<Integer> copiedFrom,
     boolean holdsBack,
     long recoveryVersion,
+    List<Long> unknownLogs,
     List<Address> newAddresses) {
   static NodeLogs of(
       int node,
@@ -38,6 +40,7 @@ record NodeLogs(
       List<Integer> copiedFrom,
       boolean holdsBack,
       long recoveryVersion,
+      List<Long> unknownLogs,
       List<Address> newAddresses) {
     return new NodeLogs(
         node,
@@ -49,6 +52,7 @@ record NodeLogs(
         copiedFrom,
         holdsBack,
         recoveryVersion,
+        unknownLogs,
         newAddresses);
   }
 
@@ -59,6 +63,7 @@ record NodeLogs(
     out.ignorable(1, copiedFrom, List.<Integer>of(), all -> out.list(all, out::number));
     out.ignorable(2, holdsBack, false, out::flag);
     out.ignorable(3, recoveryVersion, 0L, out::number);
+    out.ignorable(4, unknownLogs, List.<Long>of(), ids -> out.list(ids, out::number));
     out.ignorable(5, newAddresses, List.<Address>of(), all -> out.list(all, at -> at.write(out)));
     return out.end().written();
   }
@@ -76,6 +81,7 @@ record NodeLogs(
             in.tagged(1, () -> in.list(in::integer), List.of()),
             in.tagged(2, in::flag, false),
             in.tagged(3, in::number, 0L),
+            in.tagged(4, () -> in.list(in::number), List.of()),
             in.tagged(5, () -> in.list(() -> Address.read(in)), List.of())));
   }
 

@@ -245,6 +245,8 @@ public final class RecoveryCoordinator implements Recoveries {
     request.ignorable(3, start.overruled(), null, ids -> request.list(ids, request::number));
     request.ignorable(4, start.aboveVersion(), 0L, request::number);
     request.ignorable(5, start.stalled(), null, ids -> request.list(ids, request::number));
+    request.ignorable(
+        6, start.unknownLogs(), List.<Long>of(), ids -> request.list(ids, request::number));
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
@@ -312,7 +314,8 @@ public final class RecoveryCoordinator implements Recoveries {
             in.tagged(2, () -> in.list(in::integer), List.of()),
             in.tagged(3, () -> in.list(in::number), List.of()),
             in.tagged(4, in::number, 0L),
-            in.tagged(5, () -> in.list(in::number), List.of()));
+            in.tagged(5, () -> in.list(in::number), List.of()),
+            in.tagged(6, () -> in.list(in::number), List.of()));
     return new RecoverController(start, order, actor);
   }
 
@@ -325,6 +328,7 @@ public final class RecoveryCoordinator implements Recoveries {
         // The shards will have been told of this version, and of no later one, when they answer.
         long version = cluster.metadata().version();
         int incarnation = peers.incarnation();
+        List<Long> unknownLogs = history.unknownLogs();
         replicaRecovery.logs(
             logs ->
                 reply.accept(
@@ -337,6 +341,7 @@ public final class RecoveryCoordinator implements Recoveries {
                             CopiedFolder.originalsOf(store),
                             history.isHoldingBack(),
                             peers.recoveryFence().highestRecoveryVersion(),
+                            unknownLogs,
                             movedNodes.newAddresses())
                         .encode()));
       }
