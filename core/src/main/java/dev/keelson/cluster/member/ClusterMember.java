@@ -140,7 +140,7 @@ public final class ClusterMember implements Cluster {
     cache.onChange(
         _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
     var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.recovery());
-    var history = new HistoryKeeper(loop, peers, cache, client);
+    var history = new HistoryKeeper(loop, peers, cache, client, replicaManager.recovery(), store);
     gossip.setHistoryGate(history);
     cache.onChange(_ -> announceIfHistoryIsNew());
     addresses = new AddressFinder(loop, peers, this, settings.peer());
@@ -320,7 +320,7 @@ public final class ClusterMember implements Cluster {
   }
 
   private void check() {
-    gossip.health().check(replicaManager.disk().fitness());
+    gossip.health().check(replicaManager.disk().fitness(), replicaManager.keepsMovesWaiting());
     registration.check();
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {
