@@ -36,6 +36,10 @@ The first start after an upgrade now waits for those answers. They name no voter
 That assignment may be from before a move, and over a slow link the peer's answer outran the metadata. So the replica then asks the controller first, as an only voter does.
 `peerOfAnEarlierReleaseDoesNotHideThatThePartitionHasMoved`. The cost: in an upgrade, a restarted replica that is behind such a peer waits for the controller.
 
+A tester of that fix found that one frozen disk on such a peer stopped every partition, once the third node had restarted. A frozen node cannot campaign, and it refused each question: the term was above its ceiling, or the asker's log was behind its own.
+Now each peer is asked for the term just after its own, and to a peer that has not campaigned the question claims the best end that any candidate has named. A grant shows that the peer's log is no better than that. `frozenPeerOfAnEarlierReleaseDoesNotHoldUpTheOtherTwo`.
+A grant does not say which question it answers, so it counts for the best claim yet. So the replica still waits for the thaw if the frozen peer has the very best log, or if the candidate loses the end that it had named.
+
 **The controller's only replica** has no controller to ask whether it has been given others, and used to ask nobody. Seed 9013996 led alone while it had a link to a node that knew better.
 It now waits a second for callers, and then for the report of each node that it lists or that has called. Their metadata shows that the controller has grown.
 `firstNodeThatGoesBackToBeforeAnyOtherJoinedAsksThoseThatCall`, `firstNodeThatGoesBackToBeforeTheControllerHadOthersWaitsForTheNodesThatItKnows`.

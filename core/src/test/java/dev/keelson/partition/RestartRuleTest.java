@@ -104,6 +104,30 @@ class RestartRuleTest extends OnePartition {
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
+  /** The frozen node can neither campaign, nor vote in the terms that follow a restart. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void frozenPeerOfAnEarlierReleaseDoesNotHoldUpTheOtherTwo(boolean suspectIsBehind) {
+    formWithEarlierReleaseOn(List.of(1, 2));
+    cluster.runFor(seconds(2));
+    suspect.cutPower();
+    if (suspectIsBehind) {
+      saveParcelVia(leader);
+    }
+    cluster.runFor(seconds(1));
+    leader.disk().freeze();
+    cluster.runFor(seconds(1));
+    stale.restart();
+    cluster.runFor(seconds(4));
+
+    suspect.start();
+    cluster.runFor(seconds(4));
+
+    assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
+    new Operator(cluster).save("scans", "later");
+    assertThat(cluster.readAll("scans")).hasSize(suspectIsBehind ? 2 : 1);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 60, 90, 120})
   void peerOfAnEarlierReleaseDoesNotHideThatThePartitionHasMoved(int lagMillis) {

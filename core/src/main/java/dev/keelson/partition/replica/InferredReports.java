@@ -6,6 +6,8 @@ import dev.keelson.raft.Message.AppendEntries;
 import dev.keelson.raft.Message.PreVoteResponse;
 import dev.keelson.raft.Message.RequestPreVote;
 import dev.keelson.store.StoredLog;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * a peer shows in one of four ways which log has all that it can have helped to commit:
  *
  * <ul>
- *   <li>It grants the pre-vote. Then this replica's log has.
+ *   <li>It grants the pre-vote. Then any log has that reaches the end which the question claimed.
  *   <li>It has a better log and no leader, so it asks for a pre-vote itself, and names its end.
  *   <li>It leads, and sends a probe. Any log has that reaches its term and its commit index.
  *   <li>It refuses, in a term no later than that of a leader which this replica has heard. Then the
@@ -23,15 +25,31 @@ import org.jspecify.annotations.Nullable;
 final class InferredReports {
   private final StoredLog log;
   private @Nullable End ofLeader;
-  private long highestVoterTerm;
+  private final Map<Long, Long> voterTerms = new TreeMap<>();
+
+  /** The end that each member named when it last asked for a pre-vote. */
+  private final Map<Long, End> namedEnds = new TreeMap<>();
+
+  /** The best end claimed to each member. A grant does not say which question it answers. */
+  private final Map<Long, End> claims = new TreeMap<>();
 
   InferredReports(StoredLog log) {
     this.log = log;
   }
 
-  RequestPreVote question(long ownTerm) {
-    long term = Math.max(highestVoterTerm, ownTerm) + 1;
-    return new RequestPreVote(term, ownEnd().index(), ownEnd().term());
+  /**
+   * A peer with a frozen disk cannot campaign, so it must be able to grant. The question is for the
+   * term just after its own, which needs no higher ceiling, and claims the best log heard of. A
+   * peer that does campaign is told of this log alone, since a grant would end its campaign.
+   */
+  RequestPreVote question(long member) {
+    End claim =
+        namedEnds.containsKey(member)
+            ? ownEnd()
+            : namedEnds.values().stream().reduce(ownEnd(), InferredReports::max);
+    claims.merge(member, claim, InferredReports::max);
+    long term = voterTerms.getOrDefault(member, ownEnd().term()) + 1;
+    return new RequestPreVote(term, claim.index(), claim.term());
   }
 
   /** Must be shown the leaders of every release. Null if the message says too little. */
@@ -42,16 +60,20 @@ final class InferredReports {
       case RequestPreVote request -> {
         end = new End(request.lastTerm(), request.lastIndex());
         term = request.term() - 1;
+        namedEnds.put(member, end);
       }
       case AppendEntries append -> {
         end = new End(append.term(), append.commit());
-        ofLeader = ofLeader == null || ofLeader.isBefore(end) ? end : ofLeader;
+        ofLeader = ofLeader == null ? end : max(ofLeader, end);
       }
       case PreVoteResponse vote -> {
         term = vote.voterTerm();
-        highestVoterTerm = Math.max(highestVoterTerm, term);
+        voterTerms.put(member, term);
         if (vote.granted()) {
-          end = ownEnd();
+          // The claimed end may be lost yet, and must not then hide what the member has said.
+          End granted = max(claims.getOrDefault(member, ownEnd()), ownEnd());
+          End named = namedEnds.getOrDefault(member, granted);
+          end = named.isBefore(granted) ? named : granted;
         } else if (ofLeader != null && term <= ofLeader.term()) {
           end = ofLeader;
         }
@@ -59,6 +81,10 @@ final class InferredReports {
       default -> {}
     }
     return end == null ? null : LogReport.inferred(log.id(), member, recoveryVersion, term, end);
+  }
+
+  private static End max(End one, End other) {
+    return one.isBefore(other) ? other : one;
   }
 
   private End ownEnd() {

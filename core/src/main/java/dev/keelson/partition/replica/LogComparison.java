@@ -94,8 +94,8 @@ public final class LogComparison {
           .forEach(node -> send(links, node, ownReport(true, versions())));
       // A pre-vote has a leader start again with its sender, which would hinder catching up.
       if (replica.raft().leader() == Raft.NOBODY) {
-        Message question = inferred.question(replica.raft().term());
-        membersOnEarlierReleases().forEach(member -> replica.send(member, question));
+        membersOnEarlierReleases()
+            .forEach(member -> replica.send(member, inferred.question(member)));
       }
     }
   }
