@@ -7,7 +7,9 @@
 **Cause.** Such a member commits with no epoch, and so passed for a tool.
 
 **Fix.** A commit that names a member is no tool's, if its version knows the consumer protocol and the group has ever had members.
+A tester of this fix read that librdkafka draws an ID for every consumer, so that one which only uses `assign()` could never have committed. The ID is therefore ignored for named clients other than Java's.
+Whether their departed members commit without an epoch has not been tried: the librdkafka of the tests lacks that protocol.
 
-**Test.** `ConsumerProtocolTest.memberThatHasLeftCannotCommitInAnEmptyGroupEither`.
+**Test.** `GroupApisTest.idOnACommitWithNoEpochMeansAFormerMemberOnlyForJava`, and `ConsumerProtocolTest.memberThatHasLeftCannotCommitInAnEmptyGroupEither`.
 
-**Cost.** A consumer of that protocol that unsubscribes and then uses `assign()` sends the same request, and is refused too. Kafka accepts both.
+**Cost.** A Java consumer of that protocol that unsubscribes and then uses `assign()` sends the same request, and is refused too. Kafka accepts both.

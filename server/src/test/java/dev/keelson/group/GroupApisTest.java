@@ -267,6 +267,20 @@ class GroupApisTest {
     assertThat(deleteGroup()).isEqualTo(Errors.NONE);
   }
 
+  /** librdkafka draws an ID for each consumer, also for one that never joins. */
+  @ParameterizedTest
+  @ValueSource(strings = {"librdkafka", "apache-kafka-java"})
+  void idOnACommitWithNoEpochMeansAFormerMemberOnlyForJava(String software) {
+    version = 10;
+    var hello = new ApiVersionsRequestData().setClientSoftwareName(software);
+    ApiVersionsResponseData _ = ask(hello.setClientSoftwareVersion("4"));
+    ConsumerGroupHeartbeatResponseData joined = ask(joining());
+    leave(joined.memberId());
+
+    assertThat(commit("bob", -1))
+        .isEqualTo(software.equals("librdkafka") ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID);
+  }
+
   @Test
   void heartbeatThatMakesNoSenseIsRefusedAndLeavesNoGroup() {
     version = 1;

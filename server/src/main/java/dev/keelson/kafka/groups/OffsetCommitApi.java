@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters waiters)
     implements Api<OffsetCommitRequestData> {
   /** Later versions give topics' IDs, which are turned into names for the coordinator. */
-  private static final short LAST_VERSION_WITH_NAMES = 9;
+  private static final int FIRST_VERSION_WITH_EPOCHS = 9;
+
+  private static final int LAST_VERSION_WITH_NAMES = 9;
 
   @Override
   public Signature<OffsetCommitRequestData> signature() {
@@ -66,6 +68,14 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters 
       } else {
         denied.add(failed(topic, Errors.TOPIC_AUTHORIZATION_FAILED));
       }
+    }
+    // librdkafka gives an ID even to a consumer that never joins, so there it shows no membership.
+    if (request.generationIdOrMemberEpoch() < 0
+        && request.groupInstanceId() == null
+        && call.version() >= FIRST_VERSION_WITH_EPOCHS
+        && call.client().isNamed()
+        && !call.client().isJava()) {
+      request.setMemberId("");
     }
     relay.send(
         call,
