@@ -221,7 +221,18 @@ class HistoryTest {
   @ValueSource(booleans = {false, true})
   void aRetentionThatWasLiftedWithoutACommitStaysSo(boolean withAnOldCopy) {
     beforeTheCut = () -> create("scans", List.of(4, 5, 6));
-    recoverFromALogWith(() -> alteration(set(RETENTION_MS, -1)), this::savePayroll, withAnOldCopy);
+    Supplier<Command> lift =
+        () -> {
+          cluster.leaderOf(Cluster.CONTROLLER_PARTITION).host().isolate();
+          return alteration(set(RETENTION_MS, -1));
+        };
+    Runnable instead =
+        () -> {
+          savePayroll();
+          assertThat(requireNonNull(cluster.node(4).metadata().topic("scans")).settings())
+              .isEqualTo(TopicSettings.DEFAULT);
+        };
+    recoverFromALogWith(lift, instead, withAnOldCopy);
     assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
     startTheRest();
 
