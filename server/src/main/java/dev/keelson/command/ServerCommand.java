@@ -130,7 +130,7 @@ public final class ServerCommand implements Callable<Integer> {
   // A limit lets a partition serve again by itself when one machine reboots while another is away.
   // It is off since a volume that was rolled back can then lose saved messages. Set it only if no
   // volume is ever restored, and an outage costs more than that risk. The gain was not measured.
-  // See journal/bug-l2-old-disk-votes.md.
+  // See journal/peer-restart-rule.md and journal/bug-l2-old-disk-votes.md.
   @Option(
       names = "--restart-wait",
       paramLabel = "SECONDS",

@@ -39,7 +39,8 @@ final class AuditCommand implements Callable<Integer> {
   @Nullable String from;
 
   // This feeds a log collector. It is off since the command then never ends. Turn it on to ship the
-  // records elsewhere. The gain was not measured. See journal/ops-audit-log.md.
+  // records elsewhere. The gain was not measured. No journal entry is about this switch; the
+  // nearest is journal/ops-audit-log.md.
   @Option(
       names = {"-f", "--follow"},
       description = "Go on printing records as they are made.")

@@ -110,8 +110,8 @@ final class GroupCommand {
               description = "Default: all of the stream's.")
           @Nullable List<Integer> partitions,
       // This shows a reset before it skips or repeats messages. It is off since the command is
-      // there to reset. Turn it on when unsure where a time leads. The gain was not measured. See
-      // journal/groups-for-operators.md.
+      // there to reset. Turn it on when unsure where a time leads. The gain was not measured. No
+      // journal entry is about this switch; the nearest is journal/groups-for-operators.md.
       @Option(names = "--dry-run", description = "Show the new offsets, and change nothing.")
           boolean dryRun)
       throws IOException {

@@ -76,7 +76,7 @@ final class TailCommand implements Callable<Integer> {
   @Nullable Long sinceMillis;
 
   // This shows messages as they come. It is off since the command then never ends. Turn it on to
-  // watch a stream. The gain was not measured, and there is no journal entry.
+  // watch a stream. The gain was not measured. See journal/bug-n23-tail-skips.md.
   @Option(
       names = {"-f", "--follow"},
       description = "Go on printing messages as they are saved.")

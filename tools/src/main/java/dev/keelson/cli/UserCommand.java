@@ -54,7 +54,7 @@ final class UserCommand {
       @Parameters(paramLabel = "NAME", description = "The user.") String user,
       // This lets a client that is set up for SCRAM-SHA-512 sign in. It is off since one mechanism
       // is enough for other clients. Turn it on only for such a client. The gain was not measured.
-      // See journal/security-sign-in.md.
+      // No journal entry is about this switch; the nearest is journal/security-sign-in.md.
       @Option(names = "--sha-512", description = "For clients that use SCRAM-SHA-512, not -256.")
           boolean sha512,
       @Mixin NewPassword password,

@@ -41,7 +41,13 @@ public enum TopicSetting {
   // kept 24 to 26 MB. See journal/stream-full-disk.md.
   RETENTION_BYTES(LONG, -1L, atLeast(-1)),
   DELETE_RETENTION_MS(LONG, Duration.ofDays(1).toMillis(), atLeast(0)),
+  // A minimum lag lets readers see every value that is younger. It is off since it keeps more on
+  // disk. Set it if readers need each change. The gain was not measured, and no journal entry is
+  // about it.
   MIN_COMPACTION_LAG_MS(LONG, 0L, atLeast(0)),
+  // A maximum lag bounds how long a replaced value stays. It is off since it has quiet logs written
+  // again. Set it where old values must go in time. The gain was not measured, and no journal entry
+  // is about it.
   MAX_COMPACTION_LAG_MS(LONG, Long.MAX_VALUE, atLeast(1)),
   MIN_CLEANABLE_DIRTY_RATIO(DOUBLE, 0.5, between(0, 1)),
   SEGMENT_MS(LONG, Duration.ofDays(7).toMillis(), atLeast(1)),
@@ -53,6 +59,9 @@ public enum TopicSetting {
   MAX_DECOMPRESSED_MESSAGE_BYTES(INT, Integer.MAX_VALUE - 8, between(1, Integer.MAX_VALUE - 8)),
   MESSAGE_TIMESTAMP_TYPE(
       STRING, "CreateTime", ConfigDef.ValidString.in("CreateTime", "LogAppendTime")),
+  // A limit refuses messages from a clock that is far behind. It is off since it refuses a backlog
+  // or a mirror's copies too. Set it where all publishers are live. The gain was not measured, and
+  // no journal entry is about it.
   MESSAGE_TIMESTAMP_BEFORE_MAX_MS(LONG, Long.MAX_VALUE, atLeast(0)),
   /**
    * Kafka's default is an hour. A limit keeps a wrong clock from misleading searches by time. It is
@@ -75,26 +84,33 @@ public enum TopicSetting {
       between(CompressionType.ZSTD.minLevel(), TopicSetting.MAX_ZSTD_LEVEL)),
 
   // An fsync on a majority before each acknowledgment meets any value of these that is accepted.
+  // Only while a stream is being given more replicas does min.insync.replicas gain anything: no
+  // message is then saved on fewer disks. It is off since publishes wait for the copy meanwhile.
+  // Set it where that is better than the old majority. The gain was not measured. See
+  // journal/bug-n12-two-disks-of-five.md.
   MIN_INSYNC_REPLICAS(INT, 1, atLeast(1)),
   FLUSH_MESSAGES(LONG, Long.MAX_VALUE, atLeast(1)),
   FLUSH_MS(LONG, Long.MAX_VALUE, atLeast(0)),
   // In Kafka this lets a partition go on without its majority. Here it is never turned on, since
-  // such a leader could lose saved messages: use `keelson recover`. The gain was not measured. See
-  // journal/kafka-topic-settings.md and journal/recover.md.
+  // such a leader could lose saved messages: use `keelson recover`. The gain was not measured. No
+  // journal entry is about this switch; the nearest is journal/kafka-topic-settings.md and
+  // journal/recover.md.
   UNCLEAN_LEADER_ELECTION_ENABLE(BOOLEAN, false),
 
   // These tune Kafka's own files, and no client can tell their values.
   FILE_DELETE_DELAY_MS(LONG, 60_000L, atLeast(0)),
   INDEX_INTERVAL_BYTES(INT, 4_096, atLeast(0)),
   // Turning this on gains nothing here, so it stays off as in Kafka, and there is never a reason to
-  // set it. Nothing was measured. See journal/kafka-topic-settings.md.
+  // set it. Nothing was measured. No journal entry is about this switch; the nearest is
+  // journal/kafka-topic-settings.md.
   PREALLOCATE(BOOLEAN, false),
   SEGMENT_INDEX_BYTES(INT, 10 << 20, atLeast(4)),
   SEGMENT_JITTER_MS(LONG, 0L, atLeast(0)),
 
   // These matter only with tiered storage, a throttled rate or share groups, none of which can be
   // turned on. So those that are off gain nothing, and there is never a reason to set them. Nothing
-  // was measured. See journal/kafka-topic-settings.md.
+  // was measured. No journal entry is about this switch; the nearest is
+  // journal/kafka-topic-settings.md.
   REMOTE_STORAGE_ENABLE(BOOLEAN, false),
   REMOTE_LOG_COPY_DISABLE(BOOLEAN, false),
   REMOTE_LOG_DELETE_ON_DISABLE(BOOLEAN, false),

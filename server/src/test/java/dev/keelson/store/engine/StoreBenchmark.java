@@ -43,6 +43,9 @@ public final class StoreBenchmark {
   private static final long TICK_NANOS = Nanos.micros(250);
   private static final long WARM_UP_NANOS = Nanos.seconds(Long.getLong("warmUpSeconds", 5));
   private static final int ENTRY_BYTES = Integer.getInteger("entryBytes", 1024);
+  // This gives a few logs most entries, as real streams do. It is off since an even load is easier
+  // to compare. Turn it on to judge the store under skew. The gain was not measured, and no journal
+  // entry is about it.
   private static final boolean ZIPF = Boolean.getBoolean("zipf");
   private static final int MAX_BYTES_PER_TICK = 2 << 20;
   private static final int READ_BYTES = 1 << 20;

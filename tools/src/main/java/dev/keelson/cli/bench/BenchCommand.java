@@ -60,8 +60,8 @@ public final class BenchCommand implements Callable<Integer> {
   int producers = 1000;
 
   // This measures what devices see. It is off since the usual load, over Kafka's protocol, also
-  // runs against Kafka. Turn it on if the real publishers use HTTP. It gains no speed, so no gain
-  // was measured. See journal/http-on-shards.md.
+  // runs against Kafka. Turn it on if the real publishers use HTTP. The gain was not measured, and
+  // there is no journal entry.
   @Option(names = "--http", description = "Publish over HTTP, each producer through a random node.")
   boolean http;
 

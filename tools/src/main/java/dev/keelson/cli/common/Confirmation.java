@@ -6,7 +6,8 @@ import picocli.CommandLine.Option;
 /** Asks before a step that cannot be undone. Where nobody can be asked, it takes {@code --yes}. */
 public final class Confirmation {
   // This lets a command run unattended. It is off since the question guards steps that cannot be
-  // undone. Turn it on in scripts. The gain was not measured, and there is no journal entry.
+  // undone. Turn it on in scripts. The gain was not measured. See
+  // journal/bug-l20-retention-deletes-too-much.md.
   @Option(
       names = {"-y", "--yes"},
       description = "Do not ask first. A script must give this.")
