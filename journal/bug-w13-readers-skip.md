@@ -23,7 +23,7 @@ A survivor that was a cut-off leader may hold unsaved messages at offsets where 
 The plan shows the range, from `SAFE BELOW` to `END OFFSET`. This page said that no fix was possible. A tester of the fix found that this claimed too much for Kafka's readers.
 
 **Fix.** A Kafka reader asks where the leader epoch of its last message ended. If that epoch is after the survivor's last and before the recovery's, the reader has read something that was given up.
-It is now told `SAFE BELOW`, or the start of the survivor's last epoch if that is later, where it was told `END OFFSET`. The client goes back there, or reports a truncation, as it does with Kafka.
+It is now told `SAFE BELOW`, or the start of the survivor's last epoch if that is later, where it was told `END OFFSET`. The client goes back there, or reports a truncation, as it does with Kafka. On real processes, a group of Java's consumer went back and got the message.
 
 **Test.** `LastCopyTest.aReaderWithALostEpochIsSentBackToTheMessagesThatOnlyTheSurvivorHad`, and `LeaderEpochsTest.onlyAConsumerWithALostEpochIsSentBackToWhatWasCertain`.
 
@@ -31,7 +31,7 @@ It is now told `SAFE BELOW`, or the start of the survivor's last epoch if that i
 
 **Still open.** These readers still miss such messages:
 
-- One that has only an offset: over HTTP, or with a position that was stored without its epoch.
+- One that has only an offset: over HTTP, with a position that was stored without its epoch, or with a client that keeps none, such as librdkafka 2.0.2.
 - One whose epoch is the survivor's last. A leader that loses unsynced messages and is then elected again keeps its epoch, so a follower that survives may hold others under the same one.
 - One that stayed away through a further recovery, or any if `SAFE BELOW` was 0. Only the last recovery's offset is kept, and 0 there stands for none. These two could be mended with more in the metadata, and are not.
 
