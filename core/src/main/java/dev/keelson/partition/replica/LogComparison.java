@@ -255,9 +255,14 @@ public final class LogComparison {
         : holders;
   }
 
-  /** An only voter can take on others with no witness. Only the controller knows of them all. */
+  /**
+   * An only voter can take on others with no witness, and the better log of a peer of an earlier
+   * release may have voters that its report cannot name. Only the controller knows of them all.
+   */
   private boolean needsController() {
-    return !assignmentIsCurrent && !replica.isController() && isOnlyVoter();
+    return !assignmentIsCurrent
+        && !replica.isController()
+        && (isOnlyVoter() || best().isInferred());
   }
 
   /** It has no controller to ask whether it has been given others. */
@@ -266,8 +271,8 @@ public final class LogComparison {
   }
 
   /**
-   * The controller's only replica also asks every other node that it knows of, or that has called.
-   * Their metadata shows if the controller has grown since.
+   * The controller's only replica also asks every other active node, and any that has called. Their
+   * metadata shows if the controller has grown since.
    */
   private IntStream assignedAndBystanders() {
     IntStream assigned = assignment().slotsAndLeaving().mapToInt(ReplicaSlot::node);
@@ -275,7 +280,7 @@ public final class LogComparison {
       return assigned;
     }
     IntStream bystanders =
-        Stream.of(directory.nodesNotAway(), links.up(), reports.keySet())
+        Stream.of(directory.activeNodes(), links.up(), reports.keySet())
             .flatMap(Collection::stream)
             .mapToInt(node -> node)
             .filter(node -> !runsEarlierRelease(node));
