@@ -31,7 +31,7 @@ After a recovery, a partition may give no room back for a day. An idle producer'
 Level 3 has a new entry and a new layout of producers in snapshots, and wire version 3 two new messages and two new refusals.
 
 **What remains.** Once a producer is forgotten, a retry of its sequence number 0 looks like a new producer's first message, and is stored again
-(`ForgottenProducerTest.itsFirstMessageIsNotStoredAgain`, expected to fail). No fix fits in bounded space.
+(`ForgottenProducerTest.itsFirstMessageIsNotStoredAgain`, expected to fail). In bounded space there is no fix that neither refuses new producers for good nor changes the clients.
 
 Take two runs in which the same crowd of producers comes and goes, except that device D is among them in only one. In both, D then sends sequence 0. It must be refused in the first run and saved in the second,
 so the partition's state must differ for every set of producers that it has ever had. A bounded state cannot. That leaves three choices, and each is worse:
@@ -43,4 +43,5 @@ so the partition's state must differ for every set of producers that it has ever
 | Refuse a first batch that has an old timestamp | Clients choose timestamps: a mirror's are old, and an HTTP retry's is new. |
 
 Keeping forgotten producers on disk would put the limit off, for as long as the disk has room. That needs a replicated index that is larger than a snapshot may be, and was not built.
+An HTTP header with the time of the first attempt would protect the devices that sent it. That is a new feature, and was not built either.
 A stock Kafka client gives a batch up after minutes, so this takes an HTTP device, or a client with no timeout, that retries after more than a day.

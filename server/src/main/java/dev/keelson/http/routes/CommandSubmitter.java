@@ -60,7 +60,8 @@ public record CommandSubmitter(Cluster cluster) {
     return switch (result) {
       case CommandResult.Decided decided -> decided.verdict();
       case CommandResult.Unavailable() ->
-          throw Problem.unavailable("Nothing changed: the controller has no majority just now.");
+          throw Problem.unavailable(
+              "Nothing changed: the controller has no majority just now, or is not taking such changes. See the status.");
       case CommandResult.Unknown() ->
           throw new Problem(
               Problem.Kind.OUTCOME_UNKNOWN,

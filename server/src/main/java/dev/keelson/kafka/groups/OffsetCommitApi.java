@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters waiters)
     implements Api<OffsetCommitRequestData> {
   /** Later versions give topics' IDs, which are turned into names for the coordinator. */
-  private static final int FIRST_VERSION_WITH_EPOCHS = 9;
+  private static final short LAST_VERSION_WITH_NAMES = 9;
 
-  private static final int LAST_VERSION_WITH_NAMES = 9;
+  private static final short FIRST_VERSION_WITH_EPOCHS = 9;
 
   @Override
   public Signature<OffsetCommitRequestData> signature() {

@@ -62,7 +62,7 @@ public final class TopicRefusals {
     return switch (result) {
       case CommandResult.Decided decided -> of(decided.verdicts().get(item));
       case CommandResult.Unavailable _ ->
-          new Refusal(Errors.NOT_CONTROLLER, "No controller can be reached. Nothing was changed.");
+          new Refusal(Errors.NOT_CONTROLLER, "No controller took the change. Nothing was changed.");
       case CommandResult.Unknown _ ->
           new Refusal(Errors.REQUEST_TIMED_OUT, "The change may yet be made. Look, and try again.");
     };
