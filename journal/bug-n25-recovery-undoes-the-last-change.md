@@ -13,7 +13,9 @@ even if the other nodes returned intact. A stream that had just been created was
 - if a node within reach has a log of a partition that it creates, since that proves the commit, or
 - if it does no harm whether it committed or not: it deletes nothing more, moves nothing, and changes no account or node. A creation is harmless only if no node is absent, since one could return with another stream of that name.
 
-Otherwise only its settings that keep more are applied. A merge [does not take those back](bug-n26-merge-undoes-what-a-recovery-applied.md).
+Otherwise only its settings that keep more are applied. A tester of this fix found that a change from a retention to compaction was then dropped, since neither keeps all that the other does, and the retention deleted every key.
+In that case, here and in a merge, the stream now keeps everything until an operator sets it again (`TopicSettings.toward`, `HistoryTest.norDoesOneThatHadJustGivenWayToCompaction`).
+ A merge [does not take those back](bug-n26-merge-undoes-what-a-recovery-applied.md).
 An answered deletion or change of an account needs none of this, since its answer waits for checkpoints.
 
 A node that returns reads its own log of the controller in the same way, and offers the result for the merge if that goes beyond the fork.

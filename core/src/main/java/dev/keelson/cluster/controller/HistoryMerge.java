@@ -226,11 +226,11 @@ final class HistoryMerge {
     TopicSettings merged = our.settings();
     for (TopicSetting setting : TopicSetting.values()) {
       if (isTheirChange(History.settingFact(their, setting))) {
-        TopicSettings edited = merged.withSettingOf(their.settings(), setting);
-        if (!isStreamDecidedHere.test(our.name()) || edited.keepsAsMuchAs(our.settings())) {
-          merged = edited;
-        }
+        merged = merged.withSettingOf(their.settings(), setting);
       }
+    }
+    if (isStreamDecidedHere.test(our.name())) {
+      merged = our.settings().toward(merged);
     }
     if (!merged.cleanupPolicy().equals(our.settings().cleanupPolicy())) {
       our.partitionIds().forEach(this::keepOldLogsWhole);

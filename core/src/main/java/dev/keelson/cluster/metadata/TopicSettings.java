@@ -105,6 +105,35 @@ public final class TopicSettings {
                 : SettingEdit.reset(setting)));
   }
 
+  /**
+   * As much of {@code other} as leaves every message that either of the two would keep. If one
+   * compacts and the other deletes by age or size, that takes neither: all is kept.
+   */
+  public TopicSettings toward(TopicSettings other) {
+    TopicSettings settings = this;
+    for (TopicSetting setting : TopicSetting.values()) {
+      TopicSettings edited = settings.withSettingOf(other, setting);
+      settings = edited.keepsAsMuchAs(settings) ? edited : settings;
+    }
+    if (settings.keepsAsMuchAs(other)) {
+      return settings;
+    }
+    CleanupPolicy own = settings.cleanupPolicy;
+    return settings.with(
+        List.of(
+            SettingEdit.reset(CLEANUP_POLICY),
+            SettingEdit.set(
+                RETENTION_MS,
+                higherLimit(own.retentionMillis(), other.cleanupPolicy.retentionMillis())),
+            SettingEdit.set(
+                RETENTION_BYTES,
+                higherLimit(own.retentionBytes(), other.cleanupPolicy.retentionBytes()))));
+  }
+
+  private static long higherLimit(long one, long other) {
+    return one < 0 || other < 0 ? -1 : Math.max(one, other);
+  }
+
   public boolean keepsAsMuchAs(TopicSettings other) {
     return cleanupPolicy().keepsAsMuchAs(other.cleanupPolicy());
   }

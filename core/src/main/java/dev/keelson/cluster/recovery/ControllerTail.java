@@ -11,7 +11,6 @@ import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.MetadataUpdate.Delta;
 import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaRecovery;
@@ -164,11 +163,7 @@ final class ControllerTail {
     for (Change change : changes) {
       if (change instanceof Change.TopicPut(Topic topic) && metadata.topic(topic.id()) != null) {
         Topic before = requireNonNull(metadata.topic(topic.id()));
-        TopicSettings settings = before.settings();
-        for (TopicSetting setting : TopicSetting.values()) {
-          TopicSettings edited = settings.withSettingOf(topic.settings(), setting);
-          settings = edited.keepsAsMuchAs(settings) ? edited : settings;
-        }
+        TopicSettings settings = before.settings().toward(topic.settings());
         if (!settings.equals(before.settings())) {
           kept.add(
               new Change.TopicPut(

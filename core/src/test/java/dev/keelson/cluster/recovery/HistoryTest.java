@@ -2,6 +2,7 @@ package dev.keelson.cluster.recovery;
 
 import static dev.keelson.cluster.Operator.setAsideOn;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
@@ -271,6 +272,22 @@ class HistoryTest {
     startTheRestOfTheVotersEmpty(survivor);
     assertThat(requireNonNull(survivor.metadata().topic("scans")).settings().retentionMillis())
         .isEqualTo(30_000);
+    recover(survivor.id());
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+  }
+
+  /** Compaction and a retention each keep something that the other does not. */
+  @Test
+  void norDoesOneThatHadJustGivenWayToCompaction() {
+    ofNodes(3);
+    create("scans", List.of(1, 2, 3));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    save("scans", "parcel", 3);
+    SimNode survivor = crashAllRightAfter(() -> alter(set(CLEANUP_POLICY, "compact")));
+    startTheRestOfTheVotersEmpty(survivor);
+    assertThat(requireNonNull(survivor.metadata().topic("scans")).settings().compacts()).isFalse();
     recover(survivor.id());
     cluster.runFor(seconds(60));
 
