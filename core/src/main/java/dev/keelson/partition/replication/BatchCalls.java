@@ -1,5 +1,7 @@
 package dev.keelson.partition.replication;
 
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
@@ -20,12 +22,18 @@ import org.jspecify.annotations.Nullable;
  * <p>The caller takes room for the reply from its {@link CopyMemory}, and ends the request with how
  * much that is. If the reply is longer, only its length is sent, and the caller asks again once it
  * has that much room. An earlier release sends the long reply itself, and that is dropped.
+ *
+ * <p>A long reply may also need more time than the caller allows. A peer that has just sent the
+ * length has a disk that works, so the call that follows measures the link.
  */
 final class BatchCalls {
   private static final int ROOM_WIRE_VERSION = 4;
 
   /** Beyond this, a reply would probably come too late, and only be asked for again. */
   private static final long MAX_QUEUED_BYTES = Peers.MAX_QUEUED_BYTES / 4;
+
+  private static final int LONG_REPLY_BYTES = 256 << 10;
+  private static final long SLOWEST_BYTES_PER_SECOND = 100_000;
 
   /** A call's share of the {@link CopyMemory}. */
   final class Room {
@@ -53,6 +61,7 @@ final class BatchCalls {
 
   private record Question(int from, Record request) {}
 
+  private final Loop loop;
   private final LoopLinks links;
   private final CopyMemory memory;
   private final Set<Question> beingServed = new HashSet<>();
@@ -60,7 +69,11 @@ final class BatchCalls {
   /** The latest repeat of each question that is still being served. */
   private final Map<Question, Runnable> repeats = new HashMap<>();
 
-  BatchCalls(LoopLinks links, CopyMemory memory) {
+  /** By peer, twice as long as its last measured reply took, or was awaited in vain. */
+  private final Map<Integer, Long> longReplyNanos = new HashMap<>();
+
+  BatchCalls(Loop loop, LoopLinks links, CopyMemory memory) {
+    this.loop = loop;
     this.links = links;
     this.memory = memory;
   }
@@ -78,6 +91,18 @@ final class BatchCalls {
       long timeoutNanos,
       Function<ByteBuffer, T> decoder,
       BiConsumer<@Nullable T, Room> done) {
+    call(peer, service, request, expectedBytes, false, timeoutNanos, decoder, done);
+  }
+
+  private <T> void call(
+      int peer,
+      Service service,
+      ByteBuffer request,
+      int expectedBytes,
+      boolean measuresLink,
+      long timeoutNanos,
+      Function<ByteBuffer, T> decoder,
+      BiConsumer<@Nullable T, Room> done) {
     int roomBytes = expectedBytes + expectedBytes / 4;
     takeRoom(
         roomBytes,
@@ -87,24 +112,35 @@ final class BatchCalls {
           if (links.wireVersionWith(peer) >= ROOM_WIRE_VERSION) {
             out.putInt(roomBytes);
           }
+          long sentNanos = loop.nanos();
           links
               .rpc()
               .call(
                   peer,
                   service,
                   out.flip(),
-                  timeoutNanos,
+                  Math.max(timeoutNanos, nanosToCarry(peer, expectedBytes)),
                   in -> decodeReply(in, roomBytes, decoder),
                   sized -> {
                     if (sized != null && sized.bytes > roomBytes) {
                       room.release();
-                      call(peer, service, request, sized.bytes, timeoutNanos, decoder, done);
+                      call(peer, service, request, sized.bytes, true, timeoutNanos, decoder, done);
                     } else {
+                      if (measuresLink && expectedBytes > LONG_REPLY_BYTES) {
+                        longReplyNanos.put(peer, 2 * (loop.nanos() - sentNanos));
+                      }
                       room.shrinkTo(sized == null ? 0 : sized.bytes);
                       done.accept(sized == null ? null : sized.reply, room);
                     }
                   });
         });
+  }
+
+  private long nanosToCarry(int peer, int bytes) {
+    return bytes <= LONG_REPLY_BYTES
+        ? 0
+        : Math.min(
+            longReplyNanos.getOrDefault(peer, 0L), Nanos.seconds(bytes) / SLOWEST_BYTES_PER_SECOND);
   }
 
   private static <T> Sized<T> decodeReply(

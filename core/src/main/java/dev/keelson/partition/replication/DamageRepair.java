@@ -71,7 +71,7 @@ public final class DamageRepair {
       Consumer<NodeEvent> events) {
     this.loop = loop;
     this.store = store;
-    this.calls = new BatchCalls(links, memory);
+    this.calls = new BatchCalls(loop, links, memory);
     this.replicas = replicas;
     this.events = events;
     this.copier = new RetainedDataCopier(loop, store, links, calls, replicas);

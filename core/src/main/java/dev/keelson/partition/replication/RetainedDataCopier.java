@@ -243,6 +243,7 @@ final class RetainedDataCopier {
           drain();
         };
     if (piece == null) {
+      copy.expectedBytes = PIECE_BYTES; // So that the next call for a long one measures the link.
       next.run();
     } else {
       throttle.spend(encodedBytes(piece));
