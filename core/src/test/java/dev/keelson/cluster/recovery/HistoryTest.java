@@ -9,6 +9,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -356,6 +357,67 @@ class HistoryTest {
     } else {
       assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
     }
+  }
+
+  /** The replicas either had no time to checkpoint the change, or never heard of it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(id = "N25", failsWith = "the messages that were to be kept")
+  void aLiftedRetentionThatOnlyTheAbsentVotersHaveDeletesNothing(boolean replicasAreCutOff) {
+    ofNodes(6);
+    create("scans", List.of(4, 5, 6));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    save("scans", "parcel", 3);
+    crashAllRightAfter(
+        () -> {
+          if (replicasAreCutOff) {
+            cluster.cutOff(nodes(4, 5, 6));
+          }
+          alter(set(RETENTION_MS, -1));
+        });
+    cluster.network().heal();
+    start(4, 5, 6);
+    recover(4);
+    cluster.runFor(seconds(60));
+    startTheRest();
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
+
+    var kept = new ArrayList<>(cluster.readAll("scans"));
+    nodes(4, 5, 6).forEach(node -> kept.addAll(setAsideOn(node)));
+    assertThat(kept).as("the messages that were to be kept").containsAll(texts("parcel", 3));
+  }
+
+  @Test
+  @KnownBug(id = "N25", failsWith = "the retention that was answered")
+  void aRetentionThatWasShortenedJustBeforeMostDisksWereLostStaysSo() {
+    ofNodes(3);
+    create("scans", List.of(1, 2, 3));
+    SimNode survivor = crashAllRightAfter(() -> alter(set(RETENTION_MS, 30_000)));
+    startTheRestOfTheVotersEmpty(survivor);
+    recover(survivor.id());
+
+    assertThat(topic("scans").settings().retentionMillis())
+        .as("the retention that was answered")
+        .isEqualTo(30_000);
+  }
+
+  /** Its nodes return with their disks, but the two other voters never do. */
+  @Test
+  @KnownBug(id = "N25", failsWith = "the stream that was answered")
+  void aStreamThatWasJustCreatedOnAbsentNodesComesBackWithThem() {
+    ofNodes(6);
+    SimNode survivor =
+        crashAllRightAfter(
+            () -> {
+              cluster.submit(creation("scans", List.of(4, 5, 6)));
+              operator.save("scans", "parcel");
+            });
+    startTheRestOfTheVotersEmpty(survivor);
+    recover(survivor.id());
+    startTheRest();
+    assertThat(nodes(4, 5, 6)).anyMatch(node -> setAsideOn(node).contains("parcel"));
+
+    assertThat(cluster.metadata().topic("scans")).as("the stream that was answered").isNotNull();
   }
 
   /** An earlier change puts the next checkpoint off. Returns the node that was the controller. */

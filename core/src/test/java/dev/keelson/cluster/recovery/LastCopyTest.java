@@ -539,6 +539,32 @@ class LastCopyTest {
     assertThat(endOfEpoch(lostEpoch)).as("under the next leader").isEqualTo(1);
   }
 
+  @Test
+  @KnownBug(id = "W13", failsWith = "where the reader goes on.*expected: 1L.*but was: 2L")
+  void soIsOneThatStayedAwayThroughASecondRecovery() {
+    int lostEpoch = recoverFromALeaderThatWasCutOff();
+    operator.save("scans", "new");
+    cluster.runFor(seconds(2));
+    others.forEach(SimNode::cutPower);
+    cluster.runFor(seconds(3));
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    assertThat(operator.readByOffset("scans")).containsEntry(1L, "unsaved");
+
+    assertThat(endOfEpoch(lostEpoch)).as("where the reader goes on").isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(id = "W13", failsWith = "where the reader goes on.*expected: 0L.*but was: 1L")
+  void soIsOneIfTheSurvivorKnewOfNoSavedMessage() {
+    int lostEpoch = recoverFromALeaderThatWasCutOffAfter(List.of());
+    operator.save("scans", "new");
+    assertThat(operator.readByOffset("scans")).containsEntry(0L, "unsaved");
+
+    assertThat(endOfEpoch(lostEpoch)).as("where the reader goes on").isEqualTo(0);
+  }
+
   private long endOfEpoch(int epoch) {
     return leadership().endOfEpoch(epoch).endOffset();
   }
@@ -549,7 +575,11 @@ class LastCopyTest {
 
   /** Its unsaved message has the offset of a saved one that is lost. Returns that one's epoch. */
   private int recoverFromALeaderThatWasCutOff() {
-    save(SHARED.subList(0, 1));
+    return recoverFromALeaderThatWasCutOffAfter(SHARED.subList(0, 1));
+  }
+
+  private int recoverFromALeaderThatWasCutOffAfter(List<String> shared) {
+    save(shared);
     survivor = cluster.leaderOf("scans");
     others = cluster.followersOf("scans");
     survivor.host().isolate();

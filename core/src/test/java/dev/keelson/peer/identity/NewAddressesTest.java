@@ -3,6 +3,7 @@ package dev.keelson.peer.identity;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.sim.SimNode;
@@ -57,12 +58,28 @@ class NewAddressesTest {
     assertThat(new Operator(cluster).plan(cluster.node(6)).unreachable()).containsExactly(4);
   }
 
+  @Test
+  @KnownBug(id = "N27", failsWith = "running nodes that the plan gives up")
+  void aNodeThatHasNotMovedFindsAllThatHave() {
+    Simulation cluster = movedWithCopiedFolders(12, 1, 11);
+    var operator = new Operator(cluster);
+
+    RecoveryPlan plan = operator.plan(cluster.node(12));
+
+    assertThat(operator.plan(cluster.node(1)).unreachable()).as("at a seed").isEmpty();
+    assertThat(plan.unreachable()).as("running nodes that the plan gives up").isEmpty();
+  }
+
   private static Simulation movedWithCopiedFolders(int nodes, int firstMoved) {
+    return movedWithCopiedFolders(nodes, firstMoved, nodes);
+  }
+
+  private static Simulation movedWithCopiedFolders(int nodes, int firstMoved, int lastMoved) {
     var cluster = Simulation.ofNodes(nodes).withStream("scans");
     cluster.await("the publish", cluster.publish("scans", "parcel")::isSaved);
     cluster.runFor(seconds(3));
     cluster.nodes().forEach(SimNode::crash);
-    for (int id = firstMoved; id <= nodes; id++) {
+    for (int id = firstMoved; id <= lastMoved; id++) {
       cluster.readdress(cluster.node(id), 100 + id);
     }
     cluster.useSeedsFrom(firstMoved == 1 ? 101 : 1);
