@@ -24,3 +24,15 @@ On real processes no node died: in the first case, with 300 ms syncs on the copi
 - About 37 repairs, or 75 small pieces, can be asked for at once. A peer that does not answer holds their room until they time out, and a repair that waits for space on the disk holds its own.
 - A shard that is stuck while it holds a large batch delays the other shards' reads from disk. A node with a stuck shard gives up its partitions within 2 s anyway.
 - At wire version 4, `REPAIR` and `RETAINED_DATA` have a longer request and a new reply.
+
+## A relative: a large batch never crosses a slow link
+
+**Found by** reading, and then shown in the simulator. A copy or a repair waited at most 3 s for a reply. At 2 MB/s a batch of 8 MB came too late every time, and was asked for again without end, which also filled the link.
+
+**Fix.** A peer that has just answered with a length has a disk that works, so the call that follows measures the link. Replies of over 256 KiB from that peer then get twice as long as that call took, or waited in vain, down to a rate of 100 KB/s.
+Shorter replies have their old timeouts, so a stalled disk is passed over as soon as before.
+
+**Test.** The two in `SlowLinkCopyTest`, each of which fails without the fix. In the simulator, a batch of 8 MB was copied in about 15 s at 2 MB/s, and 35 s at 1 MB/s. This was not run on real processes.
+
+**Cost.** The batch is sent several times before the timeout has grown enough. A peer whose disk stops in the middle of such a copy is passed over only after that longer time.
+A link below 100 KB/s is still too slow, and so is a slow link to a peer below wire version 4, which does not send the length.

@@ -18,9 +18,25 @@ An answered deletion or change of an account needs none of this, since its answe
 
 A node that returns reads its own log of the controller in the same way, and offers the result for the merge if that goes beyond the fork.
 
-The last delta cannot always be applied. In one world it shortened a retention and was answered. In the other it never committed, and the next controller went on under the long retention. The survivor's disk is the same in both.
-
 **Test.** In `HistoryTest`: `aRetentionThatWasLiftedJustBeforeMostDisksWereLostDeletesNothing` and the four after it. The two before it hold the other side.
 
-**Cost.** A harmless change whose client got no answer may take effect with a recovery. The last change is still undone if it would delete more or move a replica, and so is a creation if nodes are absent and none within reach has a replica of it.
+**Cost.** A harmless change whose client got no answer may take effect with a recovery.
 Below feature level 4 no creation in doubt is applied, since its ids may be another stream's. Its messages are set aside. Two messages between nodes have another ignorable field.
+
+## Still open
+
+Each of these has a test in `HistoryTest` that is expected to fail.
+
+**A lifted retention that no node within reach has saved.** The change is answered once the voters have it. If the recovery does without them, the old retention is back, and the stream's leaders expire by it.
+A voter that returns lifts it again, but by then the messages are deleted, and not set aside. A replica may lack the change because it crashed before its checkpoint, or because it was cut off.
+`aLiftedRetentionThatOnlyTheAbsentVotersHaveDeletesNothing` shows both.
+
+[L20's barrier](bug-l20-retention-deletes-too-much.md) cannot close this cheaply. It asks only the leaders of partitions that have a grant, and nothing about disks. It would have to wait for checkpoints on the stream's replicas, as a deletion does.
+A raise would then be pending whenever they are out of reach or their disks are stalled, which is the regression that the grants removed. To wait only for those that answer would mend the crash, but not the cut.
+A recovery could instead suspend all retention until an operator has confirmed each stream's, at the risk of full disks. Neither was tried. Until then, set a lifted retention again right after a recovery.
+
+**A creation whose nodes are all absent.** Nothing vouches for it, so it is dropped. A voter that returns with it brings it back. If only its replicas return, and had no checkpoint with it, they set its messages aside.
+It is not simply applied, because an absent node may return with a stream that took its name, and that one would then be set aside. `aStreamThatWasJustCreatedOnAbsentNodesComesBackWithThem` shows it.
+
+**A last change that would delete more, or move a replica,** is undone though it was answered. In one world it shortened a retention and was answered. In the other it never committed, and the next controller went on under the long retention.
+The survivor's disk is the same in both, so no recovery can be right in both. Only an answer that waited until the commit was known on disk would separate them. `aRetentionThatWasShortenedJustBeforeMostDisksWereLostStaysSo` shows it.

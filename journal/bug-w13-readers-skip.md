@@ -34,6 +34,7 @@ It is now told `SAFE BELOW`, or the start of the survivor's last epoch if that i
 - One that has only an offset: over HTTP, with a position that was stored without its epoch, or with a client that keeps none, such as librdkafka 2.0.2.
 - One whose epoch is the survivor's last. A leader that loses unsynced messages and is then elected again keeps its epoch, so a follower that survives may hold others under the same one.
 - One that stayed away through a further recovery, or any if `SAFE BELOW` was 0. Only the last recovery's offset is kept, and 0 there stands for none. These two could be mended with more in the metadata, and are not.
+  Without it, such a reader could only be sent back to the start of the survivor's last epoch, which may be the whole log. `soIsOneThatStayedAwayThroughASecondRecovery` and `soIsOneIfTheSurvivorKnewOfNoSavedMessage` show them, and are expected to fail.
 
 For the first two, no answer gives every reader each message once. Let the survivor hold X at offset 1, not known to be committed, and let a reader come back at offset 2. In one world X was saved, and the reader has read it. In the other the lost majority saved Y there, and the reader has read that.
 The survivor's disk and the reader's request are the same in both. If X is dropped, the first world loses a saved message. If X is served again, the first world's reader gets it twice, though it read nothing that was given up. If X stays at 1, the second world's reader misses it.
