@@ -68,7 +68,7 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 | G2b | Compaction keeps each key's latest value, and revives no deleted key. | a model of a compacted stream | held |  |
 | G2c | A reader that finishes within `delete.retention.ms` sees every deletion. | tables built throughout | held |  |
 | G2d | A partition's first offset never goes back. | first offsets in real time; DeleteRecords | held |  |
-| G2e | After a change of settings is answered, nothing more falls due by the old ones. | a retention that is lowered and raised | held | L20 |
+| G2e | After a change of settings is answered, nothing more falls due by the old ones. | a retention that is lowered and raised | held | L20, N25 |
 | G3a | A producer's messages are stored once each, in its order. | as B5 | held | W1 |
 | G3b | "Duplicate" is said only of what is saved. | each against the log; streams that are made again | held |  |
 | G4 | A refused attempt is never stored. | each attempt has bytes of its own | held |  |
@@ -94,7 +94,7 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 | G19 | After a clean start a node takes part within a second. After a reboot its replicas first compare logs, however long that takes. | timed; as B13 | held: 0.1 s | L2 |
 | G20 | Of two processes with one id, one stops with an error. | empty twins, and clones | held |  |
 | G21 | A partition remembers a producer for a day at least, and refuses new ones when it has no room. | as B5; neither the day nor the limit is reached | held, as far as checked | F5, W1 |
-| G22 | Retention removes nothing before it is due. | by age only | held | L20 |
+| G22 | Retention removes nothing before it is due. | by age only | held | L20, N25 |
 | G23 | Replicas that a recovery gave up never rejoin with another log, and acknowledge nothing once they know. | stopped nodes that return after a recovery | held | L13, L15 |
 | G24 | *New.* A change that its client gave up is never carried out over a later one. | settings, offsets, creations, deletions, passwords and rules | held | L16 |
 | G25 | *New.* Only `keelson init` founds a cluster, and emptied seeds rejoin the old one. | two of the three seeds emptied, never all | held, as far as checked |  |
@@ -146,7 +146,7 @@ Each of those has a page here, named after its id, and a test marked `@KnownBug`
 | O4 | SIGTERM ends a node within 12 s. | each restart | held: 1.9 s |  |
 | O5 | Adding, draining, removing and moving lose nothing, and finish. | reassignments and drains only | held, as far as checked |  |
 | O6 | With three racks, no two replicas of a partition share one. | first placement only | held, as far as checked |  |
-| O7 | `recover` changes nothing until confirmed, keeps the best log, and states the loss truly. | recoveries under load that may lose nothing; once with real loss | held | L10, L11, L14, W13 |
+| O7 | `recover` changes nothing until confirmed, keeps the best log, and states the loss truly. | recoveries under load that may lose nothing; once with real loss | held | L10, L11, L14, W13, N25, N27 |
 | O8 | A follower never replaces a committed entry. | each replica leads in turn, and is read whole | held |  |
 | O9 | A group with members is not reset or deleted, and a command that deletes asks first. | tried throughout; one command | held |  |
 | O10 | Partitions beyond the nodes' room are refused, and the admitted number fits. | the refusal only | held, as far as checked |  |
