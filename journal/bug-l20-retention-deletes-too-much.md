@@ -21,5 +21,8 @@ A follower on 0.2.0 is not waited for: what it expires is a [hole](bug-l18-hole-
 
 **Test.** `DeletingCommandsTest`; `CleanupThroughTheLogTest`: `messagesThatFallDueWhileNothingCommits…`, `longerRetentionIs…`, `leaderThatKeepsItsMajorityButMissesTheChange…`, the tests of grants, and those named `norWhile…`.
 
+A tester of the fix found that grants change the metadata's version several times a second, so that consumer groups worked out their targets again at nearly every heartbeat. They, and the caches of accounts,
+request limits and the status, now go by a version that grants leave alone (`expiryLeavesTheVersionOfTheMetadatasContent`).
+
 **Cost.** An expiry comes 0.2 s later, and takes one more entry in an idle partition. Each expiry or compaction adds to two updates of the metadata, which a node's partitions share, and so needs a majority of the controller's disks.
 A change is carried out, but answered as pending, while a partition with a grant has no majority within reach, or an earlier release leads a partition. A grant lasts for under a second.

@@ -15,6 +15,8 @@ Until then the cleaned offset stays where it is. That keeps the later tombstones
 Each pass began at the cleaned offset, so compaction then ended for good where the map was full. Now a pass that is held back leaves a bookmark, and the next goes on from there. The bookmark also says which
 of the batch's records have been replaced, so the batch goes however far apart its keys were published again.
 
+A tester of the fix found a relative: a pass that gave up as heavy dropped its bookmark, so a log that was heavy only beyond it went round for ever. The side lane now gets the bookmark.
+
 **Test.** `RecompressionTest`, `BatchFilterTest`, `CleanerLimitsTest` (`batchThatCannotBeWrittenAgain…`), `CleanerCrashTest`, `NoticeTest`.
 
 **Cost.** The new limit on compacted topics. A batch may change its codec in compaction. A partition with a batch that is kept whole keeps its tombstones, and is compacted every five minutes at most,

@@ -408,7 +408,7 @@ final class Reconciler {
    * did. Heartbeats make this check, so a change to the metadata causes no walk over all groups.
    */
   private boolean assignIfDue() {
-    long version = cluster.metadata().version();
+    long version = cluster.metadata().contentVersion();
     // Stale metadata would take partitions from their readers, only to give them back.
     boolean knowsTopics = cluster.isSyncedWithController() || cluster.isReady();
     if (assigning

@@ -85,14 +85,16 @@ public interface ReplicaManager {
    *
    * @param replicas in order of partition
    * @param damaged how many are known to be damaged on this disk, and are not yet repaired
+   * @param stranded how many lead, and keep a follower waiting whose messages they cannot copy yet
    */
   record Description(
       List<ReplicaStatus> replicas,
       int damaged,
+      int stranded,
       List<Divergence> divergences,
       WaitingPartitions waiting) {
     public static final Description NONE =
-        new Description(List.of(), 0, List.of(), WaitingPartitions.NONE);
+        new Description(List.of(), 0, 0, List.of(), WaitingPartitions.NONE);
 
     public Description plus(Description other) {
       return new Description(
@@ -100,6 +102,7 @@ public interface ReplicaManager {
               .sorted(Comparator.comparingLong(ReplicaStatus::partitionId))
               .toList(),
           damaged + other.damaged,
+          stranded + other.stranded,
           Stream.concat(divergences.stream(), other.divergences.stream())
               .sorted(Comparator.comparingLong(Divergence::partitionId))
               .toList(),

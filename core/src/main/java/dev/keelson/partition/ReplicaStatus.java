@@ -20,7 +20,12 @@ public record ReplicaStatus(
     boolean stuck,
     List<Follower> followers) {
 
-  /** {@code backlogEntries} counts the committed entries that are not yet durable there. */
+  /**
+   * A follower, as its leader sees it.
+   *
+   * @param voter whether it has a vote, and is not kept from catching up
+   * @param backlogEntries the committed entries that are not yet durable there
+   */
   public record Follower(int node, boolean voter, boolean up, long backlogEntries) {}
 
   public ReplicaStatus withOffsets(long start, long end) {

@@ -383,6 +383,23 @@ class CleanupThroughTheLogTest {
     assertThat(logOn(6).allowed().startOffset()).isEqualTo(KEYS);
   }
 
+  /** Consumer groups and the caches of accounts start over when it changes. */
+  @Test
+  void expiryLeavesTheVersionOfTheMetadatasContent() {
+    create(set(RETENTION_MS, 5_000));
+    cluster.runFor(seconds(30));
+    writeKeys();
+    long version = cluster.metadata().version();
+    long contentVersion = cluster.metadata().contentVersion();
+
+    cluster.runFor(seconds(10));
+    assertThat(cluster.metadata().version()).isGreaterThan(version);
+    assertThat(cluster.metadata().contentVersion()).isEqualTo(contentVersion);
+
+    alter(set(RETENTION_MS, -1));
+    assertThat(cluster.metadata().contentVersion()).isGreaterThan(version);
+  }
+
   @Test
   void followersOfALeaderFromAnEarlierReleaseExpireByThemselves() {
     runEarlierReleaseOn(4);
@@ -497,10 +514,7 @@ class CleanupThroughTheLogTest {
     disk.setCapacityBytes(1 << 30);
 
     assertThat(logOn(5).startOffset()).isEqualTo(KEYS);
-    var described = new ArrayList<ReplicaManager.Description>();
-    cluster.node(5).core().replicaManager().describeReplicas(described::add);
-    cluster.await("the description", () -> !described.isEmpty());
-    assertThat(described.getFirst().damaged()).isEqualTo(1);
+    assertThat(describe(5).damaged()).isEqualTo(1);
   }
 
   private void beginLongCopies() {
@@ -545,13 +559,20 @@ class CleanupThroughTheLogTest {
     assertEveryReplicaHasTheFirstKeys();
   }
 
-  @Test
-  void lastCopyFromBeforeAGapWaitsForTheFeatureLevel() {
+  /** If node 5 has lost its disk, no majority is left until node 6 has caught up. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastCopyFromBeforeAGapWaitsForTheFeatureLevel(boolean fiveLosesItsDisk) {
     var release = new AtomicReference<>(Release.ofThisBuild("new").limitedTo(1));
     cluster = Simulation.setup(6).releases(_ -> release.get()).start();
-    strandTheLastCopy(-1);
-    cluster.node(5).start();
-    cluster.runFor(seconds(10));
+    if (fiveLosesItsDisk) {
+      strandTheLastCopy(-1);
+      cluster.node(5).start();
+      cluster.runFor(seconds(10));
+    } else {
+      strandTheLastCopyBehindAMajority();
+      save("later");
+    }
     assertThat(logOn(4).startOffset()).isEqualTo(2 * KEYS);
     assertThat(logOn(6).startOffset()).isZero();
 
@@ -571,6 +592,218 @@ class CleanupThroughTheLogTest {
   void lastCopyFromBeforeAGapIsKeptUnderALongerRetention() {
     strandTheLastCopy(3_600_000);
 
+    assertThat(logOn(6).startOffset())
+        .as("the start of the messages that only one replica had")
+        .isZero();
+  }
+
+  @Test
+  @KnownBug(id = "L18", failsWith = "messages that only one replica had")
+  void lastCopyFromBeforeAGapIsKeptUnderCompaction() {
+    create(set(CLEANUP_POLICY, "compact"), set(MIN_COMPACTION_LAG_MS, 3_600_000));
+    save(VALUE);
+    cluster.runFor(seconds(1));
+    cluster.node(6).crash();
+    writeKeys();
+    expireEverythingOnFourAndFive();
+
+    assertThatSixComesBackAndKeepsItsStart();
+  }
+
+  @Test
+  @KnownBug(id = "L18", failsWith = "messages that only one replica had")
+  void lastCopyOfAnEarlierTermIsKeptThoughItsReplicaDoesNotKnowThatItCommitted() {
+    crashSixBeforeItHearsOfACommit();
+    cluster.node(4).restart();
+    cluster.runFor(seconds(5));
+    writeKeys();
+    expireEverythingOnFourAndFive();
+
+    assertThatSixComesBackAndKeepsItsStart();
+  }
+
+  @Test
+  @KnownBug(id = "L18", failsWith = "messages that only the second replica had")
+  void lastCopiesOfTwoReplicasFromBeforeAGapAreBothKept() {
+    strandTwoReplicas(true);
+  }
+
+  @Test
+  void longerOfTwoLastCopiesThatStartAlikeIsKept() {
+    strandTwoReplicas(false);
+  }
+
+  /** Node 6 ends after the first message, and node 7 after the second. */
+  private void strandTwoReplicas(boolean sevenLacksTheFirst) {
+    cluster = Simulation.ofNodes(8);
+    var settings = TopicSettings.DEFAULT.with(List.of(set(RETENTION_MS, -1)));
+    cluster.withTopics(
+        List.of(new NewTopic("parcels", 1, 5, settings, List.of(List.of(4, 5, 6, 7, 8)))));
+    awaitLeader(4);
+    save("the first");
+    cluster.runFor(seconds(1));
+    cluster.node(6).crash();
+    if (sevenLacksTheFirst) {
+      expireEverythingOn(7);
+      cluster.node(7).disk().setSegmentSyncNanos(seconds(600));
+    }
+    save("the second");
+    cluster.runFor(seconds(1));
+    cluster.node(7).crash();
+    cluster.node(7).disk().setSegmentSyncNanos(millis(1));
+    cluster.node(7).host().setLagNanos(millis(10));
+    writeKeys();
+    Stream.of(5, 8).forEach(id -> cluster.node(id).wipe());
+    expireEverythingOn(4);
+
+    Stream.of(5, 6, 7, 8).forEach(id -> cluster.node(id).start());
+    cluster.runFor(seconds(20));
+
+    assertThatThrownBy(() -> cluster.readAll("parcels"))
+        .as("the first that is missed, after the messages that only the second replica had")
+        .hasMessageMatching("LATEST_VALUE_SURVIVES: .* at offset 2");
+  }
+
+  /** The leader may learn that the follower needs a snapshot between a question and its answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900})
+  void lastCopyIsKeptWheneverItsReplicaComesBack(int delayMillis) {
+    crashSixBeforeItHearsOfACommit();
+    writeKeys();
+    expireEverythingOnFourAndFive();
+    cluster.node(6).host().setLagNanos(millis(60));
+    cluster.runFor(millis(delayMillis));
+
+    assertThatSixComesBackAndKeepsItsStart();
+    assertThat(logOn(4).startOffset()).isZero();
+  }
+
+  /** A question may reach it before it has heard who leads. */
+  @Test
+  void lastCopyIsKeptThoughItsReplicaKeepsCrashing() {
+    var release = new Release("any", Release.WIRE_VERSIONS, new Range(1, 1));
+    cluster = Simulation.setup(6).releases(_ -> release).start();
+    crashSixBeforeItHearsOfACommit();
+    writeKeys();
+    expireEverythingOnFourAndFive();
+    for (int round = 0; round < 200; round++) {
+      cluster.node(6).start();
+      cluster.runFor(millis(150 + round));
+      cluster.node(6).crash();
+    }
+
+    assertThatSixComesBackAndKeepsItsStart();
+  }
+
+  @Test
+  void followerThatHasOnlyDeletedMessagesIsNotKeptWaiting() {
+    strandTheLastCopyAtTheFirstLevel();
+
+    cluster.trimBefore(cluster.partitionOf("parcels"), KEYS);
+    cluster.runFor(seconds(5));
+
+    assertThat(logOn(6).endOffset()).isEqualTo(2 * KEYS);
+  }
+
+  @Test
+  void followerThatIsKeptWaitingIsReportedUntilItMayCatchUp() {
+    strandTheLastCopyAtTheFirstLevel();
+
+    ReplicaManager.Description waiting = describe(4);
+    submit(set(RETENTION_MS, 3_600_000));
+    cluster.runFor(seconds(5));
+
+    assertThat(votersBeside(waiting)).containsExactly(5);
+    assertThat(votersBeside(describe(4))).containsExactlyInAnyOrder(5, 6);
+    assertThat(waiting.stranded()).isEqualTo(1);
+    assertThat(describe(4).stranded()).isZero();
+  }
+
+  @Test
+  void emptyFollowerDoesNotWaitForItsLeadersCopyOfAHole() {
+    create(set(RETENTION_MS, -1));
+    writeKeys();
+    cluster.runFor(seconds(1));
+    cluster.node(5).crash();
+    expireEverythingOn(6);
+    cluster.node(6).crash();
+    expireEverythingOn(4);
+    cluster.node(4).disk().setSegmentSyncNanos(seconds(600));
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+
+    cluster.node(6).wipe();
+    cluster.node(6).start();
+    cluster.runFor(seconds(20));
+
+    assertThat(logOn(4).startOffset()).isEqualTo(KEYS);
+    assertThat(logOn(6).endOffset()).isEqualTo(KEYS);
+  }
+
+  private void strandTheLastCopyAtTheFirstLevel() {
+    cluster = Simulation.setup(6).releases(_ -> Release.ofThisBuild("new").limitedTo(1)).start();
+    strandTheLastCopyBehindAMajority();
+  }
+
+  private void strandTheLastCopyBehindAMajority() {
+    create(set(RETENTION_MS, -1));
+    writeKeys();
+    cluster.runFor(seconds(1));
+    cluster.node(6).crash();
+    writeKeys();
+    expireEverythingOnFourAndFive();
+    cluster.node(6).start();
+    cluster.runFor(seconds(10));
+  }
+
+  private List<Integer> votersBeside(ReplicaManager.Description leader) {
+    return leader.replicas().getLast().followers().stream()
+        .filter(follower -> follower.up() && follower.voter())
+        .map(ReplicaStatus.Follower::node)
+        .toList();
+  }
+
+  private ReplicaManager.Description describe(int node) {
+    var described = new ArrayList<ReplicaManager.Description>();
+    cluster.node(node).core().replicaManager().describeReplicas(described::add);
+    cluster.await("the description", () -> !described.isEmpty());
+    return described.getFirst();
+  }
+
+  private void crashSixBeforeItHearsOfACommit() {
+    create(set(RETENTION_MS, -1));
+    cluster.runFor(seconds(1));
+    long index = logOn(6).lastIndex() + 1;
+    var publish = cluster.publish("parcels", "the first");
+    cluster.await("its copy", () -> logOn(6).durableIndex() == index);
+    cluster.node(6).crash();
+    cluster.await("the publish", publish::isSaved);
+  }
+
+  /** As 0.2.0 did, by stale settings. */
+  private void expireEverythingOn(int node) {
+    cluster.runFor(seconds(1));
+    long end = logOn(node).endOffset();
+    logOn(node).allow(new CleanupOffsets(end, 0, 0));
+    cluster.await("a hole", () -> logOn(node).startOffset() == end);
+  }
+
+  /** Node 5 is kept from copying back what node 4 still has. */
+  private void expireEverythingOnFourAndFive() {
+    expireEverythingOn(5);
+    cluster.node(5).pause();
+    long end = logOn(4).endOffset();
+    logOn(4).allow(new CleanupOffsets(end, 0, 0));
+    cluster.await("another hole", () -> logOn(4).startOffset() == end);
+    cluster.node(5).resume();
+    cluster.runFor(seconds(3));
+    awaitLeader(4);
+    assertThat(List.of(4, 5)).allMatch(id -> logOn(id).startOffset() == end);
+  }
+
+  private void assertThatSixComesBackAndKeepsItsStart() {
+    cluster.node(6).start();
+    cluster.runFor(seconds(20));
     assertThat(logOn(6).startOffset())
         .as("the start of the messages that only one replica had")
         .isZero();

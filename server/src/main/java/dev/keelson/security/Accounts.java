@@ -127,7 +127,7 @@ public final class Accounts {
   private @Nullable Account account(String user) {
     // Read once: a slow loop may put back what it decoded of an older version.
     Decoded known = decoded;
-    Decoded now = known.version() == cluster.metadata().version() ? known : startOver();
+    Decoded now = known.version() == cluster.metadata().contentVersion() ? known : startOver();
     Account account = now.byUser().get(user);
     if (account == null && (account = decode(user, now.everyones())) != null) {
       now.byUser().put(user, account);
@@ -136,7 +136,7 @@ public final class Accounts {
   }
 
   private Decoded startOver() {
-    long version = cluster.metadata().version();
+    long version = cluster.metadata().contentVersion();
     var everyones = new Rules(StoredAccounts.rules(cluster.metadata(), StoredAccounts.EVERYONE));
     var fresh = new Decoded(version, everyones, new ConcurrentHashMap<>());
     decoded = fresh;

@@ -192,6 +192,13 @@ public final class NodeMonitor {
 
   private List<Notice> allNotices() {
     var all = new ArrayList<>(notices.get());
+    if (description.stranded() > 0) {
+      all.add(
+          new Notice(
+              true,
+              "in %s led by node %d, the oldest messages cannot be read, and the one replica that has them is kept from catching up: start and upgrade every node and run 'keelson feature raise', or set a retention to give those messages up"
+                  .formatted(Words.count(description.stranded(), "partition"), cluster.self())));
+    }
     if (replicaManager.keepsMovesWaiting()) {
       all.add(
           new Notice(

@@ -82,8 +82,8 @@ public final class StatusCollector {
   }
 
   private void copyMetadata() {
-    if (copiedVersion != cluster.metadata().version()) {
-      copiedVersion = cluster.metadata().version();
+    if (copiedVersion != cluster.metadata().contentVersion()) {
+      copiedVersion = cluster.metadata().contentVersion();
       topics = List.copyOf(cluster.metadata().topics());
       placements = cluster.metadata().placements();
     }

@@ -76,7 +76,7 @@ public record StreamView(
   public enum Role {
     LEADER,
     FOLLOWER,
-    /** A learner: it is catching up, and has no vote yet. */
+    /** It has yet to catch up, and does not count towards a majority. */
     JOINING,
     DOWN,
     UNKNOWN

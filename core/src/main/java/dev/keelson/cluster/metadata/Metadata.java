@@ -56,6 +56,7 @@ public final class Metadata {
   /** Rises only after the changes, so that a shard finds all that the version it reads has. */
   private volatile long appliedVersion;
 
+  private volatile long contentVersion;
   private volatile long nextPartitionId;
   private volatile long deletedPartitions;
   private long sizeBytes;
@@ -95,6 +96,14 @@ public final class Metadata {
   /** Grows with every change, though not always by one. */
   public long version() {
     return appliedVersion;
+  }
+
+  /**
+   * A key for what is worked out from the metadata. Unlike the {@link #version}, it need not change
+   * with the {@link #cleanupGrants}, which do so several times a second. Nodes cannot compare it.
+   */
+  public long contentVersion() {
+    return contentVersion;
   }
 
   public FeatureLevel featureLevel() {
@@ -341,7 +350,14 @@ public final class Metadata {
     version = newVersion;
     changes.forEach(this::apply);
     deletedPartitions = nextPartitionId - placements.size();
+    if (!changes.stream().allMatch(Metadata::isAboutGrants)) {
+      contentVersion = newVersion;
+    }
     appliedVersion = newVersion;
+  }
+
+  private static boolean isAboutGrants(Change change) {
+    return change instanceof Change.CleanupGranted || change instanceof Change.CleanupEnded;
   }
 
   /** The changes that turn empty metadata into this version: the content of a snapshot. */

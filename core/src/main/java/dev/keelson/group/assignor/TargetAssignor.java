@@ -55,8 +55,8 @@ public final class TargetAssignor {
       List<TargetAssignment.Member> members,
       long previousInputs,
       Consumer<@Nullable TargetAssignment> done) {
-    if (catalog == null || catalog.version() != metadata.version()) {
-      catalog = new TopicCatalog(metadata.version(), List.copyOf(metadata.topics()));
+    if (catalog == null || catalog.version() != metadata.contentVersion()) {
+      catalog = new TopicCatalog(metadata.contentVersion(), List.copyOf(metadata.topics()));
     }
     Map<String, Predicate<String>> visibleByUser = new HashMap<>();
     for (TargetAssignment.Member member : members) {

@@ -10,6 +10,7 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replication.DamageRepair;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.LoopLinks;
@@ -59,7 +60,7 @@ final class ReplicaReports {
   private static ReplicaStatus.Follower describe(Replica replica, Progress follower) {
     return new ReplicaStatus.Follower(
         ReplicaSlot.nodeOf(follower.member()),
-        follower.isVoter(),
+        follower.isVoter() && !DamageRepair.keepsWaiting(replica, follower),
         replica.raft().isInTouch(follower) && !replica.hasLostItsDisk(follower.member()),
         Math.max(0, replica.log().commitIndex() - follower.durableIndex()));
   }

@@ -272,6 +272,7 @@ final class Shard {
                 new ReplicaManager.Description(
                     described,
                     repairs.count(),
+                    repairs.stranded(),
                     conflicts.divergences(),
                     ReplicaReports.waiting(replicas, links))));
   }

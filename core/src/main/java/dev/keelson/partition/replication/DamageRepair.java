@@ -10,6 +10,7 @@ import dev.keelson.partition.replication.BatchCalls.Room;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
+import dev.keelson.raft.Progress;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Priority;
@@ -89,6 +90,16 @@ public final class DamageRepair {
 
   public int count() {
     return underWay.size() + holes.count();
+  }
+
+  /** See {@link HoleRepair#stranded}. */
+  public int stranded() {
+    return holes.stranded();
+  }
+
+  /** Whether the follower takes nothing until its leader has closed a hole. */
+  public static boolean keepsWaiting(Replica leader, Progress follower) {
+    return HoleRepair.withholdsSnapshot(leader, follower);
   }
 
   /** Also copies the retained data, if the replica lacks it. */

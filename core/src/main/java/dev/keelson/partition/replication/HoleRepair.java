@@ -83,8 +83,17 @@ final class HoleRepair {
 
   /** Where a peer's log starts, and where its partition starts and ends as far as it knows. */
   private record Range(long logStartOffset, long startOffset, long endOffset) {
+    /** From a follower that cannot use the base yet, and so does not know where it ends. */
+    static final Range UNKNOWN = new Range(-1, -1, -1);
+
     long firstOffset() {
       return Math.max(logStartOffset, startOffset);
+    }
+
+    boolean isBetterThan(Range other) {
+      return firstOffset() == other.firstOffset()
+          ? endOffset > other.endOffset
+          : firstOffset() < other.firstOffset();
     }
   }
 
@@ -93,10 +102,16 @@ final class HoleRepair {
   private final BatchCalls calls;
   private final Store store;
   private final RetainedDataCopier copier;
-  private final Set<Long> underWay = new HashSet<>();
+  private final Set<Long> surveying = new HashSet<>();
+
+  /** The partitions that have a copy under way, or pause after one. */
+  private final Set<Long> copying = new HashSet<>();
 
   /** Those whose holes a peer was last found able to close. */
   private final Set<Replica> closable = new HashSet<>();
+
+  /** The leaders that were last found unable to copy from a follower that they keep waiting. */
+  private final Set<Replica> blocked = new HashSet<>();
 
   private int copies;
   private long warnAtNanos = Long.MIN_VALUE;
@@ -124,12 +139,12 @@ final class HoleRepair {
 
   /** A follower that has crashed does not know that its last entries were committed. */
   private static ByteBuffer answer(@Nullable Replica replica, int from, Question question) {
-    if (replica != null
-        && question.baseIndex > 0
-        && !replica.isFenced()
-        && replica.leaderNode() == from
-        && replica.raft().term() == question.term) {
-      replica.raft().onCommittedAtLeader(question.baseIndex, question.baseTerm);
+    if (replica != null && question.baseIndex > 0 && !replica.isFenced()) {
+      if (replica.leaderNode() == from && replica.raft().term() == question.term) {
+        replica.raft().onCommittedAtLeader(question.baseIndex, question.baseTerm);
+      } else if (replica.log().lastIndex() > replica.log().commitIndex()) {
+        return ByteBuffer.allocate(1);
+      }
     }
     return encode(replica);
   }
@@ -139,12 +154,18 @@ final class HoleRepair {
     return (int) closable.stream().filter(HoleRepair::hasHole).count();
   }
 
+  /** How many leaders keep a follower waiting until an operator acts. */
+  int stranded() {
+    return (int) blocked.stream().filter(HoleRepair::keepsAFollowerWaiting).count();
+  }
+
   void review(Replica replica) {
     if (hasHole(replica)
         && replica.leaderNode() >= 0
-        && (!replica.raft().isElecting() || keepsAFollowerWaiting(replica))
+        && (!(replica.raft().isElecting() || copying.contains(replica.partitionId()))
+            || keepsAFollowerWaiting(replica))
         && !expiresByItself(replica)
-        && underWay.add(replica.partitionId())) {
+        && surveying.add(replica.partitionId())) {
       new Survey(replica).begin();
     }
   }
@@ -169,14 +190,14 @@ final class HoleRepair {
    * tombstones of its values may have been in the gap.
    */
   static boolean withholdsSnapshot(Replica leader, Progress follower) {
-    return takesMessagesFromBeforeAGap(leader)
+    return needsSnapshot(leader, follower)
+        && takesMessagesFromBeforeAGap(leader)
         && !leader.mayTakeSnapshot().contains(follower.member());
   }
 
   /** A new leader may need that very follower for its first commit. */
   private static boolean keepsAFollowerWaiting(Replica replica) {
-    return replica.raft().followers().stream()
-        .anyMatch(each -> needsSnapshot(replica, each) && withholdsSnapshot(replica, each));
+    return replica.raft().followers().stream().anyMatch(each -> withholdsSnapshot(replica, each));
   }
 
   private static boolean needsSnapshot(Replica leader, Progress follower) {
@@ -210,6 +231,13 @@ final class HoleRepair {
     private final long term;
     private final long member;
     private final long holeEndOffset;
+
+    /** Beside a copy, a survey only finds out who may take a snapshot. */
+    private final boolean isBesideACopy;
+
+    /** Only these are asked in such a way that their answers tell all that they have. */
+    private final List<Progress> neededSnapshots;
+
     private long lowestOffset;
     private long copyFromOffset;
     private int source = -1;
@@ -238,6 +266,11 @@ final class HoleRepair {
       member = replica.member();
       holeEndOffset = replica.log().startOffset();
       lowestOffset = holeEndOffset;
+      isBesideACopy = copying.contains(replica.partitionId());
+      neededSnapshots =
+          replica.raft().followers().stream()
+              .filter(each -> HoleRepair.needsSnapshot(replica, each))
+              .toList();
     }
 
     void begin() {
@@ -295,10 +328,10 @@ final class HoleRepair {
               REPLY_WITHIN_NANOS,
               HoleRepair::decode,
               reply -> {
-                if (reply != null && reply.isPresent()) {
+                if (reply != null && reply.isPresent() && !reply.get().equals(Range.UNKNOWN)) {
                   heard(peer, reply.get());
                 } else {
-                  heardNothing(peer, reply != null);
+                  heardNothing(peer, reply != null && reply.isEmpty());
                 }
               });
     }
@@ -308,7 +341,7 @@ final class HoleRepair {
     }
 
     private boolean needsSnapshot(Progress follower) {
-      return HoleRepair.needsSnapshot(replica, follower);
+      return neededSnapshots.contains(follower) && HoleRepair.needsSnapshot(replica, follower);
     }
 
     private boolean mayCatchUpByEntries(Progress follower) {
@@ -330,7 +363,8 @@ final class HoleRepair {
     }
 
     private void heard(int peer, Range range) {
-      boolean holdsSome = range.firstOffset() < Math.min(range.endOffset, holeEndOffset);
+      long wantedFromOffset = Math.max(range.firstOffset(), replica.state().startOffset());
+      boolean holdsSome = wantedFromOffset < Math.min(range.endOffset, holeEndOffset);
       if (!holdsSome) {
         allowSnapshot(peer);
       }
@@ -338,7 +372,7 @@ final class HoleRepair {
         if (!takesMessagesFromBeforeAGap(replica)
             || followersOn(peer).anyMatch(this::mayCatchUpByEntries)) {
           allHaveAnswered = false; // It may have more than it knows to be committed.
-        } else if (holdsSome && range.firstOffset() < strandedRange.firstOffset()) {
+        } else if (holdsSome && range.isBetterThan(strandedRange)) {
           stranded = peer;
           strandedRange = range;
         }
@@ -355,10 +389,14 @@ final class HoleRepair {
         return;
       }
       if (!isWanted() || replica.raft().term() != term) {
-        end(PAUSE_NANOS);
+        end(surveying, PAUSE_NANOS);
         return;
       }
       replica.setMayTakeSnapshot(mayTakeSnapshot);
+      if (isBesideACopy) {
+        end(surveying, PAUSE_NANOS);
+        return;
+      }
       lowestOffset = Math.min(lowestOffset, strandedRange.firstOffset());
       if (stranded >= 0 && source < 0) {
         chooseStrandedFollower();
@@ -381,15 +419,20 @@ final class HoleRepair {
       } else {
         closable.remove(replica);
       }
+      if (stranded >= 0 && source < 0) {
+        blocked.add(replica);
+      } else {
+        blocked.remove(replica);
+      }
       if (source >= 0 && copies < MAX_COPIES) {
         LOG.info(
             "partition {} is copying older messages from node {}", replica.partitionId(), source);
         copies++;
+        copying.add(replica.partitionId());
         copyBeganNanos = loop.nanos();
         DamageRepair.call(calls, source, replica, 0, this::onFirstReply);
-      } else {
-        end(PAUSE_NANOS);
       }
+      end(surveying, PAUSE_NANOS);
     }
 
     /** An absent peer may have what would be left out, and 0.2.0 cannot read retained data. */
@@ -485,17 +528,21 @@ final class HoleRepair {
       if (succeeded) {
         LOG.info("partition {} has copied the older messages", replica.partitionId());
       }
-      end(PAUSE_NANOS + (succeeded ? 0 : PAUSE_AFTER_FAILURE * (loop.nanos() - copyBeganNanos)));
+      end(
+          copying,
+          PAUSE_NANOS + (succeeded ? 0 : PAUSE_AFTER_FAILURE * (loop.nanos() - copyBeganNanos)));
     }
 
-    private void end(long pauseNanos) {
+    private void end(Set<Long> underWay, long pauseNanos) {
       loop.schedule(
           pauseNanos,
           () -> {
             underWay.remove(replica.partitionId());
             review(replica);
-            if (!underWay.contains(replica.partitionId())) {
+            if (!surveying.contains(replica.partitionId())
+                && !copying.contains(replica.partitionId())) {
               closable.remove(replica);
+              blocked.remove(replica);
             }
           });
     }
@@ -510,6 +557,10 @@ final class HoleRepair {
   }
 
   private static Optional<Range> decode(ByteBuffer in) {
+    if (in.remaining() == 1) {
+      in.get();
+      return Optional.of(Range.UNKNOWN);
+    }
     return in.hasRemaining()
         ? Optional.of(
             new Range(RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in)))

@@ -80,6 +80,7 @@ final class CleaningPass {
   private final long aimOffset;
   private final long purgeBelowOffset;
   private final int rebuildsAtStart;
+  private final @Nullable Bookmark beganWith;
   private final int lane;
   private final Consumer<CleaningPass> done;
 
@@ -130,6 +131,7 @@ final class CleaningPass {
       this.mapFromOffset = cleanedOffset;
     }
     this.aimOffset = toOffset;
+    this.beganWith = bookmark;
     this.lane = lane;
     this.mapToOffset = toOffset;
     this.startOffset = log.allowed().startOffset();
@@ -162,7 +164,11 @@ final class CleaningPass {
     return reachedItsEnd && !isHeldBack();
   }
 
+  /** A pass that gives up as heavy hands on the bookmark that it began with. */
   @Nullable Bookmark bookmark() {
+    if (!reachedItsEnd && lane == CleanerThread.MAIN_LANE && isHeavy()) {
+      return beganWith;
+    }
     return reachedItsEnd && isHeldBack() && mapToOffset < aimOffset
         ? new Bookmark(state, rebuildsAtStart, mapToOffset, replaced)
         : null;

@@ -126,6 +126,28 @@ class CleanerLimitsTest {
   }
 
   @Test
+  void logThatIsHeldBackGetsPastLaterBatchesThatUnpackToMuch() {
+    odd.save("a=1", "b=1");
+    odd.save("a=2");
+    for (int key = 0; key < rig.settings.cleanerMapBytes() / 8; key += 2) {
+      odd.save(key + "=1", (key + 1) + "=1");
+    }
+    var large = new SimpleRecord(0, new byte[1], new byte[4 << 20]);
+    ByteBuffer batch = MemoryRecords.withRecords(Compression.zstd().build(), large).buffer();
+    IntStream.range(0, 15).forEach(_ -> odd.save(batch.duplicate()));
+    odd.save("c=1");
+    odd.save("c=2");
+    rig.runMillis(3_000);
+    rig.allowWhatIsDue(odd.log())
+        .compact(new StoredLog.Compaction(eager(0), new Bulky(), () -> Long.MAX_VALUE));
+    rig.runMillis(60_000);
+
+    assertThat(odd.read().values().stream().filter(record -> record.startsWith("c=")))
+        .as("the values of c")
+        .containsExactly("c=2");
+  }
+
+  @Test
   void batchesThatUnpackToMuchDoNotKeepAnotherLogWaiting() {
     KeyedLog other = KeyedLog.create(rig, 2);
     var large = new SimpleRecord(0, new byte[1], new byte[4 << 20]);

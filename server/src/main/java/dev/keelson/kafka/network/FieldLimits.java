@@ -30,8 +30,8 @@ record FieldLimits(Cluster cluster, Supplier<KafkaAuthorizer> authorizer) {
 
   int of(ClientContext client) {
     Known known = client.state(KNOWN, _ -> new Known());
-    if (known.version != cluster.metadata().version()) {
-      known.version = cluster.metadata().version();
+    if (known.version != cluster.metadata().contentVersion()) {
+      known.version = cluster.metadata().contentVersion();
       known.fields = workOut(client);
     }
     return known.fields;
