@@ -678,7 +678,6 @@ class CleanupThroughTheLogTest {
     assertThat(logOn(4).startOffset()).isZero();
   }
 
-  /** A question may reach it before it has heard who leads. */
   @Test
   void lastCopyIsKeptThoughItsReplicaKeepsCrashing() {
     var release = new Release("any", Release.WIRE_VERSIONS, new Range(1, 1));
