@@ -33,7 +33,7 @@ a retention that has since been raised: the metadata keeps no earlier settings, 
 and hold replicas behind. Under compaction, their tombstones may have been in the gap. Last entries of an earlier term cannot be told from ones that never committed, and go too. So do those that only a second such replica has.
 A leader that still runs an earlier release sends its snapshot without asking.
 
-**Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which four are expected to fail: `lastCopyFromBeforeAGapIsKeptUnderALongerRetention`,
+**Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which five are expected to fail: `partitionThatKeepsAFollowerWaiting…` (see the cost), `lastCopyFromBeforeAGapIsKeptUnderALongerRetention`,
 `lastCopyFromBeforeAGapIsKeptUnderCompaction`, `lastCopyOfAnEarlierTermIsKept…` and `lastCopiesOfTwoReplicas…`. The earlier leader has no test, since the simulator has only this release's code.
 
 **Cost.** A new call, `LOG_RANGE`, at wire version 3. In an upgrade, replicas copy the few segments by which their starts differ. A reader of the missing offsets waits for the copy, and for any replica that is down.

@@ -719,6 +719,16 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  @KnownBug(id = "L18", failsWith = "waited in vain for a publish without node 5")
+  void partitionThatKeepsAFollowerWaitingSurvivesTheLossOfAnother() {
+    strandTheLastCopyAtTheFirstLevel();
+
+    cluster.node(5).crash();
+
+    cluster.await("a publish without node 5", cluster.publish("parcels", "later")::isSaved);
+  }
+
+  @Test
   void emptyFollowerDoesNotWaitForItsLeadersCopyOfAHole() {
     create(set(RETENTION_MS, -1));
     writeKeys();
