@@ -50,6 +50,20 @@ After a minute of that, a replica that must leave its node goes to another, as i
 
 **Cost.** An ignorable field in a node's health. A node can be the source of eight more moves for each node that is short of room.
 
+## A relative: a drain hangs while moves are queued for a full node
+
+**Found by** a tester of the fix above.
+
+**How it showed.** Two small nodes were added to four large ones, and filled up. One of the two was drained, and kept seven replicas for good, although the large nodes were half empty.
+
+**Cause.** A plan passes over a partition that is moving, and leaves it to the plan that follows when all planned moves have begun. Those queued for the other full node never began.
+
+**Fix.** The controller also plans again when a move ends and leaves a replica on a node that is out of service.
+
+**Test.** `ProducerRoomTest.drainEndsWhileOtherMovesAreQueuedForAFullNode`.
+
+**Cost.** At most one more plan for each such move, and they are 3 s apart. Moves that only wait cause none.
+
 ## A relative: a follower that forgot ahead differs from the others
 
 **How it showed.** By reading, and then in tests. Such a follower keeps too many producers if it restarts midway through a log from before level 3, and too few if a recovery gives up

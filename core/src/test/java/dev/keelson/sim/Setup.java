@@ -87,7 +87,7 @@ public final class Setup {
     return this;
   }
 
-  /** How many producers a node may remember. By default, all. */
+  /** How many producers a node that starts from now on may remember. By default, all. */
   public Setup maxProducers(long count) {
     maxProducers = count;
     return this;
@@ -100,10 +100,11 @@ public final class Setup {
   }
 
   private ProducerLimits producerLimits() {
+    long room = maxProducers;
     return new ProducerLimits() {
       @Override
       public long maxProducers() {
-        return maxProducers;
+        return room;
       }
 
       @Override

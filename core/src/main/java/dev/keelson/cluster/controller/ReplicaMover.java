@@ -263,9 +263,25 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     }
   }
 
+  /**
+   * A plan passes over a partition that is moving. If that still has a replica to be taken off its
+   * node, it cannot wait for the planned moves to run out: those to a full node never do.
+   */
+  private void forgetEndedMoves(MetadataDelta delta) {
+    for (long partitionId : moving) {
+      Placement placement = delta.placement(partitionId);
+      if (placement != null
+          && !placement.isMoving()
+          && StalledRepairs.isRepair(placement, delta.committed())) {
+        replanSoon();
+      }
+    }
+    moving.removeIf(partitionId -> !isMoving(delta, partitionId));
+  }
+
   private void startMoves(MetadataDelta delta) {
     var busy = new Workload();
-    moving.removeIf(partitionId -> !isMoving(delta, partitionId));
+    forgetEndedMoves(delta);
     for (long partitionId : moving) {
       Placement placement = requireNonNull(delta.placement(partitionId));
       // A move that cannot finish is no load on anybody, and must not hold up the others.

@@ -56,7 +56,7 @@ public final class StalledRepairs {
     var nodes = new ArrayList<>(to);
     for (int chosen : to) {
       boolean isNew = from.slotOf(chosen) == null || from.joining().contains(chosen);
-      if (isNew && hasStalled.test(chosen) && isRepair(from)) {
+      if (isNew && hasStalled.test(chosen) && isRepair(from, metadata)) {
         List<Integer> others = nodes.stream().filter(node -> node != chosen).toList();
         active.stream()
             .filter(node -> from.replicas().contains(node.id()) || canJoin(node, from))
@@ -80,7 +80,8 @@ public final class StalledRepairs {
     return placement.slotOf(node.id()) == null && replicasOn(node.id()) < node.maxReplicas();
   }
 
-  private boolean isRepair(Placement placement) {
+  /** Whether the partition has a slot on a node that is out of service. */
+  public static boolean isRepair(Placement placement, Metadata metadata) {
     return placement.allSlots().stream()
         .map(slot -> metadata.node(slot.node()))
         .anyMatch(node -> node == null || node.state() != Node.State.ACTIVE);

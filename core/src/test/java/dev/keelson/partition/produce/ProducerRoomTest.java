@@ -242,6 +242,33 @@ class ProducerRoomTest {
     assertThat(cluster.metadata().partitionsOn(4)).as("replicas on the drained node").isZero();
   }
 
+  /** The moves that would give the two small nodes their share stay queued for good. */
+  @Test
+  void drainEndsWhileOtherMovesAreQueuedForAFullNode() {
+    int streams = 128;
+    cluster = Simulation.setup(4).maxProducers(1_000).start().withStreams("s", streams);
+    for (int i = 0; i < streams; i++) {
+      for (int producer = 1; producer <= 2; producer++) {
+        assertThat(send("s" + i, 0, producer, 0)).isInstanceOf(Outcome.Saved.class);
+      }
+    }
+    cluster.setup.maxProducers(30);
+    SimNode full = cluster.addNode();
+    SimNode drained = cluster.addNode();
+    cluster.runFor(seconds(35));
+
+    cluster.submit(new Command.DrainNode(drained.id()));
+    cluster.runFor(seconds(90));
+
+    assertThat(cluster.metadata().partitionsOn(drained.id()))
+        .as("replicas on the drained node")
+        .isZero();
+    long version = cluster.metadata().version();
+    cluster.runFor(seconds(60));
+    assertThat(keepsMovesWaiting(full)).isTrue();
+    assertThat(cluster.metadata().version()).as("nothing moves to and fro").isEqualTo(version);
+  }
+
   private void fillFourNodes() {
     cluster = start(4, seconds(600));
     for (int node = 1; node <= 4; node++) {
