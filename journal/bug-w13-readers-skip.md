@@ -40,3 +40,5 @@ For the first two, no answer gives every reader each message once. Let the survi
 The survivor's disk and the reader's request are the same in both. If X is dropped, the first world loses a saved message. If X is served again, the first world's reader gets it twice, though it read nothing that was given up. If X stays at 1, the second world's reader misses it.
 Nodes that return separate the worlds, but by then other readers may have read X at offset 1, so it can be neither dropped nor moved. The third choice is taken, because X was then never acknowledged.
 `aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad` shows it, and is expected to fail.
+
+A tester of that fix found that a reader could be sent back to before the start of the log, where Java's default is to go on from the end. It now goes no further back than the start (`LastCopyTest.butNotToBeforeTheStartOfTheLog`).

@@ -295,7 +295,7 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public EpochEnd endOfEpoch(int asked) {
-    return epochs.endForConsumer(asked, endOffset(), recovery);
+    return epochs.endForConsumer(asked, startOffset(), endOffset(), recovery);
   }
 
   @Override

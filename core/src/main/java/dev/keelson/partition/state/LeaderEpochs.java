@@ -116,9 +116,10 @@ public final class LeaderEpochs {
   /**
    * As {@link #endOf}, for a consumer. One whose epoch the last recovery gave up may have read
    * other messages than those that the survivor did not know to be committed, and is sent back to
-   * them.
+   * those of them that are still there.
    */
-  public EpochEnd endForConsumer(int number, long endOffset, RecoveryPoint recovery) {
+  public EpochEnd endForConsumer(
+      int number, long startOffset, long endOffset, RecoveryPoint recovery) {
     EpochEnd end = endOf(number, endOffset);
     for (Epoch survivors : epochs.reversed()) {
       if (survivors.number < recovery.epoch()) {
@@ -129,7 +130,8 @@ public final class LeaderEpochs {
         }
         // A leader takes no message until all before its epoch has committed.
         long certainOffset = Math.max(recovery.savedOffset(), survivors.startOffset);
-        return new EpochEnd(end.epoch(), Math.min(end.endOffset(), certainOffset));
+        return new EpochEnd(
+            end.epoch(), Math.min(end.endOffset(), Math.max(certainOffset, startOffset)));
       }
     }
     return end;

@@ -539,6 +539,17 @@ class LastCopyTest {
     assertThat(endOfEpoch(lostEpoch)).as("under the next leader").isEqualTo(1);
   }
 
+  /** It would be out of range there, and by default would go on from the end. */
+  @Test
+  void butNotToBeforeTheStartOfTheLog() {
+    int lostEpoch = recoverFromALeaderThatWasCutOff();
+    operator.save("scans", "new");
+    cluster.trimBefore(cluster.partitionOf("scans"), 2);
+    cluster.runFor(seconds(1));
+
+    assertThat(endOfEpoch(lostEpoch)).isEqualTo(2);
+  }
+
   @Test
   @KnownBug(id = "W13", failsWith = "where the reader goes on.*expected: 1L.*but was: 2L")
   void soIsOneThatStayedAwayThroughASecondRecovery() {

@@ -94,10 +94,10 @@ class LeaderEpochsTest {
     for (int replicas : List.of(3, 100_000)) {
       epochs.keepShareAmong(replicas, recovery.epoch());
 
-      assertThat(epochs.endForConsumer(6, 900, recovery)).isEqualTo(new EpochEnd(5, expected));
-      assertThat(epochs.endForConsumer(5, 900, recovery)).isEqualTo(new EpochEnd(5, 60));
-      assertThat(epochs.endForConsumer(4, 900, recovery).endOffset()).isEqualTo(50);
-      assertThat(epochs.endForConsumer(1_005, 900, recovery).endOffset()).isGreaterThan(60);
+      assertThat(epochs.endForConsumer(6, 0, 900, recovery)).isEqualTo(new EpochEnd(5, expected));
+      assertThat(epochs.endForConsumer(5, 0, 900, recovery)).isEqualTo(new EpochEnd(5, 60));
+      assertThat(epochs.endForConsumer(4, 0, 900, recovery).endOffset()).isEqualTo(50);
+      assertThat(epochs.endForConsumer(1_005, 0, 900, recovery).endOffset()).isGreaterThan(60);
     }
   }
 
