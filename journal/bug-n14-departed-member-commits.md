@@ -8,7 +8,7 @@
 
 **Fix.** A commit that names a member is no tool's, if its version knows the consumer protocol and the group has ever had members.
 A tester of this fix read that librdkafka draws an ID for every consumer, so that one which only uses `assign()` could never have committed. The ID is therefore ignored for named clients other than Java's.
-Whether their departed members commit without an epoch has not been tried: the librdkafka of the tests lacks that protocol.
+So is the instance ID, which a second tester found to be needed. That one tried librdkafka 2.15, whose departed members were refused in six cases of six.
 
 **Test.** `GroupApisTest.idOnACommitWithNoEpochMeansAFormerMemberOnlyForJava`, and `ConsumerProtocolTest.memberThatHasLeftCannotCommitInAnEmptyGroupEither`.
 

@@ -282,6 +282,17 @@ class GroupApisTest {
   }
 
   @Test
+  void norDoesAnInstanceIdBesideIt() {
+    version = 10;
+    var hello = new ApiVersionsRequestData().setClientSoftwareName("librdkafka");
+    ApiVersionsResponseData _ = ask(hello.setClientSoftwareVersion("2"));
+    ConsumerGroupHeartbeatResponseData joined = ask(joining());
+    leave(joined.memberId());
+
+    assertThat(commit("bob", "scanner-7", -1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void heartbeatThatMakesNoSenseIsRefusedAndLeavesNoGroup() {
     version = 1;
 
@@ -332,10 +343,15 @@ class GroupApisTest {
   }
 
   private Errors commit(String member, int generation) {
+    return commit(member, null, generation);
+  }
+
+  private Errors commit(String member, @Nullable String instance, int generation) {
     var partition = new OffsetCommitRequestPartition().setCommittedOffset(7);
     var topic = new OffsetCommitRequestTopic().setName(TOPIC).setTopicId(rig.topicId(TOPIC));
     topic.partitions().add(partition.setCommittedLeaderEpoch(1).setCommittedMetadata("halfway"));
     var request = new OffsetCommitRequestData().setGroupId(GROUP).setMemberId(member);
+    request.setGroupInstanceId(instance);
     OffsetCommitResponseData response =
         ask(request.setGenerationIdOrMemberEpoch(generation).setTopics(List.of(topic)));
     if (version >= 10) {

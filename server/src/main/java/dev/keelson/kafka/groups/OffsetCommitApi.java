@@ -71,11 +71,10 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters 
     }
     // librdkafka gives an ID even to a consumer that never joins, so there it shows no membership.
     if (request.generationIdOrMemberEpoch() < 0
-        && request.groupInstanceId() == null
         && call.version() >= FIRST_VERSION_WITH_EPOCHS
         && call.client().isNamed()
         && !call.client().isJava()) {
-      request.setMemberId("");
+      request.setMemberId("").setGroupInstanceId(null);
     }
     relay.send(
         call,
