@@ -64,6 +64,20 @@ After a minute of that, a replica that must leave its node goes to another, as i
 
 **Cost.** At most one more plan for each such move, and they are 3 s apart. Moves that only wait cause none.
 
+## A relative: a drain hangs if only the nodes that a partition is leaving have room
+
+**Found by** the same tester.
+
+**How it showed.** As above, but a large node was drained. It kept six replicas, of partitions that had been on their way to both small nodes.
+
+**Cause.** Each time such a move was aimed elsewhere, it kept its old slots as leaving ones, and a node with a leaving slot could not be the substitute. The newcomer of the earlier aim also no longer counted as new.
+
+**Fix.** A partition with a replica on a node that is out of service gives up a slot on a stalled node for an older one that it was leaving. Only older ones count, so it cannot go to and fro.
+
+**Test.** `ProducerRoomTest.drainEndsIfOnlyNodesThatAPartitionIsLeavingHaveRoom`.
+
+**Cost.** Until the next plan, such a partition may be spread over fewer racks than it could be.
+
 ## A relative: a follower that forgot ahead differs from the others
 
 **How it showed.** By reading, and then in tests. Such a follower keeps too many producers if it restarts midway through a log from before level 3, and too few if a recovery gives up

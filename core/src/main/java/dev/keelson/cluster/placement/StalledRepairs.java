@@ -4,6 +4,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.placement.Rebalance.Move;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,8 +14,8 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Finds another node for a replica that must leave its own, if the node that was chosen for it has
- * long been unable to keep up, or to find room. A node that the partition is already leaving is
- * never the substitute, so the replica cannot go to and fro.
+ * long been unable to keep up, or to find room. A node that the partition is already leaving is the
+ * substitute only for one that got its slot later, so the replica cannot go to and fro.
  */
 public final class StalledRepairs {
   private final Metadata metadata;
@@ -73,7 +74,30 @@ public final class StalledRepairs {
                 });
       }
     }
+    if (isRepair(from, metadata)) {
+      turnBack(from, nodes);
+    }
     return List.copyOf(nodes);
+  }
+
+  /**
+   * Gives up slots on stalled nodes for older ones that the partition was leaving. This also covers
+   * the newcomer of a move that was replaced, which {@link Placement#joining} no longer lists.
+   */
+  private void turnBack(Placement from, List<Integer> nodes) {
+    for (ReplicaSlot slot : from.slots()) {
+      if (nodes.contains(slot.node()) && hasStalled.test(slot.node())) {
+        from.leaving().stream()
+            .filter(old -> old.generation() < slot.generation() && !nodes.contains(old.node()))
+            .filter(old -> isActive(old.node()) && keepsUp.test(old.node()))
+            .min(Comparator.comparingLong(ReplicaSlot::generation))
+            .ifPresent(old -> nodes.set(nodes.indexOf(slot.node()), old.node()));
+      }
+    }
+  }
+
+  private boolean isActive(int id) {
+    return active.stream().anyMatch(node -> node.id() == id);
   }
 
   private boolean canJoin(Node node, Placement placement) {

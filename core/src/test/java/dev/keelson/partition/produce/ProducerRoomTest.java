@@ -242,9 +242,23 @@ class ProducerRoomTest {
     assertThat(cluster.metadata().partitionsOn(4)).as("replicas on the drained node").isZero();
   }
 
-  /** The moves that would give the two small nodes their share stay queued for good. */
   @Test
   void drainEndsWhileOtherMovesAreQueuedForAFullNode() {
+    addTwoSmallNodesToFourLargeOnes(30);
+
+    assertDrainEnds(6, seconds(90));
+  }
+
+  /** Some partitions were on their way from two of the large nodes to both small ones. */
+  @Test
+  void drainEndsIfOnlyNodesThatAPartitionIsLeavingHaveRoom() {
+    addTwoSmallNodesToFourLargeOnes(80);
+
+    assertDrainEnds(4, seconds(150));
+  }
+
+  /** The moves that would give nodes 5 and 6 their share stay queued for good. */
+  private void addTwoSmallNodesToFourLargeOnes(int room) {
     int streams = 128;
     cluster = Simulation.setup(4).maxProducers(1_000).start().withStreams("s", streams);
     for (int i = 0; i < streams; i++) {
@@ -252,20 +266,20 @@ class ProducerRoomTest {
         assertThat(send("s" + i, 0, producer, 0)).isInstanceOf(Outcome.Saved.class);
       }
     }
-    cluster.setup.maxProducers(30);
-    SimNode full = cluster.addNode();
-    SimNode drained = cluster.addNode();
+    cluster.setup.maxProducers(room);
+    cluster.addNode();
+    cluster.addNode();
     cluster.runFor(seconds(35));
+  }
 
-    cluster.submit(new Command.DrainNode(drained.id()));
-    cluster.runFor(seconds(90));
+  private void assertDrainEnds(int node, long withinNanos) {
+    cluster.submit(new Command.DrainNode(node));
+    cluster.runFor(withinNanos);
 
-    assertThat(cluster.metadata().partitionsOn(drained.id()))
-        .as("replicas on the drained node")
-        .isZero();
+    assertThat(cluster.metadata().partitionsOn(node)).as("replicas on the drained node").isZero();
     long version = cluster.metadata().version();
     cluster.runFor(seconds(60));
-    assertThat(keepsMovesWaiting(full)).isTrue();
+    assertThat(keepsMovesWaiting(cluster.node(5))).isTrue();
     assertThat(cluster.metadata().version()).as("nothing moves to and fro").isEqualTo(version);
   }
 
