@@ -12,7 +12,12 @@ A list of partitions is taken only if it has all of ours. If both sides have add
 
 To put the fork before the entry would have been simpler. But the entry has usually committed, and then every later change to its stream would have been a conflict, and been dropped.
 
-**Test.** In `HistoryTest`: `aStreamThatNeverCommittedKeepsWhatReturningNodesHaveSavedInIt` and the two after it.
+**Again, after a merge.** A tester of [N25's fix](bug-n25-recovery-undoes-the-last-change.md) found that it had opened a second way. The old controller returned with a lifted retention that was only in its log, and the merge applied it.
+That moved the fork but left no receipt, so the merge for the other voters brought the old retention back, which deleted 50 of 50 messages.
+Now a merge that takes settings from a node's last command keeps a receipt for it, and the same rule applies. Its id is the complement of the command's: it answers no retry, and a later merge can still tell whether the returning nodes know the command.
+
+**Test.** In `HistoryTest`: `aStreamThatNeverCommittedKeepsWhatReturningNodesHaveSavedInIt` and the two after it, and `aRetentionThatAMergeHasLiftedWithoutACommitStaysSo`.
 
 **Cost.** Such a stream stays even if it is empty, since the controller cannot know that. If most of its nodes had got past the fork, it has no leader until it is recovered or deleted. A stream that they created under the same name is set aside.
+If a merge has taken a change that the next nodes to return do not know, or only a part of one, their changes that would delete more of that stream are not repeated.
 A lost deletion is not repeated for a stream that has been given any command since the recovery. Below feature level 4, a stream whose ids the absent nodes gave to another is still deleted if too few of its nodes took part in the recovery.

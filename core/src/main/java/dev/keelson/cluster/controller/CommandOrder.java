@@ -49,7 +49,35 @@ record CommandOrder(MetadataDelta delta) {
 
   /** The same for the commands from that version on, but for those that {@code other} has too. */
   Predicate<String> targetsUnknownTo(Metadata other, long version) {
-    return targetsAfter(version - 1, receipt -> !receipt.equals(other.receipt(receipt.request())));
+    return targetsAfter(
+        version - 1,
+        receipt ->
+            !receipt.equals(other.receipt(receipt.request()))
+                && other.receipt(twinOf(receipt.request())) == null);
+  }
+
+  /** Gives the last commands of {@code other} receipts here too, if they were aimed at a stream. */
+  void adoptLastCommands(Metadata other, Set<String> streams) {
+    for (Receipt receipt : other.newestReceipts()) {
+      if (receipt.version() < other.version()) {
+        break;
+      }
+      Footprint theirs = receipt.footprint();
+      List<Integer> targets =
+          streams.stream()
+              .map(CommandOrder::hash)
+              .filter(target -> theirs == null || theirs.targets().contains(target))
+              .toList();
+      long twin = twinOf(receipt.request());
+      if (!targets.isEmpty() && delta.receipt(twin) == null) {
+        delta.add(new Receipt(twin, delta.version(), List.of(), footprint(null, targets)));
+      }
+    }
+  }
+
+  /** The id of an adopted receipt, which must not answer a retry. Each is the other's twin. */
+  private static long twinOf(long request) {
+    return ~request;
   }
 
   private Predicate<String> targetsAfter(long version, Predicate<Receipt> counts) {

@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The last command before the fork may never have committed. The earlier history then lacks what
  * it did to a stream, and has not taken it back. So it counts as a command since the recovery,
- * unless the earlier history has its receipt.
+ * unless the earlier history has its receipt. Each merge moves the fork, so the same goes for the
+ * last command from which a merge has taken settings.
  */
 final class HistoryMerge {
   private final MetadataDelta delta;
@@ -82,12 +83,17 @@ final class HistoryMerge {
       return;
     }
     History.Fork next = isOfRival ? History.Fork.ofRival(theirs.version()) : mergeLayout();
+    var altered = new TreeSet<String>();
     for (Topic their : theirs.topics()) {
       Topic our = delta.topic(their.id());
       if (our != null && ours.topic(their.id()) != null) {
         mergeSettings(our, their);
+        if (!our.equals(delta.topic(our.id()))) {
+          altered.add(our.name());
+        }
       }
     }
+    new CommandOrder(delta).adoptLastCommands(theirs, altered);
     var keys = new TreeSet<>(theirs.values("").keySet());
     keys.addAll(ours.values("").keySet());
     keys.stream().filter(key -> isTheirChange(History.valueFact(key))).forEach(this::takeValue);

@@ -265,7 +265,7 @@ public final class Metadata {
   }
 
   /** The receipts that are kept, the newest first. */
-  Collection<Receipt> newestReceipts() {
+  public Collection<Receipt> newestReceipts() {
     return receipts.sequencedValues().reversed();
   }
 

@@ -376,6 +376,37 @@ class HistoryTest {
     }
   }
 
+  @Test
+  void aRetentionThatAMergeHasLiftedWithoutACommitStaysSo() {
+    ofNodes(7);
+    create("scans", List.of(7));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    cluster.runFor(seconds(2));
+    crash(7);
+    SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    Command lift = alteration(set(RETENTION_MS, -1));
+    cutOff.host().isolate();
+    cutOff.core().cluster().submit(Operator.ACTOR, lift, _ -> {});
+    cluster.runFor(seconds(1));
+    cutOff.crash();
+    cutOff.host().rejoin();
+    cluster.runFor(seconds(3));
+    savePayroll();
+    cluster.runFor(seconds(2));
+    crash(1, 2, 3, 4, 5, 6);
+    start(7);
+    recover(7);
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(30_000);
+    start(cutOff.id());
+    cluster.await("the merge", () -> topic("scans").settings().retentionMillis() == -1);
+    save("scans", "parcel", 3);
+    startTheRest();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+  }
+
   /** The replicas either had no time to checkpoint the change, or never heard of it. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -719,8 +750,9 @@ class HistoryTest {
     assertThat(topic("scans").settings().number(SEGMENT_MS)).isEqualTo(2_000);
   }
 
-  @Test
-  void ofNodesThatReturnOneByOneTheNewestChangeWins() {
+  @ParameterizedTest
+  @ValueSource(longs = {2_000_000, 500_000})
+  void ofNodesThatReturnOneByOneTheNewestChangeWins(long newest) {
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
     loseTheController(
@@ -728,14 +760,14 @@ class HistoryTest {
           alter(set(RETENTION_MS, 1_000_000));
           cluster.runFor(seconds(2));
           cluster.node(4).crash();
-          alter(set(RETENTION_MS, 2_000_000));
+          alter(set(RETENTION_MS, newest));
         });
     for (int node = 4; node <= 6; node++) {
       start(node);
       cluster.runFor(seconds(5));
     }
 
-    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(2_000_000);
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(newest);
   }
 
   /** The simulator fails a run in which a node with a sound disk gives up its incarnation. */
