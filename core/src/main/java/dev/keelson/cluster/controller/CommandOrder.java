@@ -40,20 +40,22 @@ record CommandOrder(MetadataDelta delta) {
   }
 
   /**
-   * Tells whether a command after that version may have been aimed at a target: a stream's name, or
-   * the result of {@link #valueAt}.
+   * Tells whether a command from that version on, which {@code other} lacks, may have been aimed at
+   * a target: a stream's name, or the result of {@link #valueAt}.
    */
-  Predicate<String> targetsAfter(long version) {
-    return targetsAfter(version, _ -> true);
-  }
-
-  /** The same for the commands from that version on, but for those that {@code other} has too. */
   Predicate<String> targetsUnknownTo(Metadata other, long version) {
-    return targetsAfter(
-        version - 1,
-        receipt ->
-            !receipt.equals(other.receipt(receipt.request()))
-                && other.receipt(twinOf(receipt.request())) == null);
+    List<Receipt> receipts =
+        delta.receiptsAfter(version - 1).stream()
+            .filter(receipt -> !receipt.equals(other.receipt(receipt.request())))
+            .filter(receipt -> other.receipt(twinOf(receipt.request())) == null)
+            .toList();
+    if (delta.committed().receiptsForgottenUpTo() >= version
+        || receipts.stream().anyMatch(receipt -> receipt.footprint() == null)) {
+      return _ -> true;
+    }
+    Set<Integer> targets = new HashSet<>();
+    receipts.forEach(each -> targets.addAll(Objects.requireNonNull(each.footprint()).targets()));
+    return name -> targets.contains(hash(name));
   }
 
   /** Gives the last commands of {@code other} receipts here too, if they were aimed at a stream. */
@@ -78,17 +80,6 @@ record CommandOrder(MetadataDelta delta) {
   /** The id of an adopted receipt, which must not answer a retry. Each is the other's twin. */
   private static long twinOf(long request) {
     return ~request;
-  }
-
-  private Predicate<String> targetsAfter(long version, Predicate<Receipt> counts) {
-    List<Receipt> receipts = delta.receiptsAfter(version).stream().filter(counts).toList();
-    if (delta.committed().receiptsForgottenUpTo() > version
-        || receipts.stream().anyMatch(receipt -> receipt.footprint() == null)) {
-      return _ -> true;
-    }
-    Set<Integer> targets = new HashSet<>();
-    receipts.forEach(each -> targets.addAll(Objects.requireNonNull(each.footprint()).targets()));
-    return name -> targets.contains(hash(name));
   }
 
   /** Call this before the command is carried out. */

@@ -37,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  * has changed.
  *
  * <p>The last command before the fork may never have committed. The earlier history then lacks what
- * it did to a stream, and has not taken it back. So it counts as a command since the recovery,
- * unless the earlier history has its receipt. Each merge moves the fork, so the same goes for the
- * last command from which a merge has taken settings.
+ * it did, and has not taken it back. So it counts as a command since the recovery, unless the
+ * earlier history has its receipt. Each merge moves the fork, so the same goes for the last command
+ * from which a merge has taken settings.
  */
 final class HistoryMerge {
   private final MetadataDelta delta;
@@ -50,8 +50,7 @@ final class HistoryMerge {
   private final boolean isOfRival;
   private final History.Fork fork;
   private final Set<Long> stalled;
-  private final Predicate<String> isValueDecidedHere;
-  private final Predicate<String> isStreamDecidedHere;
+  private final Predicate<String> isDecidedHere;
   private final Map<String, Long> ourFacts;
   private final Map<String, Long> theirFacts;
 
@@ -70,9 +69,8 @@ final class HistoryMerge {
                 History.forkOfRival(theirs, ours), History.Fork.at(theirs, List.of(), List.of()))
             : stored;
     stalled = Set.copyOf(fork.stalled());
-    var order = new CommandOrder(delta);
-    isValueDecidedHere = isOfRival ? _ -> true : order.targetsAfter(fork.version());
-    isStreamDecidedHere = isOfRival ? _ -> true : order.targetsUnknownTo(theirs, fork.version());
+    isDecidedHere =
+        isOfRival ? _ -> true : new CommandOrder(delta).targetsUnknownTo(theirs, fork.version());
     ourFacts = History.factsOf(ours);
     theirFacts = History.factsOf(theirs);
   }
@@ -137,7 +135,7 @@ final class HistoryMerge {
   private boolean isDeletedByThem(Topic topic) {
     return theirs.topic(topic.id()) == null
         && isTheirChange(History.topicFact(topic))
-        && (!isStreamDecidedHere.test(topic.name())
+        && (!isDecidedHere.test(topic.name())
             || topic.partitionIds().stream().anyMatch(id -> theirs.topicOf(id) != null));
   }
 
@@ -235,7 +233,7 @@ final class HistoryMerge {
         merged = merged.withSettingOf(their.settings(), setting);
       }
     }
-    if (isStreamDecidedHere.test(our.name())) {
+    if (isDecidedHere.test(our.name())) {
       merged = our.settings().toward(merged);
     }
     if (!merged.cleanupPolicy().equals(our.settings().cleanupPolicy())) {
@@ -292,7 +290,7 @@ final class HistoryMerge {
       if (value != null) {
         audit.restore(value);
       }
-    } else if (!isValueDecidedHere.test(CommandOrder.valueAt(key)) || isRevocation(key, value)) {
+    } else if (!isDecidedHere.test(CommandOrder.valueAt(key)) || isRevocation(key, value)) {
       if (AccountKeys.userOf(key) != null) {
         deletions.accountChanged();
       }

@@ -242,6 +242,36 @@ class HistoryTest {
     assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {EVE, EVE_MAY, EVE_MAY_NOT})
+  void aRightThatWasRevokedWithoutACommitStaysSo(String key) {
+    boolean isDenial = key.equals(EVE_MAY_NOT);
+    beforeTheCut = () -> List.of(EVE, EVE_MAY).forEach(this::put);
+    Command revocation =
+        isDenial
+            ? new Command.PutValue(key, ByteBuffer.allocate(1), false)
+            : new Command.DeleteValue(key);
+    recoverWithUncommitted(revocation);
+    assertThat(cluster.metadata().value(key) != null).isEqualTo(isDenial);
+    startTheRest();
+
+    assertThat(cluster.metadata().value(key) != null).as("after the merge").isEqualTo(isDenial);
+    assertThat(cluster.metadata().topic("payroll")).isNotNull();
+  }
+
+  @Test
+  @KnownBug(id = "N26", failsWith = "the password after the merge")
+  void aPasswordThatWasChangedWithoutACommitStaysSo() {
+    beforeTheCut = () -> put(EVE);
+    recoverWithUncommitted(new Command.PutValue(EVE, ByteBuffer.allocate(77), false));
+    assertThat(cluster.metadata().value(EVE)).isEqualTo(ByteBuffer.allocate(77));
+    startTheRest();
+
+    assertThat(cluster.metadata().value(EVE))
+        .as("the password after the merge")
+        .isEqualTo(ByteBuffer.allocate(77));
+  }
+
   @Test
   void ofAChangeThatNobodyVouchesForOnlyWhatKeepsMoreIsApplied() {
     beforeTheCut = () -> create("scans", List.of(4, 5, 6));
@@ -658,6 +688,15 @@ class HistoryTest {
   private void recoverFromALogThatCreatesPublicOn(
       List<Integer> replicas, Runnable instead, boolean withAnOldCopy) {
     recoverFromALogWith(() -> creation("public", replicas), instead, withAnOldCopy);
+  }
+
+  private void recoverWithUncommitted(Command command) {
+    Supplier<Command> whileCutOff =
+        () -> {
+          cluster.leaderOf(Cluster.CONTROLLER_PARTITION).host().isolate();
+          return command;
+        };
+    recoverFromALogWith(whileCutOff, this::savePayroll, true);
   }
 
   /** The command never commits, and the next controller does something else {@code instead}. */
