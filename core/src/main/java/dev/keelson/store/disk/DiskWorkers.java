@@ -164,11 +164,12 @@ public final class DiskWorkers {
 
     /**
      * As {@link #read}, for {@code bytes} that are copied from memory, on the loop. If there is no
-     * room, {@code again} runs later instead.
+     * room, {@code again} runs later instead. A read of nothing never waits, or it might bring what
+     * has been committed meanwhile.
      */
     public <T> void copy(
         Loop loop, long bytes, Supplier<T> task, Consumer<T> done, Runnable again) {
-      if (!queue.readMemory.tryHold(bytes)) {
+      if (bytes > 0 && !queue.readMemory.tryHold(bytes)) {
         loop.schedule(WAIT_FOR_ROOM_NANOS, again);
         return;
       }

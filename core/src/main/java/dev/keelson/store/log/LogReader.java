@@ -200,6 +200,7 @@ public final class LogReader {
       Runnable again) {
     LogState state = log.state();
     Tail tail = state.tail();
+    int rewinds = state.rewinds();
     long endIndex = firstIndex;
     long bytes = 0;
     for (; endIndex <= state.commitIndex(); endIndex++) {
@@ -220,7 +221,7 @@ public final class LogReader {
                 done.accept(
                     log.state() == state ? new Read.Entries(offset, entries) : new Read.Gone()),
             () -> {
-              if (log.state() == state) {
+              if (log.state() == state && state.rewinds() == rewinds) {
                 again.run();
               } else {
                 done.accept(new Read.Gone());

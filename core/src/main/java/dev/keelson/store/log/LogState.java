@@ -57,6 +57,7 @@ public final class LogState {
   private Snapshot snapshot;
   private @Nullable BaseSearch baseSearch;
   private long commitIndex;
+  private int rewinds;
   private long endOffset;
   private long segmentBytes;
   private long unflushedBytes;
@@ -521,6 +522,7 @@ public final class LogState {
     List<Segment> dropped =
         segments.stream().filter(other -> other.firstIndex() >= point.index()).toList();
     baseSearch = null;
+    rewinds++;
     if (segment == null) {
       truncateAfter(point.index() - 1);
       commitIndex = Math.min(commitIndex, lastIndex());
@@ -528,6 +530,11 @@ public final class LogState {
       cutAt(segment, point);
     }
     return dropped;
+  }
+
+  /** While this stays the same, no committed index or offset is given to another entry. */
+  int rewinds() {
+    return rewinds;
   }
 
   private void endAtSegments() {
