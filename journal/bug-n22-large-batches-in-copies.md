@@ -17,10 +17,19 @@ Its peers read and sent all of them at once, and again for each request that tim
 **Test.** The three in `LargeBatchCopyTest`, each of which fails without the fix. The limits on the link's queue and on the credit have no test of their own.
 On real processes no node died: in the first case, with 300 ms syncs on the copier, or with two copiers among five nodes.
 
+**What the fix broke.** A tester of the fix found the first two, on real processes. The third came from reading the other callers.
+
+- ListOffsets for the greatest timestamp named a wrong message while large messages were being replayed. A search by time that matched nothing read at the log's end, waited for memory,
+  and brought a batch that was committed meanwhile. Now a read of nothing never waits. `WaitingReadTest.searchByTimeThatFindsNothingBringsNoLaterEntry`.
+- Repairs that waited for space on a full disk kept the 12 MiB, so no other repair or copy on that node could begin, even one that needed no space.
+  Now such a repair drops its entries and asks again later. `RepairOnAFullDiskTest`.
+- A read that waited for memory while a recovery cut its log could bring entries of the new history. Now it is told that its entries are gone. `WaitingReadTest.readFromBeforeARecoverysCutBringsNothingFromAfterIt`.
+
 **Cost.**
 
 - Batches of several megabytes are copied one at a time. The 768 MB above took 8 to 11 s. With 300 ms syncs they took 66 s, against 38 s before with `--memory 2g`. With messages of 100 KB or 1 MB it was 3 s, as before. These are single runs on a busy machine.
 - The first large batch of a copy is read twice. A peer of an earlier release also sends it twice, and such a peer's own memory is not bounded.
-- About 37 repairs, or 75 small pieces, can be asked for at once. A peer that does not answer holds their room until they time out, and a repair that waits for space on the disk holds its own.
+- About 37 repairs, or 75 small pieces, can be asked for at once. A peer that does not answer holds their room until they time out.
+- A repair that lacks space on the disk fetches its entries again every 5 s, and so goes on up to 5 s after space is freed.
 - A shard that is stuck while it holds a large batch delays the other shards' reads from disk. A node with a stuck shard gives up its partitions within 2 s anyway.
 - At wire version 4, `REPAIR` and `RETAINED_DATA` have a longer request and a new reply.

@@ -6,9 +6,9 @@
 
 **Cause.** A repair was taken to overwrite what is there, and claimed no space.
 
-**Fix.** If the segment or its index is short, a repair waits until the disk has room for messages, and looks again at each flush interval. It never takes the room that a start needs.
+**Fix.** If the segment or its index is short, a repair waits until the disk has room for messages, and tries again every 5 s. It never takes the room that a start needs.
 A repair in place goes ahead on any disk. The scrub leaves indexes as they are meanwhile, and reads go on without them.
 
 **Test.** `DamageTest.repairOfAMissingSegmentWaitsForRoom`, `rebuildOfALostIndexWaitsForRoom`, `repairInPlaceNeedsNoRoom` and `repairThatWaitsForRoomEndsWithItsLog`.
 
-**Cost.** A replica that waits holds one answer of its peer on the heap, and stays damaged. A file system that copies on write can still refuse a repair in place.
+**Cost.** A replica that waits asks its peer again at each try, and stays damaged. A file system that copies on write can still refuse a repair in place.

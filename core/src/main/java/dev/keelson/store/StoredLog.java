@@ -223,8 +223,11 @@ public interface StoredLog extends Log {
    */
   boolean mayHoldDeletedValues();
 
-  /** Writes a peer's copies of consecutive committed entries over the damaged ones. */
-  void repair(List<Entry> entries, Runnable whenWritten);
+  /**
+   * Writes a peer's copies of consecutive committed entries over the damaged ones. {@code done} is
+   * given false if the disk has no room for some of them. Those are not kept.
+   */
+  void repair(List<Entry> entries, Consumer<Boolean> done);
 
   /**
    * Gets past damage that no peer can repair, because retention has already removed those entries

@@ -37,6 +37,9 @@ public final class DamageRepair {
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(3);
   private static final long RETRY_NANOS = Nanos.seconds(1);
 
+  /** Longer, since each try on a full disk fetches the entries again. */
+  private static final long WAIT_FOR_SPACE_NANOS = Nanos.seconds(5);
+
   /** A reply of this length is {@link Compacted}. */
   private static final int COMPACTED_BYTES = 1;
 
@@ -189,8 +192,12 @@ public final class DamageRepair {
           .log()
           .repair(
               entries,
-              () -> {
+              isWritten -> {
                 room.release();
+                if (!isWritten) {
+                  loop.schedule(WAIT_FOR_SPACE_NANOS, () -> checkFrom(replica, damaged));
+                  return;
+                }
                 events.accept(
                     new NodeEvent(
                         NodeEvent.Kind.REPAIRED, replica.partitionId(), peers.getFirst()));

@@ -462,8 +462,8 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
-  public void repair(List<Entry> entries, Runnable whenWritten) {
-    scrubber.repair(this, entries, whenWritten);
+  public void repair(List<Entry> entries, Consumer<Boolean> done) {
+    scrubber.repair(this, entries, done);
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Finds damage in segments before a reader does, by slowly reading them all in rounds, and keeps
@@ -132,7 +133,7 @@ public final class Scrubber {
   }
 
   /** Entries that are in no segment, or are not the ones that belong there, are ignored. */
-  void repair(DiskLog log, List<Entry> entries, Runnable whenWritten) {
+  void repair(DiskLog log, List<Entry> entries, Consumer<Boolean> done) {
     LogState state = log.state();
     Map<Segment, List<Entry>> bySegment = new LinkedHashMap<>();
     long expectedIndex = entries.isEmpty() ? 0 : entries.getFirst().index();
@@ -147,15 +148,15 @@ public final class Scrubber {
         bySegment.computeIfAbsent(segment, _ -> new ArrayList<>()).add(copy);
       }
     }
-    writeInTurn(log, new ArrayDeque<>(bySegment.entrySet()), whenWritten);
+    writeInTurn(log, new ArrayDeque<>(bySegment.entrySet()), done);
   }
 
-  /** A write that fails ends the node, so one that makes a file longer waits for room. */
+  /** A write that fails ends the node, so one that makes a file longer must have room. */
   private void writeInTurn(
-      DiskLog log, Queue<Map.Entry<Segment, List<Entry>>> left, Runnable whenWritten) {
+      DiskLog log, Queue<Map.Entry<Segment, List<Entry>>> left, Consumer<Boolean> done) {
     left.removeIf(each -> log.state().latest(each.getKey()) == null);
     if (left.isEmpty()) {
-      loop.schedule(0, whenWritten);
+      loop.schedule(0, () -> done.accept(true));
       return;
     }
     Segment segment = left.element().getKey();
@@ -169,9 +170,9 @@ public final class Scrubber {
           if (written.isPresent()) {
             left.remove();
             checkUrgently(log, segment, written.get(), () -> {});
-            writeInTurn(log, left, whenWritten);
+            writeInTurn(log, left, done);
           } else {
-            loop.schedule(flushIntervalNanos, () -> writeInTurn(log, left, whenWritten));
+            done.accept(false);
           }
         });
   }

@@ -453,7 +453,7 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
-  public void repair(List<Entry> entries, Runnable whenWritten) {
-    log.repair(entries, whenWritten);
+  public void repair(List<Entry> entries, Consumer<Boolean> done) {
+    log.repair(entries, done);
   }
 }

@@ -33,7 +33,7 @@ class DamageTest {
     assertThat(rig.read(log, 5, 0)).isEqualTo(new Read.Damaged());
     assertThat(rig.readAll(log)).isEqualTo(entries(1, 4));
 
-    log.repair(entries(5, 5), () -> {});
+    log.repair(entries(5, 5), _ -> {});
     rig.runMillis(10);
     assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
   }
@@ -67,7 +67,7 @@ class DamageTest {
     assertThat(rig.store.incarnation()).isEqualTo(incarnation);
     assertThat(log.lastIndex()).isEqualTo(300);
     assertThat(rig.read(log, 1, 0)).isEqualTo(new Read.Damaged());
-    log.repair(entries(1, 100), () -> {});
+    log.repair(entries(1, 100), _ -> {});
     rig.runMillis(100);
     assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
   }
@@ -85,7 +85,7 @@ class DamageTest {
     rig.runMillis(1_000);
     var isWritten = new AtomicBoolean();
 
-    log.repair(entries(1, 100), () -> isWritten.set(true));
+    repairUntilWritten(log, entries(1, 100), () -> isWritten.set(true));
     rig.runMillis(5_000);
     assertThat(rig.failures).isEmpty();
     assertThat(isWritten).isFalse();
@@ -102,7 +102,7 @@ class DamageTest {
     rig.disk.remove("stream1-0.segment");
     rig.disk.setCapacityBytes(rig.disk.usedBytes() + 1_000);
     rig.runMillis(1_000);
-    log.repair(entries(1, 100), () -> {});
+    repairUntilWritten(log, entries(1, 100), () -> {});
     rig.runMillis(1_000);
 
     log.delete();
@@ -119,8 +119,8 @@ class DamageTest {
     rig.disk.flipBit("stream1-0.segment", 1_000);
     rig.disk.setCapacityBytes(rig.disk.usedBytes() + rig.settings.reserveBytes() * 5 / 8);
     rig.runMillis(1_000);
-    var isWritten = new AtomicBoolean();
-    log.repair(entries(5, 40), () -> isWritten.set(true));
+    var outcomes = new ArrayList<Boolean>();
+    log.repair(entries(5, 40), outcomes::add);
 
     var isCut = new AtomicBoolean();
     log.setAsideAfter(3, 9, 0, cut -> cut.apply(() -> isCut.set(true)));
@@ -134,10 +134,12 @@ class DamageTest {
     rig.sync();
     log.commit(50);
     rig.runMillis(5_000);
-    assertThat(isWritten).isFalse();
+    assertThat(outcomes).containsExactly(false);
 
     rig.disk.setCapacityBytes(1L << 40);
-    rig.runUntil(isWritten::get);
+    rig.runMillis(1_000);
+    log.repair(entries(5, 40), outcomes::add);
+    rig.runUntil(() -> outcomes.size() == 2);
     rig.runMillis(5_000);
     rig.close();
     rig.start();
@@ -151,7 +153,7 @@ class DamageTest {
     rig.disk.setCapacityBytes(rig.disk.usedBytes());
     rig.runMillis(1_000);
 
-    log.repair(entries(5, 5), () -> {});
+    log.repair(entries(5, 5), _ -> {});
     rig.runMillis(10);
 
     assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
@@ -234,5 +236,18 @@ class DamageTest {
     rig.start();
 
     assertThat(rig.store.incarnation()).isNotEqualTo(incarnation);
+  }
+
+  private void repairUntilWritten(StoredLog log, List<Entry> copies, Runnable whenWritten) {
+    Runnable again = () -> repairUntilWritten(log, copies, whenWritten);
+    log.repair(
+        copies,
+        isWritten -> {
+          if (isWritten) {
+            whenWritten.run();
+          } else {
+            rig.loop.loops().shardOf(log.id()).schedule(rig.settings.flushIntervalNanos(), again);
+          }
+        });
   }
 }

@@ -297,7 +297,7 @@ final class RandomWorkload {
       assertThat(index).isBetween(log.baseIndex() + 1, log.commitIndex());
       long last = Math.min(log.commitIndex(), index + random.nextInt(20));
       if (random.nextInt(4) > 0) {
-        log.repair(model.log(id).entries(index, last), () -> {});
+        log.repair(model.log(id).entries(index, last), _ -> {});
       }
     }
   }
