@@ -242,6 +242,36 @@ class HistoryTest {
     assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {EVE, EVE_MAY, EVE_MAY_NOT})
+  void aRightThatWasRevokedWithoutACommitStaysSo(String key) {
+    boolean isDenial = key.equals(EVE_MAY_NOT);
+    beforeTheCut = () -> List.of(EVE, EVE_MAY).forEach(this::put);
+    Command revocation =
+        isDenial
+            ? new Command.PutValue(key, ByteBuffer.allocate(1), false)
+            : new Command.DeleteValue(key);
+    recoverWithUncommitted(revocation);
+    assertThat(cluster.metadata().value(key) != null).isEqualTo(isDenial);
+    startTheRest();
+
+    assertThat(cluster.metadata().value(key) != null).as("after the merge").isEqualTo(isDenial);
+    assertThat(cluster.metadata().topic("payroll")).isNotNull();
+  }
+
+  @Test
+  @KnownBug(id = "N26", failsWith = "the password after the merge")
+  void aPasswordThatWasChangedWithoutACommitStaysSo() {
+    beforeTheCut = () -> put(EVE);
+    recoverWithUncommitted(new Command.PutValue(EVE, ByteBuffer.allocate(77), false));
+    assertThat(cluster.metadata().value(EVE)).isEqualTo(ByteBuffer.allocate(77));
+    startTheRest();
+
+    assertThat(cluster.metadata().value(EVE))
+        .as("the password after the merge")
+        .isEqualTo(ByteBuffer.allocate(77));
+  }
+
   @Test
   void ofAChangeThatNobodyVouchesForOnlyWhatKeepsMoreIsApplied() {
     beforeTheCut = () -> create("scans", List.of(4, 5, 6));
@@ -374,6 +404,37 @@ class HistoryTest {
     } else {
       assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
     }
+  }
+
+  @Test
+  void aRetentionThatAMergeHasLiftedWithoutACommitStaysSo() {
+    ofNodes(7);
+    create("scans", List.of(7));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    cluster.runFor(seconds(2));
+    crash(7);
+    SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    Command lift = alteration(set(RETENTION_MS, -1));
+    cutOff.host().isolate();
+    cutOff.core().cluster().submit(Operator.ACTOR, lift, _ -> {});
+    cluster.runFor(seconds(1));
+    cutOff.crash();
+    cutOff.host().rejoin();
+    cluster.runFor(seconds(3));
+    savePayroll();
+    cluster.runFor(seconds(2));
+    crash(1, 2, 3, 4, 5, 6);
+    start(7);
+    recover(7);
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(30_000);
+    start(cutOff.id());
+    cluster.await("the merge", () -> topic("scans").settings().retentionMillis() == -1);
+    save("scans", "parcel", 3);
+    startTheRest();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
   }
 
   /** The replicas either had no time to checkpoint the change, or never heard of it. */
@@ -629,6 +690,15 @@ class HistoryTest {
     recoverFromALogWith(() -> creation("public", replicas), instead, withAnOldCopy);
   }
 
+  private void recoverWithUncommitted(Command command) {
+    Supplier<Command> whileCutOff =
+        () -> {
+          cluster.leaderOf(Cluster.CONTROLLER_PARTITION).host().isolate();
+          return command;
+        };
+    recoverFromALogWith(whileCutOff, this::savePayroll, true);
+  }
+
   /** The command never commits, and the next controller does something else {@code instead}. */
   private void recoverFromALogWith(
       Supplier<Command> command, Runnable instead, boolean withAnOldCopy) {
@@ -719,8 +789,9 @@ class HistoryTest {
     assertThat(topic("scans").settings().number(SEGMENT_MS)).isEqualTo(2_000);
   }
 
-  @Test
-  void ofNodesThatReturnOneByOneTheNewestChangeWins() {
+  @ParameterizedTest
+  @ValueSource(longs = {2_000_000, 500_000})
+  void ofNodesThatReturnOneByOneTheNewestChangeWins(long newest) {
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
     loseTheController(
@@ -728,14 +799,14 @@ class HistoryTest {
           alter(set(RETENTION_MS, 1_000_000));
           cluster.runFor(seconds(2));
           cluster.node(4).crash();
-          alter(set(RETENTION_MS, 2_000_000));
+          alter(set(RETENTION_MS, newest));
         });
     for (int node = 4; node <= 6; node++) {
       start(node);
       cluster.runFor(seconds(5));
     }
 
-    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(2_000_000);
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(newest);
   }
 
   /** The simulator fails a run in which a node with a sound disk gives up its incarnation. */
