@@ -25,6 +25,9 @@ public final class RunHistory {
    */
   public boolean mayHaveRivals;
 
+  /** Whether an operator has asked for a recovery, or for its plan. */
+  public boolean hasBegunARecovery;
+
   private final Map<Long, PartitionHistory> partitions = new TreeMap<>();
   private final Map<Long, Publish> publishes = new HashMap<>();
   private final Map<Integer, Long> ceilings = new HashMap<>();

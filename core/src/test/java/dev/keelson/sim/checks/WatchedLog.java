@@ -273,7 +273,7 @@ public final class WatchedLog implements StoredLog {
   /** A recovery reads the controller's log to its end, and so does a node that returns after it. */
   private boolean isReadForARecovery(Entry entry) {
     return log.id() == Cluster.CONTROLLER_PARTITION
-        && (entry.index() > log.commitIndex()
+        && ((node.simulation.history.hasBegunARecovery && entry.index() > log.commitIndex())
             || last.recoveryVersion < history.lastCommitted().recoveryVersion);
   }
 
