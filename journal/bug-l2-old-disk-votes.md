@@ -34,11 +34,12 @@ A replica in doubt also waits for a frozen node that has the best durable log. T
 a grant, the peer's own pre-vote, a leader's probe, or a refusal in a term whose leader has been heard. `RestartRuleTest.peerOfAnEarlierReleaseHasItsLogComparedToo`.
 The first start after an upgrade now waits for those answers. They name no voters, so if such a peer has the best log, every node of the assignment must answer.
 That assignment may be from before a move, and over a slow link the peer's answer outran the metadata. So the replica then asks the controller first, as an only voter does.
-`peerOfAnEarlierReleaseDoesNotHideThatThePartitionHasMoved`. The cost: in an upgrade, a restarted replica that is behind such a peer waits for the controller.
+`peerOfAnEarlierReleaseDoesNotHideThatThePartitionHasMoved`. The cost: in an upgrade, a restarted replica that is behind such a peer waits for the controller, which is [an open bug](#two-stalls-in-an-upgrade).
 
 A tester of that fix found that one frozen disk on such a peer stopped every partition, once the third node had restarted. A frozen node cannot campaign, and it refused each question: the term was above its ceiling, or the asker's log was behind its own.
 Now each peer is asked for the term just after its own, and to a peer that has not campaigned the question claims the best end that any candidate has named. A grant shows that the peer's log is no better than that. `frozenPeerOfAnEarlierReleaseDoesNotHoldUpTheOtherTwo`.
 A grant does not say which question it answers, so it counts for the best claim yet. So the replica still waits for the thaw if the frozen peer has the very best log, or if the candidate loses the end that it had named.
+It also waits if the frozen peer's own term is above its ceiling, which is [an open bug](#two-stalls-in-an-upgrade).
 
 **The controller's only replica** has no controller to ask whether it has been given others, and used to ask nobody. Seed 9013996 led alone while it had a link to a node that knew better.
 It now waits a second for callers, and then for the report of each node that it lists or that has called. Their metadata shows that the controller has grown.
@@ -59,7 +60,7 @@ The cost: the memo holds 100 runs. If more peers than that restart during one st
 
 ## Still open
 
-`RestartRuleTest` has an expected failure for each. All need every peer that remembers better to be out of reach. In the first two, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
+`RestartRuleTest` has an expected failure for each. The four that can lose data need every peer that remembers better to be out of reach. In the first two, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
 
 - **A virtual machine goes back with its memory.** Node 3 is cut off, and node 2 stands still at some moment. In one run node 1 then dies, and node 2 goes on from that moment. In the other, node 2 first goes on, saves a message with node 1,
   and is put back to that moment as node 1 dies. Node 3 returns. Only node 1 saw the difference. To wait for it in the second run is to wait in the first, where one node of three has died.
@@ -71,3 +72,16 @@ For two narrower ways a fix may exist, and has not been tried.
   The controller could record the run of each node that starts in doubt, before that node trusts new slots. The original would then find a stranger's run in the same metadata that gives it the partition. That needs a new format.
 - **In an upgrade, the controller itself has moved.** A replica of the controller that goes back to before the move has no controller to ask, and a peer of an earlier release cannot name the new voters.
   If that peer's answer arrives before its metadata, the replica votes without the new voter's report.
+
+### Two stalls in an upgrade
+
+A tester of the fix for peers of an earlier release found both, on real processes, and that fix caused both. Neither loses anything. The loss that the fix prevents is worse, so it stays.
+
+- **A frozen peer has followed in a term above its ceiling.** Node 1, of the earlier release, freezes. Node 2 restarts, node 3 is elected in a term above node 1's ceiling, and node 1 follows it. Node 3 is then killed and upgraded.
+  The term just after node 1's own is above its ceiling too, so it can neither grant nor campaign, and there is no leader to hear. Node 3 stays in doubt until the thaw, even with equal logs, and the status names nobody to wait for.
+  That breaks promises 9 and 10. `frozenPeerOfAnEarlierReleaseThatHasFollowedInALaterTermHoldsUpNobody`.
+  The fix in mind, not yet tried: a peer whose announced ceiling C is below a candidate's last term has voted in no later term, and saved nothing of one, so infer the end (C + 1, 0).
+  That holds only if the ceiling's note always precedes a later term's entries in the write-ahead log, which has not been shown.
+- **The controller is down.** A restarted replica that has missed one entry finds the best log on a peer of the earlier release, so it asks the controller, though it hears both other replicas and they have a leader.
+  If one of those then dies, the partition stops until the controller is back. That breaks promise 12. The status names the right nodes. `replicaThatIsBehindPeersOfAnEarlierReleaseTakesPartWithoutTheController`.
+  The tester's proposal was to keep the rule, since without it such a peer can hide a move. No fix has been tried. One to try: take the voters from the log of the leader that the replica hears.

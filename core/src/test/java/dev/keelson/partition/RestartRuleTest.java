@@ -66,7 +66,8 @@ class RestartRuleTest extends OnePartition {
     leader.start();
     cluster.await("the comparison", () -> !suspect.core().isWaitingAfterRestart(partitionId()));
     if (isQuick) {
-      cluster.await("the parcel", () -> !suspect.replicas().isAnyInDoubt());
+      cluster.runFor(millis(5));
+      assertThat(suspect.replicas().isAnyInDoubt()).isTrue();
     }
     leader.crash();
 
@@ -126,6 +127,56 @@ class RestartRuleTest extends OnePartition {
     assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
     new Operator(cluster).save("scans", "later");
     assertThat(cluster.readAll("scans")).hasSize(suspectIsBehind ? 2 : 1);
+  }
+
+  /** The frozen node's own term is above its ceiling, so it grants nothing. All logs are equal. */
+  @Test
+  @KnownBug(id = "L2", failsWith = "a leader before the thaw")
+  void frozenPeerOfAnEarlierReleaseThatHasFollowedInALaterTermHoldsUpNobody() {
+    formWithEarlierReleaseOn(List.of(1, 2));
+    SimNode frozen = leader;
+    cluster.runFor(seconds(2));
+    frozen.disk().freeze();
+    cluster.runFor(seconds(1));
+    stale.restart();
+    cluster.runFor(seconds(4));
+    saveParcelVia(stale);
+    cluster.runFor(seconds(1));
+    assertThat(leaderNow()).isEqualTo(suspect);
+
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(15));
+
+    SimNode beforeTheThaw = leaderNow();
+    frozen.disk().thaw();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+    assertThat(beforeTheThaw).as("a leader before the thaw").isNotNull();
+  }
+
+  /** The controller is on nodes 1 to 3. Node 3 hears both of the stream's other replicas. */
+  @Test
+  @KnownBug(id = "L2", failsWith = "saved without the controller")
+  void replicaThatIsBehindPeersOfAnEarlierReleaseTakesPartWithoutTheController() {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 3)));
+    cluster = startWithEarlierReleaseOn(5, List.of(1, 2, 4, 5)).withTopics(List.of(scans));
+    cluster.runFor(seconds(2));
+    assertThat(cluster.votersOf(CONTROLLER_PARTITION)).containsExactly(List.of(1, 2, 3));
+    cluster.node(3).cutPower();
+    saveParcelVia(cluster.node(4));
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    cluster.node(3).start();
+    cluster.runFor(seconds(10));
+
+    cluster.node(5).crash();
+    boolean isSaved =
+        cluster.runUntil(cluster.publish(cluster.node(4), "scans", "later")::isSaved, seconds(15));
+
+    cluster.node(1).start();
+    cluster.node(2).start();
+    assertThat(cluster.readAll("scans")).startsWith(PARCEL);
+    assertThat(isSaved).as("saved without the controller").isTrue();
   }
 
   @ParameterizedTest
@@ -195,14 +246,18 @@ class RestartRuleTest extends OnePartition {
   }
 
   private void formWithEarlierReleaseOn(List<Integer> nodes) {
-    var earlier = new Release("earlier", new Range(1, 2), new Range(1, 2));
-    var newer = Release.ofThisBuild("new");
-    cluster = Simulation.setup(3).releases(id -> nodes.contains(id) ? earlier : newer).start();
+    cluster = startWithEarlierReleaseOn(3, nodes);
     cluster.withTopics(
         List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)))));
     leader = cluster.node(1);
     stale = cluster.node(2);
     suspect = cluster.node(3);
+  }
+
+  private static Simulation startWithEarlierReleaseOn(int size, List<Integer> nodes) {
+    var earlier = new Release("earlier", new Range(1, 2), new Range(1, 2));
+    var newer = Release.ofThisBuild("new");
+    return Simulation.setup(size).releases(id -> nodes.contains(id) ? earlier : newer).start();
   }
 
   @Test

@@ -39,8 +39,11 @@ final class InferredReports {
 
   /**
    * A peer with a frozen disk cannot campaign, so it must be able to grant. The question is for the
-   * term just after its own, which needs no higher ceiling, and claims the best log heard of. A
-   * peer that does campaign is told of this log alone, since a grant would end its campaign.
+   * term just after its own, and claims the best log heard of. A peer that does campaign is told of
+   * this log alone, since a grant would end its campaign.
+   *
+   * <p>A frozen peer that has followed a leader in a term above its ceiling can grant nothing, so
+   * with no leader the replica waits for the thaw. See journal/bug-l2-old-disk-votes.md.
    */
   RequestPreVote question(long member) {
     End claim =
