@@ -32,7 +32,6 @@ public record Operator(Simulation cluster) {
   public static final Actor ACTOR = new Actor("operator", "10.0.0.1", "http", 1);
 
   public Outcome tryToPlan(SimNode via, Scope scope) {
-    cluster.history.hasBegunARecovery = true;
     var outcomes = new ArrayList<Outcome>();
     via.<Outcome>request(
         (core, reply) -> core.cluster().recoveries().plan(scope, reply),
@@ -56,6 +55,7 @@ public record Operator(Simulation cluster) {
   }
 
   public List<Outcome> begin(SimNode via, Scope scope, RecoveryPlan plan, List<Integer> lost) {
+    cluster.history.hasBegunARecovery = true;
     var outcomes = new ArrayList<Outcome>();
     via.<Outcome>request(
         (core, reply) -> core.cluster().recoveries().carryOut(ACTOR, scope, plan.id(), lost, reply),

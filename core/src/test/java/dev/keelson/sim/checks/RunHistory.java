@@ -25,7 +25,7 @@ public final class RunHistory {
    */
   public boolean mayHaveRivals;
 
-  /** Whether an operator has asked for a recovery, or for its plan. */
+  /** Whether an operator has asked for a recovery to be carried out. */
   public boolean hasBegunARecovery;
 
   private final Map<Long, PartitionHistory> partitions = new TreeMap<>();
