@@ -35,3 +35,5 @@ That a clean hang-up loses nothing is shown by `ProduceTest.acksZeroGetsNoAnswer
 
 **`AuditIT`**, at a load of over 100, found 620 lines for 600 creations. Each topic was `done` once, and 20 lines said `unknown` of an earlier attempt, as the guide says they may.
 That the client had lost its connection and asked again is inferred: the nodes' logs were not kept. The test now requires 600 different topics that are `done`, and allows no other result but `unknown`.
+
+**`LoopTouchesNoFileIT`**, at the same load, deleted its stream just after an emptied node had become ready, and was told that this was pending on that node. That is a true answer, and the test is not about time. It now asks again until the deletion holds, as the guide says to.

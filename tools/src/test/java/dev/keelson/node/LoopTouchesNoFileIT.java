@@ -2,6 +2,7 @@ package dev.keelson.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import dev.keelson.security.SecureCluster;
@@ -70,7 +71,12 @@ class LoopTouchesNoFileIT {
       third.start();
       watch(third);
       third.awaitReady();
-      cluster.keelson("stream delete scans --yes");
+      Ran deletion = cluster.attempt("stream delete scans --yes");
+      // The third node is catching up, and the deletion is pending until that node has saved it.
+      while (deletion.err().contains("Pending")) {
+        deletion = cluster.attempt("stream delete scans --yes");
+      }
+      assertThat(deletion.out() + deletion.err()).containsAnyOf("Deleted scans", "no stream named");
       assertThat(kibOfCacheInItsFile(second))
           .isEqualTo(cacheMode.equals("on") ? Set.of(0) : Set.of());
       second.stop();

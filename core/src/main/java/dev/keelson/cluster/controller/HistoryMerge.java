@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,7 +235,15 @@ final class HistoryMerge {
       }
     }
     if (isDecidedHere.test(our.name())) {
-      merged = our.settings().toward(merged);
+      boolean hasNewPolicy =
+          Stream.of(
+                  TopicSetting.CLEANUP_POLICY,
+                  TopicSetting.RETENTION_MS,
+                  TopicSetting.RETENTION_BYTES)
+              .map(setting -> History.settingFact(our, setting))
+              .anyMatch(fact -> !Objects.equals(ourFacts.get(fact), fork.hashOf(fact)));
+      merged =
+          hasNewPolicy ? our.settings().withWhatKeepsMore(merged) : our.settings().toward(merged);
     }
     if (!merged.cleanupPolicy().equals(our.settings().cleanupPolicy())) {
       our.partitionIds().forEach(this::keepOldLogsWhole);

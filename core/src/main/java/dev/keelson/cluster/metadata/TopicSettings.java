@@ -110,11 +110,7 @@ public final class TopicSettings {
    * compacts and the other deletes by age or size, that takes neither: all is kept.
    */
   public TopicSettings toward(TopicSettings other) {
-    TopicSettings settings = this;
-    for (TopicSetting setting : TopicSetting.values()) {
-      TopicSettings edited = settings.withSettingOf(other, setting);
-      settings = edited.keepsAsMuchAs(settings) ? edited : settings;
-    }
+    TopicSettings settings = withWhatKeepsMore(other);
     if (settings.keepsAsMuchAs(other)) {
       return settings;
     }
@@ -128,6 +124,16 @@ public final class TopicSettings {
             SettingEdit.set(
                 RETENTION_BYTES,
                 higherLimit(own.retentionBytes(), other.cleanupPolicy.retentionBytes()))));
+  }
+
+  /** With each setting of {@code other} that leaves every message that these would keep. */
+  public TopicSettings withWhatKeepsMore(TopicSettings other) {
+    TopicSettings settings = this;
+    for (TopicSetting setting : TopicSetting.values()) {
+      TopicSettings edited = settings.withSettingOf(other, setting);
+      settings = edited.keepsAsMuchAs(settings) ? edited : settings;
+    }
+    return settings;
   }
 
   private static long higherLimit(long one, long other) {

@@ -790,6 +790,20 @@ class HistoryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostChangeToCompactionLiftsOnlyARetentionThatWasNotSetSince(boolean isSetSince) {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    loseTheController(() -> alter(set(CLEANUP_POLICY, "compact")));
+    alter(isSetSince ? set(RETENTION_MS, 600_000) : set(SEGMENT_MS, 2_000));
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(topic("scans").settings().cleanupPolicy().retentionMillis())
+        .isEqualTo(isSetSince ? 600_000 : -1);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {2_000_000, 500_000})
   void ofNodesThatReturnOneByOneTheNewestChangeWins(long newest) {
     ofNodes(7);
