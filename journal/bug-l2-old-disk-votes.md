@@ -71,3 +71,6 @@ For two narrower ways a fix may exist, and has not been tried.
   The controller could record the run of each node that starts in doubt, before that node trusts new slots. The original would then find a stranger's run in the same metadata that gives it the partition. That needs a new format.
 - **In an upgrade, the controller itself has moved.** A replica of the controller that goes back to before the move has no controller to ask, and a peer of an earlier release cannot name the new voters.
   If that peer's answer arrives before its metadata, the replica votes without the new voter's report.
+
+**A relative, found by a search of seeds** (9106284 and 9108014 at 8af307fb). A first node that rebooted while it was still the controller's only replica waited for good for a node of a larger cluster to which it had no link.
+It now opens links to the nodes that it asks. `RestartRuleTest.firstNodeThatRebootsBeforeTheControllerHasOthersCallsAllThatItKnows` shows it, and both seeds pass with this change alone.

@@ -434,6 +434,23 @@ class RestartRuleTest extends OnePartition {
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
+  /** In a larger cluster it shares nothing with most of them, and so would have no link. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 600, 1_000, 2_000})
+  void firstNodeThatRebootsBeforeTheControllerHasOthersCallsAllThatItKnows(int afterMillis) {
+    cluster = Simulation.setup(12).seedNodes(1).startUnformed();
+    suspect = cluster.node(1);
+    cluster.await("the others", () -> suspect.metadata().nodes().size() == 12);
+    cluster.runFor(millis(afterMillis));
+    suspect.cutPower();
+    suspect.start();
+
+    cluster.runFor(seconds(30));
+
+    assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
+    assertThat(cluster.currentLeaderOf(CONTROLLER_PARTITION)).isNotNull();
+  }
+
   /** They have only met a later incarnation, so their handshakes prove nothing. */
   @Test
   void firstNodeThatGoesBackToBeforeAnyOtherJoinedAsksThoseThatCall() {

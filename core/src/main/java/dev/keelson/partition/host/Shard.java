@@ -49,6 +49,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -460,6 +461,9 @@ final class Shard {
       }
       catchUpOnLinks();
       replica.comparison().tick();
+      if (replica.isController()) {
+        reviewLinks();
+      }
       replica.raft().tick();
       replica.skipGivenUpOffsets();
       appender.tick();
@@ -517,7 +521,11 @@ final class Shard {
 
     /** Asks for links to the other replicas' nodes, in place of those that it asked for before. */
     void reviewLinks() {
-      int[] wanted = replica.isDeleted() ? NO_NODES : replica.nodes();
+      int[] wanted =
+          replica.isDeleted()
+              ? NO_NODES
+              : IntStream.concat(Arrays.stream(replica.nodes()), replica.comparison().bystanders())
+                  .toArray();
       if (!Arrays.equals(linkedNodes, wanted)) {
         node.onLinksWanted.accept(linkedNodes, wanted);
       }

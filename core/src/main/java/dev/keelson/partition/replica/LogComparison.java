@@ -287,6 +287,13 @@ public final class LogComparison {
     return IntStream.concat(assigned, bystanders);
   }
 
+  /** Nodes that this one must have links to, though it may share no partition with them. */
+  public IntStream bystanders() {
+    return replica.isController() && isInDoubt() && canReport() && isControllersOnlyReplica()
+        ? assignedAndBystanders().distinct().sorted()
+        : IntStream.empty();
+  }
+
   private boolean isOnlyVoter() {
     return best().membership().voters().equals(List.of(replica.raft().self()));
   }
