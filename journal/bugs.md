@@ -1,6 +1,6 @@
 # The bugs of f0c347c
 
-An outside audit of that commit found 70 bugs: losses (L), attacks (X), wrong answers (W), and crashes or hangs (F). [Its other suspicions](leads.md) gave eight more (N), and a search of seeds a ninth.
+An outside audit of that commit found 70 bugs: losses (L), attacks (X), wrong answers (W), and crashes or hangs (F). [Its other suspicions](leads.md) gave eight more (N). Searches of seeds, the check of the promises and testers of the running system found the rest.
 Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Relatives that were found while a fix was attacked are on that bug's page.
 What is left of those fixed *in part* is in the README's [known issues](../README.md#known-issues).
 
@@ -15,7 +15,22 @@ The referee on a quiet machine of 32 cores, three runs of each build in turn. Th
 | failover: longest wait, ms | 187; 188; 1,989 (the host withheld CPU in this run) | 223; 239; 224 |
 | two nodes of three restart: longest wait, ms | 3,790; 3,878; 3,789 | 3,824; 3,875; 3,879 |
 
-So a message takes about 6% more CPU, and a failover about 35 ms longer. Neither was traced to one fix. The larger cost is in availability: the [changelog](../CHANGELOG.md) lists the new waits.
+So a message takes about 6% more CPU, and a failover about 35 ms longer. Neither was traced to one fix.
+
+The later fixes were measured in the same way, at 2c24e3b9 in turn with 88ad6d97. The last two rows are three runs of 200a535f alone.
+
+| | 88ad6d97 | later |
+|---|---|---|
+| slow disk: p99 on its streams, ms | 8.7; 8.5; 8.2 | 9.4; 8.8; 8.0 |
+| slow disk: p99 until a consumer has a message, ms | 10.8; 10.7; 10.7 | 13.1; 12.7; 12.5 |
+| slow disk: messages per CPU-second | 5,421; 5,638; 5,487 | 4,894; 5,088; 5,059 |
+| failover: longest wait, ms | | 237; 220; 212 |
+| sick node: longest wait, ms | | 187; 170; 118 |
+
+That is another 8% of CPU, and 2 ms more to a consumer. The likely cause is [W3](bug-w3-stale-end-over-http.md)'s round for each fetch. It costs most with librdkafka, which lists idle partitions too:
+four kcat consumers of 2,000 nearly idle partitions took three nodes from 0.85 to 3.4 cores (one run, on a busy machine).
+
+The larger cost is in availability: the [changelog](../CHANGELOG.md) lists the new waits.
 
 ## The last search of seeds
 
@@ -103,7 +118,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F22 | [Group requests do not go round a cut link](bug-f22-groups-round-a-cut.md) | fixed |
 | F23 | [A node passes its memory limit under ordinary faults](bug-f23-compilers-memory.md) | fixed |
 | N1 | [An offset goes sooner than its commit asked](bug-n1-offsets-expire-early.md) | fixed |
-| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | in part |
+| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | **in part** |
 | N3 | [A repair stops a node whose disk is full](bug-n3-repair-on-a-full-disk.md) | fixed |
 | N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
 | N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | fixed |

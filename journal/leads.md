@@ -8,12 +8,12 @@ An outside audit of f0c347c left suspicions besides its numbered bugs: limits th
 | suspicion | bug | state |
 |---|---|---|
 | A commit's `retention_time_ms` is ignored. | [N1](bug-n1-offsets-expire-early.md) | fixed |
-| The audit log loses records while its stream is stuck, or when a node dies with no controller. | [N2](bug-n2-audit-records-lost.md) | in part |
+| The audit log loses records while its stream is stuck, or when a node dies with no controller. | [N2](bug-n2-audit-records-lost.md) | **in part** |
 | Mending a missing segment on a full disk stops the node. | [N3](bug-n3-repair-on-a-full-disk.md) | fixed |
 | A stuck shard's mailbox grows without bound. | [N4](bug-n4-stuck-shards-mailbox.md) | fixed |
 | Small batches that unpack to much starve the cleaner. | [N5](bug-n5-one-log-holds-the-cleaner.md) | fixed |
-| A repair waits for a new node whose disk is slow. | [N6](bug-n6-repair-waits-for-a-frozen-disk.md) | **open** |
-| A leader that loses a fifth to a third of its packets stalls a majority for over 2 s. | [N7](bug-n7-lossy-leader-stalls.md) | **open** |
+| A repair waits for a new node whose disk is slow. | [N6](bug-n6-repair-waits-for-a-frozen-disk.md) | fixed |
+| A leader that loses a fifth to a third of its packets stalls a majority for over 2 s. | [N7](bug-n7-lossy-leader-stalls.md) | fixed |
 | Displaced connections keep their files. | [N8](bug-n8-displaced-connections-keep-files.md) | fixed |
 
 ## Closed by another fix
@@ -98,3 +98,18 @@ None of these loses a message or gives a wrong answer. Each would take a new fea
 | librdkafka was once told `UNKNOWN_TOPIC_OR_PART` for a live topic. | **Not reproduced.** Metadata, Fetch and commits give that error only with the controller's word. librdkafka also reports it by itself for a subscribed topic that is missing from its cache. Both are by reading, and the run kept no trace that could tell. |
 | DeleteGroups once said `GROUP_ID_NOT_FOUND` for a group that had just been read. | **Not reproduced.** It came 3 s after a node was paused, which was the client's timeout. So it was probably the client's second try, after the first had deleted the group. The request has no id by which to know a repeat. [The guide](../docs/compatibility.md) now says so. |
 | kafka-python 2.0.2 cannot sign in, and fails on an empty batch. | Real, as the tester saw it. The first needs SaslHandshake 0, which would be a new feature, and the second is the client's. [The table of clients](../docs/compatibility.md#clients) now says both. |
+
+## Left by the testers of the later fixes
+
+These are known only by reading.
+
+- A returning node's logged change is not merged if it has the very version of the fork, and the recovery applied another there. The window is about one fsync.
+- An uncommitted move of a partition that was just created vouches for its whole delta in a recovery.
+- If all replicas of a stream that was just created return before the voter that knows of it, all are set aside.
+- A returning node that doubts its last change between a retention and compaction offers "no limit" as its own change.
+- A first node that was rolled back does not ask other nodes that run an earlier release.
+- Copies of large batches whose sources all hang may starve healthy copies of memory. Over a link of under 100 KB/s such a batch is never copied.
+- One partition with slow rounds delays the others of a fetch session by up to a second.
+- A drain can wait if the only node with room holds a leaving slot that is no older than the stalled one.
+- A crash while files are set aside may leave one segment under two names, which `recover --read` would print twice.
+- A new node that forwards to a leader of an earlier release may be slow to tell librdkafka of a gap that a recovery left.
