@@ -16,7 +16,7 @@ even if the other nodes returned intact. A stream that had just been created was
 Otherwise only its settings that keep more are applied. A tester of this fix found that a change from a retention to compaction was then dropped, since neither keeps all that the other does, and the retention deleted every key.
 In that case, here and in a merge, the stream now keeps everything until an operator sets it again (`TopicSettings.toward`, `HistoryTest.norDoesOneThatHadJustGivenWayToCompaction`).
 The next tester found that a merge then overwrote a retention that had been set after the recovery. It does not if the policy or a limit has changed since (`aLostChangeToCompactionLiftsOnlyARetentionThatWasNotSetSince`).
-A command that only repeated the old value leaves no such trace, and that stream keeps everything.
+A command that only repeated the old value leaves no such trace, and that stream keeps everything (`aPolicyThatWasSetAgainAfterTheRecoveryStays`, expected to fail).
  A merge [does not take those back](bug-n26-merge-undoes-what-a-recovery-applied.md).
 An answered deletion or change of an account needs none of this, since its answer waits for checkpoints.
 

@@ -41,4 +41,7 @@ The survivor's disk and the reader's request are the same in both. If X is dropp
 Nodes that return separate the worlds, but by then other readers may have read X at offset 1, so it can be neither dropped nor moved. The third choice is taken, because X was then never acknowledged.
 `aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad` shows it, and is expected to fail.
 
-A tester of that fix found that a reader could be sent back to before the start of the log, where Java's default is to go on from the end. It now goes no further back than the start (`LastCopyTest.butNotToBeforeTheStartOfTheLog`).
+A tester of that fix found that a reader could be sent back to before the start of the log, where Java's default is to go on from the end. It now goes no further back than the start, if that is within the survivor's messages (`LastCopyTest.butNotToBeforeTheStartOfTheLog`).
+
+**Also open,** found by the next tester. Once the start of the log has passed the jump, a reader that stopped at the survivor's end is out of range, though it has missed nothing. Java's default then skips to the end: 0 of 10 new messages.
+Such a read could be served from the start. That has not been tried (`aReaderThatHadReadEverythingGoesOnOnceTheJumpIsDeleted`, expected to fail).

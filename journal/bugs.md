@@ -32,7 +32,10 @@ four kcat consumers of 2,000 nearly idle partitions took three nodes from 0.85 t
 
 The larger cost is in availability: the [changelog](../CHANGELOG.md) lists the new waits.
 
-## The last search of seeds
+## The searches of seeds
+
+At da15868e, 3,000 seeds of `--recoveries` and 1,000 of `--crowds` passed, and of 10,000 ordinary seeds from 9200001 one failed: [N32](bug-n32-large-message-waits.md).
+At 8af307fb, two of 10,000 found a hang that a fix of [L2](bug-l2-old-disk-votes.md) had caused, and that is fixed.
 
 At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 30,000 ordinary seeds from 9000001, three failed:
 
@@ -147,3 +150,5 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N28 | [A node that starts on its own disk says that it is empty](bug-n28-starting-node-called-empty.md) | fixed |
 | N29 | [`recover` gives up nodes without a warning if it asks an old node](bug-n29-no-warning-against-an-old-node.md) | fixed |
 | N30 | [Messages of 8 MB take a node past the memory that is promised](bug-n30-large-messages-pass-the-memory.md) | **open** |
+| N31 | [A group is deleted, and the answer is that there was none](bug-n31-deleted-group-is-not-found.md) | **open** |
+| N32 | [A large message waits over 2 s for a healthy majority](bug-n32-large-message-waits.md) | **open** |

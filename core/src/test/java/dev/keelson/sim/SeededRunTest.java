@@ -3,6 +3,7 @@ package dev.keelson.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.keelson.KnownBug;
 import java.util.ArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,12 @@ class SeededRunTest {
   @Test
   void twoFrozenDisksOfFiveDoNotStallTheHealthyThree() {
     SeededRun.run(9_002_995, null);
+  }
+
+  @Test
+  @KnownBug(id = "N32", failsWith = "has saved nothing large")
+  void largeMessagesFindTheirWayRoundLinksThatDropThem() {
+    SeededRun.run(9_204_230, null);
   }
 
   @ParameterizedTest

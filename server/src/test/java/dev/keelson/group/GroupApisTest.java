@@ -5,6 +5,7 @@ import static dev.keelson.group.GroupCluster.TOPIC;
 import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.configs.BrokerSettings;
@@ -290,6 +291,28 @@ class GroupApisTest {
     leave(joined.memberId());
 
     assertThat(commit("bob", "scanner-7", -1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @KnownBug(id = "N31", failsWith = "the deletion of a group that existed")
+  void deletionThatMeetsAChangeOfCoordinatorIsNotToldThatThereWasNoGroup() {
+    for (int change = 0; change < 20; change++) {
+      SimNode coordinator = rig.coordinator();
+      coordinator.disk().freeze();
+      for (int i = 0; i < 500 && rig.cluster.currentLeaderOf(partition()) == coordinator; i++) {
+        if (commit("", -1) == Errors.NONE) {
+          assertThat(deleteGroup())
+              .as("the deletion of a group that existed")
+              .isNotEqualTo(Errors.GROUP_ID_NOT_FOUND);
+        }
+      }
+      coordinator.disk().thaw();
+      rig.cluster.runFor(Nanos.seconds(30));
+    }
+  }
+
+  private long partition() {
+    return rig.groupsOn(node).partitionOf(GROUP);
   }
 
   @Test

@@ -72,11 +72,14 @@ class LoopTouchesNoFileIT {
       watch(third);
       third.awaitReady();
       Ran deletion = cluster.attempt("stream delete scans --yes");
+      boolean wasPending = deletion.err().contains("Pending");
       // The third node is catching up, and the deletion is pending until that node has saved it.
       while (deletion.err().contains("Pending")) {
         deletion = cluster.attempt("stream delete scans --yes");
       }
-      assertThat(deletion.out() + deletion.err()).containsAnyOf("Deleted scans", "no stream named");
+      assertThat(deletion.out() + deletion.err())
+          .containsPattern(wasPending ? "Deleted scans|no stream named" : "Deleted scans");
+      cluster.settle();
       assertThat(kibOfCacheInItsFile(second))
           .isEqualTo(cacheMode.equals("on") ? Set.of(0) : Set.of());
       second.stop();

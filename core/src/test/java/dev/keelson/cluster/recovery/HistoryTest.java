@@ -803,6 +803,22 @@ class HistoryTest {
         .isEqualTo(isSetSince ? 600_000 : -1);
   }
 
+  @Test
+  @KnownBug(id = "N25", failsWith = "the policy that was set after the recovery")
+  void aPolicyThatWasSetAgainAfterTheRecoveryStays() {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    alter(set(CLEANUP_POLICY, "compact"));
+    loseTheController(() -> alter(set(CLEANUP_POLICY, "delete")));
+    alter(set(CLEANUP_POLICY, "compact"));
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(topic("scans").settings().compacts())
+        .as("the policy that was set after the recovery")
+        .isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {2_000_000, 500_000})
   void ofNodesThatReturnOneByOneTheNewestChangeWins(long newest) {

@@ -27,6 +27,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ReadResult;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.sim.SimLoop;
@@ -574,6 +575,24 @@ class LastCopyTest {
     assertThat(operator.readByOffset("scans")).containsEntry(0L, "unsaved");
 
     assertThat(endOfEpoch(lostEpoch)).as("where the reader goes on").isEqualTo(0);
+  }
+
+  @Test
+  @KnownBug(id = "W13", failsWith = "a read at the survivor's end")
+  void aReaderThatHadReadEverythingGoesOnOnceTheJumpIsDeleted() {
+    recoverFromALeaderThatWasCutOff();
+    operator.save("scans", "new");
+    long firstNew = operator.readByOffset("scans").lastKey();
+    cluster.trimBefore(cluster.partitionOf("scans"), firstNew);
+    cluster.runFor(seconds(1));
+
+    var results = new ArrayList<ReadResult>();
+    cluster.leaderOf("scans").loop().execute(() -> leadership().read(2, 1 << 20, results::add));
+    cluster.await("an answer", () -> !results.isEmpty());
+
+    assertThat(results.getFirst() instanceof ReadResult.OutOfRange)
+        .as("a read at the survivor's end is out of range")
+        .isFalse();
   }
 
   private long endOfEpoch(int epoch) {

@@ -18,6 +18,7 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.Publish.Sequence;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -281,6 +282,37 @@ class ProducerRoomTest {
     cluster.runFor(seconds(60));
     assertThat(keepsMovesWaiting(cluster.node(5))).isTrue();
     assertThat(cluster.metadata().version()).as("nothing moves to and fro").isEqualTo(version);
+  }
+
+  @Test
+  @KnownBug(id = "F5", failsWith = "replicas on the dead node")
+  void repairEndsThoughMovesWaitForASmallNode() {
+    for (int seed : new int[] {1, 5, 20, 38}) {
+      var random = new SplittableRandom(seed);
+      int room = 10 + random.nextInt(100);
+      int smallNodes = 1 + random.nextInt(3);
+      var setup = Simulation.setup(4).seed(seed).maxProducers(1_000).rebuildAfterNanos(seconds(20));
+      if (random.nextInt(3) == 0) {
+        setup.racks(3);
+      }
+      int dead = 1 + random.nextInt(4 + smallNodes);
+      int streams = 64 + random.nextInt(64);
+      int _ = random.nextInt(3);
+      cluster = setup.start().withStreams("s", streams);
+      for (int i = 0; i < 2 * streams; i++) {
+        send("s" + i / 2, 0, 1 + i % 2, 0);
+      }
+      cluster.setup.maxProducers(room);
+      for (int i = 0; i < smallNodes; i++) {
+        cluster.addNode();
+      }
+      cluster.runFor(seconds(5 + random.nextInt(80)));
+
+      cluster.node(dead).crash();
+      cluster.runFor(seconds(300));
+
+      assertThat(cluster.metadata().partitionsOn(dead)).as("replicas on the dead node").isZero();
+    }
   }
 
   private void fillFourNodes() {
