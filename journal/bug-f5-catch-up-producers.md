@@ -92,3 +92,4 @@ the entries that it was told of. If one leader then told a producer to begin aga
 
 **Also open,** found in the simulator by a tester of these fixes. If a node dies while moves wait for a small full node, some repairs never end: 4 runs of 13 (`ProducerRoomTest.repairEndsThoughMovesWaitForASmallNode`, expected to fail).
 A newcomer from an earlier version of the placement is not counted as new, and no plan follows once a substitute exists. A trial that counted any slot younger than a leaving one as new, and planned again after a minute, ended 61 runs of 61. It has had no other testing, and is not in.
+One seed in 1,000 of `--crowds` ends with a node that is not drained. It was not traced (`SeededRunTest.drainEndsAmongACrowdOfProducers` replays it, and is expected to fail).

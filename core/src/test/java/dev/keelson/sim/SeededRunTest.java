@@ -41,6 +41,12 @@ class SeededRunTest {
     SeededRun.run(9_204_230, null);
   }
 
+  @Test
+  @KnownBug(id = "F5", failsWith = "is not drained")
+  void drainEndsAmongACrowdOfProducers() {
+    CrowdedRun _ = new CrowdedRun(9_200_880, null).run();
+  }
+
   @ParameterizedTest
   @MethodSource("replayedSeeds")
   void seedReplaysExactlyWithOrWithoutATrace(long seed) {
