@@ -1,13 +1,15 @@
-# N32: A large message waits over 2 s for a healthy majority (open)
+# N32: A publish finds no leader though a healthy majority has one (fixed)
 
-**Found by** a search of seeds: 9204230 at da15868e, one of 10,000.
+Found by: a search of seeds, 9204230 at da15868e, one of 10,000.
 
-**How it showed.** Nothing large was saved through one node for 2.25 s, though two healthy replicas were a majority. Three of the seven nodes were paused, and many links were cut or dropped large packets.
+**How it showed.** Nothing was saved through one node for 2.25 s, though two healthy replicas were a majority, and a relay reached their leader. The size of the message played no part.
+It would have lasted as long as the cuts did.
 
-**Cause.** Not traced.
+**Cause.** Gossip called the leader down, so the node asked a replica, which was cut off too and knew no leader. It then looks among the other replicas, but that search had two holes.
+It left out the replicas that a moving partition is leaving, and here those were the majority. And it remembered only the last replica that knew no leader, so it went to and fro between two of those.
 
-**Fix.** Not yet tried.
+**Fix.** All the replicas are asked in turn, the leaving ones included (`ProduceRouter`, `PartitionDirectory`).
 
-**Test.** `SeededRunTest.largeMessagesFindTheirWayRoundLinksThatDropThem` replays the seed, and is expected to fail. Almost any change deals a seed anew, so if it passes, that alone does not show a fix.
+**Test.** `HealthyMajorityTest.nodeFindsALeaderAmongTheReplicasThatAPartitionIsLeaving` and `nodeLooksBeyondTwoReplicasThatKnowNoLeader`. Without the fix neither saves anything in a minute.
 
-**Cost.** None so far.
+**Cost.** None.

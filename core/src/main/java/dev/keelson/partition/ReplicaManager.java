@@ -33,7 +33,9 @@ public interface ReplicaManager {
 
     boolean isOn(Feature feature);
 
-    /** The nodes that the metadata gives a replica of the partition. */
+    /**
+     * The nodes that the metadata gives a replica of the partition, and those that it is leaving.
+     */
     List<Integer> replicasOf(long partitionId);
 
     /** The cluster's nodes, but for those that are drained, or replaced after a long absence. */

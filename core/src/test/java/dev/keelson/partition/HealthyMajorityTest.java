@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
@@ -281,17 +282,44 @@ class HealthyMajorityTest {
   @Test
   void replicaLooksBeyondAnotherThatKnowsNoLeader() {
     var scans = new NewTopic("scans", 1, 5, TopicSettings.DEFAULT, List.of(List.of(3, 1, 4, 5, 6)));
-    cluster = Simulation.setup(6).rebuildAfterNanos(millis(500)).start().withTopics(List.of(scans));
+    splitInHalves(scans);
+    addRelay();
+
+    assertThatWritesGoOn(writeThrough(cluster.node(5)));
+  }
+
+  @Test
+  void nodeLooksBeyondTwoReplicasThatKnowNoLeader() {
+    splitInHalves(
+        new NewTopic("scans", 1, 5, TopicSettings.DEFAULT, List.of(List.of(1, 5, 3, 4, 6))));
+    addRelay();
+
+    assertThatWritesGoOn(writeThrough(cluster.node(2)));
+  }
+
+  @Test
+  void nodeFindsALeaderAmongTheReplicasThatAPartitionIsLeaving() {
+    splitInHalves(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(3, 4, 5))));
+    var move = new Command.Reassignment(cluster.partitionOf("scans"), List.of(5));
+    cluster.submit(cluster.node(1), new Command.Reassign(List.of(move)));
+    addRelay();
+
+    assertThatWritesGoOn(writeThrough(cluster.node(2)));
+  }
+
+  /** The controller stays with nodes 1, 2 and 5. */
+  private void splitInHalves(NewTopic topic) {
+    cluster = Simulation.setup(6).rebuildAfterNanos(millis(500)).start().withTopics(List.of(topic));
     cluster.runFor(seconds(3));
     for (int near : List.of(1, 2, 5)) {
       List.of(3, 4, 6).forEach(far -> cluster.node(near).cutFrom(cluster.node(far)));
     }
     cluster.runFor(seconds(3));
+  }
 
+  private void addRelay() {
     SimNode relay = cluster.addNode();
     cluster.await("the relay", () -> cluster.node(5).metadata().node(relay.id()) != null);
-
-    assertThatWritesGoOn(writeThrough(cluster.node(5)));
   }
 
   /** The followers' small memories let so little be in flight that no hand-off ends in time. */

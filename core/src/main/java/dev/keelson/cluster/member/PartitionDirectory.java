@@ -66,7 +66,9 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   @Override
   public List<Integer> replicasOf(long partitionId) {
     Placement placement = cluster.metadata().placement(partitionId);
-    return placement == null ? List.of() : placement.replicas();
+    return placement == null
+        ? List.of()
+        : placement.allSlots().stream().map(ReplicaSlot::node).toList();
   }
 
   @Override
@@ -106,7 +108,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     if (cluster.isUp(leader.node()) && placement.slotOf(leader.node()) != null) {
       return leader.node();
     }
-    for (ReplicaSlot slot : placement.slots()) {
+    for (ReplicaSlot slot : placement.allSlots()) {
       if (cluster.isUp(slot.node())) {
         // The caller has already tried this node's own replica, so name the announced leader
         // instead. That leader may be alive, and merely unreachable from here.

@@ -60,8 +60,8 @@ final class ProduceRouter implements PendingProduce.Owner {
   private int forwardedTo = -1;
   private int hint = -1;
 
-  /** The last node that sent a publish back and could name no leader. */
-  private int knewNoLeader = -1;
+  /** The nodes that sent a publish back and could name no leader, the latest last. */
+  private final List<Integer> knewNoLeader = new ArrayList<>(0);
 
   private boolean stalled;
   private boolean waitsForTick;
@@ -199,9 +199,10 @@ final class ProduceRouter implements PendingProduce.Owner {
     sentBack.add(publish);
     hint = leader;
     if (leader < 0 && forwarded > 0) {
-      knewNoLeader = forwardedTo;
-    } else if (leader == knewNoLeader) {
-      knewNoLeader = -1;
+      knewNoLeader.remove((Integer) forwardedTo);
+      knewNoLeader.add(forwardedTo);
+    } else {
+      knewNoLeader.remove((Integer) leader);
     }
     waitsForTick |= publish.attempts() >= PROMPT_ATTEMPTS;
     routableAtNanos = loop.nanos();
@@ -292,10 +293,12 @@ final class ProduceRouter implements PendingProduce.Owner {
       return leader == links.self() || links.isUp(leader) ? leader : -1;
     }
     int guess = hint >= 0 ? hint : directory.leaderOf(partitionId);
-    if (guess >= 0 && guess == knewNoLeader) {
-      // Gossip may be cut off together with that node, so the other replicas are asked first.
-      for (int other : directory.replicasOf(partitionId)) {
-        if (other != knewNoLeader && canCall(other)) {
+    if (knewNoLeader.contains(guess)) {
+      // Gossip may be cut off together with that node, so all the replicas are asked in turn.
+      var others = new ArrayList<>(directory.replicasOf(partitionId));
+      others.sort(Comparator.comparingInt(knewNoLeader::indexOf));
+      for (int other : others) {
+        if (canCall(other)) {
           return other;
         }
       }
@@ -327,7 +330,9 @@ final class ProduceRouter implements PendingProduce.Owner {
     }
     if (unanswered.isEmpty() && queue.isEmpty() && sentBack.isEmpty()) {
       hint = -1;
-      knewNoLeader = stalled ? knewNoLeader : -1;
+      if (!stalled) {
+        knewNoLeader.clear();
+      }
       return forwarded > 0 || stalled;
     }
     while (!unanswered.isEmpty()
