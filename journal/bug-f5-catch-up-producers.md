@@ -72,7 +72,7 @@ After a minute of that, a replica that must leave its node goes to another, as i
 
 **Cause.** Each time such a move was aimed elsewhere, it kept its old slots as leaving ones, and a node with a leaving slot could not be the substitute. The newcomer of the earlier aim also no longer counted as new.
 
-**Fix.** A partition with a replica on a node that is out of service gives up a slot on a stalled node for an older one that it was leaving. Only older ones count, so it cannot go to and fro.
+**Fix.** A partition with a replica on a node that is out of service gives up a slot on a stalled node for an older one that it was leaving.
 
 **Test.** `ProducerRoomTest.drainEndsIfOnlyNodesThatAPartitionIsLeavingHaveRoom`.
 
@@ -90,6 +90,30 @@ the entries that it was told of. If one leader then told a producer to begin aga
 
 **Cost.** One small entry for each such answer. It needs feature level 4.
 
-**Also open,** found in the simulator by a tester of these fixes. If a node dies while moves wait for a small full node, some repairs never end: 4 runs of 13 (`ProducerRoomTest.repairEndsThoughMovesWaitForASmallNode`, expected to fail).
-A newcomer from an earlier version of the placement is not counted as new, and no plan follows once a substitute exists. A trial that counted any slot younger than a leaving one as new, and planned again after a minute, ended 61 runs of 61. It has had no other testing, and is not in.
-One seed in 1,000 of `--crowds` ends with a node that is not drained. It was not traced (`SeededRunTest.drainEndsAmongACrowdOfProducers` replays it, and is expected to fail).
+## A relative: repairs that wait for a small node never end
+
+Found by: a tester of the fixes above, in the simulator.
+
+**How it showed.** A node died while moves waited for a small, full node. In 4 runs of 13 some of its replicas were never rebuilt, though a large node had room.
+
+**Cause.** The newcomer of a move that had been replaced no longer counted as new, so it got no substitute. No plan followed when a node that was stalled already held up another repair.
+And a partition never went back to a node that it had given up later than its present one, even once that node had room.
+
+**Fix.** A slot is new if it is younger than all the replicas that the partition began with. The nodes that it has given up take turns as substitutes.
+While a node is stalled and a repair is left, the controller plans again every minute.
+
+**Test.** `ProducerRoomTest.repairEndsThoughMovesWaitForASmallNode` and `drainGoesBackToANodeThatItHadGivenUpOnceThatHasRoom`. Of 40 random repairs and drains beside small nodes all ended, the slowest in 220 s.
+
+**Cost.** While no node has room, each replica that must leave its node is aimed at another once a minute, which is a change of the metadata.
+
+## A relative: a node's old copy of a partition keeps that partition out
+
+Found by: a search of seeds, 9200880 of `--crowds`.
+
+**How it showed.** A drain never ended. A node with room for 28 producers refused a replica with 11, because it held 22, all in its own stale copy of the same partition. To call off a move halfway does the same.
+
+**Fix.** A node sets aside only what the replica has beyond its own copy.
+
+**Test.** `ProducerRoomTest.producersThatANodeStillHasOfAPartitionDoNotKeepThatPartitionOut`.
+
+**Cost.** None.

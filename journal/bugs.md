@@ -34,7 +34,7 @@ The larger cost is in availability: the [changelog](../CHANGELOG.md) lists the n
 
 ## The searches of seeds
 
-At da15868e, 3,000 seeds of `--recoveries` passed. Of 1,000 of `--crowds`, 9200880 ends with a node that is not drained, which is probably F5's wait for room. Of 10,000 ordinary seeds from 9200001 one failed: [N32](bug-n32-large-message-waits.md).
+At da15868e, 3,000 seeds of `--recoveries` passed. Of 1,000 of `--crowds`, 9200880 ends with a node that is not drained, which was a relative of F5. Of 10,000 ordinary seeds from 9200001 one failed: [N32](bug-n32-large-message-waits.md).
 At 8af307fb, two of 10,000 found a hang that a fix of [L2](bug-l2-old-disk-votes.md) had caused, and that is fixed.
 
 At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 30,000 ordinary seeds from 9000001, three failed:
@@ -151,4 +151,4 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N29 | [`recover` gives up nodes without a warning if it asks an old node](bug-n29-no-warning-against-an-old-node.md) | fixed |
 | N30 | [Messages of 8 MB take a node past the memory that is promised](bug-n30-large-messages-pass-the-memory.md) | **open** |
 | N31 | [A group is deleted, and the answer is that there was none](bug-n31-deleted-group-is-not-found.md) | **open** |
-| N32 | [A large message waits over 2 s for a healthy majority](bug-n32-large-message-waits.md) | **open** |
+| N32 | [A publish finds no leader though a healthy majority has one](bug-n32-large-message-waits.md) | fixed |

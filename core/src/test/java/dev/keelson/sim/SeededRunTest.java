@@ -3,7 +3,6 @@ package dev.keelson.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.keelson.KnownBug;
 import java.util.ArrayList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -36,13 +35,11 @@ class SeededRunTest {
   }
 
   @Test
-  @KnownBug(id = "N32", failsWith = "has saved nothing large")
   void largeMessagesFindTheirWayRoundLinksThatDropThem() {
     SeededRun.run(9_204_230, null);
   }
 
   @Test
-  @KnownBug(id = "F5", failsWith = "is not drained")
   void drainEndsAmongACrowdOfProducers() {
     CrowdedRun _ = new CrowdedRun(9_200_880, null).run();
   }

@@ -230,6 +230,11 @@ final class ReplicaMover implements TrafficBalancer.Mover {
               .reroute(planned);
       planned.clear();
       planned.addAll(rerouted);
+      // No event says that a node which was stalled already holds up another repair.
+      if (delta.committed().placements().stream()
+          .anyMatch(each -> StalledRepairs.isRepair(each, delta.committed()))) {
+        planAtNanos = loop.nanos() + REPAIR_PATIENCE_NANOS;
+      }
     }
   }
 

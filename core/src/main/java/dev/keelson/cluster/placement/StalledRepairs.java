@@ -14,8 +14,8 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Finds another node for a replica that must leave its own, if the node that was chosen for it has
- * long been unable to keep up, or to find room. A node that the partition is already leaving is the
- * substitute only for one that got its slot later, so the replica cannot go to and fro.
+ * long been unable to keep up, or to find room. Nodes that the partition is already leaving are the
+ * last choice, and take turns, since any of them may have found room meanwhile.
  */
 public final class StalledRepairs {
   private final Metadata metadata;
@@ -56,8 +56,7 @@ public final class StalledRepairs {
   private List<Integer> withSubstitutes(Placement from, List<Integer> to) {
     var nodes = new ArrayList<>(to);
     for (int chosen : to) {
-      boolean isNew = from.slotOf(chosen) == null || from.joining().contains(chosen);
-      if (isNew && hasStalled.test(chosen) && isRepair(from, metadata)) {
+      if (isNewcomer(chosen, from) && hasStalled.test(chosen) && isRepair(from, metadata)) {
         List<Integer> others = nodes.stream().filter(node -> node != chosen).toList();
         active.stream()
             .filter(node -> from.replicas().contains(node.id()) || canJoin(node, from))
@@ -81,16 +80,30 @@ public final class StalledRepairs {
   }
 
   /**
-   * Gives up slots on stalled nodes for older ones that the partition was leaving. This also covers
-   * the newcomer of a move that was replaced, which {@link Placement#joining} no longer lists.
+   * {@link Placement#joining} does not list the newcomer of a move that was replaced. That one is
+   * younger than all the replicas that the partition began with.
+   */
+  private static boolean isNewcomer(int node, Placement placement) {
+    ReplicaSlot slot = placement.slotOf(node);
+    return slot == null
+        || placement.joining().contains(node)
+        || placement.allSlots().stream().filter(old -> old.generation() < slot.generation()).count()
+            >= placement.slots().size();
+  }
+
+  /**
+   * Gives up slots on stalled nodes for those that the partition was leaving. The last of these was
+   * left longest ago.
    */
   private void turnBack(Placement from, List<Integer> nodes) {
     for (ReplicaSlot slot : from.slots()) {
       if (nodes.contains(slot.node()) && hasStalled.test(slot.node())) {
-        from.leaving().stream()
-            .filter(old -> old.generation() < slot.generation() && !nodes.contains(old.node()))
+        boolean isNew = isNewcomer(slot.node(), from);
+        from.leaving().reversed().stream()
+            .filter(old -> isNew || old.generation() < slot.generation())
+            .filter(old -> !nodes.contains(old.node()))
             .filter(old -> isActive(old.node()) && keepsUp.test(old.node()))
-            .min(Comparator.comparingLong(ReplicaSlot::generation))
+            .findFirst()
             .ifPresent(old -> nodes.set(nodes.indexOf(slot.node()), old.node()));
       }
     }

@@ -103,9 +103,12 @@ public final class MovingProducers {
     Replica replica = byPartition.apply(request.newcomer.partitionId);
     if (replica != null
         && replica.member() == request.newcomer.member
-        && !reserved.containsKey(replica)
-        && room.reserve(request.producers, request.isRepair, loop.nanos())) {
-      reserved.put(replica, request.producers);
+        && !reserved.containsKey(replica)) {
+      // What the replica holds from an earlier try is counted already, and will be replaced.
+      long more = Math.max(0, request.producers - replica.state().producerCount());
+      if (more == 0 || room.reserve(more, request.isRepair, loop.nanos())) {
+        reserved.put(replica, more);
+      }
     }
     boolean hasRoom = replica != null && reserved.containsKey(replica);
     reply.accept(ByteBuffer.allocate(1).put(0, (byte) (hasRoom ? 1 : 0)));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.host.ReplicaHost;
@@ -17,6 +18,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.Publish.Sequence;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -169,6 +171,24 @@ class ProducerRoomTest {
     assertThat(target.core().replicaManager().producers()).isBetween(51L, 100L);
   }
 
+  /**
+   * The move that is called off had got halfway, so one node has lost its vote but not its copy.
+   */
+  @Test
+  void producersThatANodeStillHasOfAPartitionDoNotKeepThatPartitionOut() {
+    cluster = start(5, seconds(600)).withStream("s0").withStream("s1", 1);
+    move(List.of("s0"), 1, 2, 3);
+    move(List.of("s1"), 5);
+    assertThat(fill("s0", 0)).isGreaterThan(50);
+    assertThat(fill("s1", 0)).isGreaterThan(50);
+    move(List.of("s0"), 1, 4, 5);
+    assertThat(isVoter(4, "s0")).isTrue();
+
+    move(List.of("s0"), 1, 2, 3);
+
+    assertThat(cluster.metadata().partitionsOn(4)).as("replicas on the node that it left").isZero();
+  }
+
   @Test
   void repairMayTakeANodeBeyondItsRoom() {
     cluster = start(4, seconds(600)).withStream("s0").withStream("s1", 1);
@@ -231,7 +251,7 @@ class ProducerRoomTest {
   /** What fills the other nodes was placed there by hand, so no move makes room on them. */
   @Test
   void drainGoesToAnotherNodeIfItsFirstChoiceStaysFull() {
-    fillFourNodes();
+    fillFourNodes(seconds(600));
     cluster.submit(new Command.DrainNode(4));
     cluster.runFor(seconds(20));
     assertThat(cluster.nodes()).anyMatch(ProducerRoomTest::keepsMovesWaiting);
@@ -285,7 +305,6 @@ class ProducerRoomTest {
   }
 
   @Test
-  @KnownBug(id = "F5", failsWith = "replicas on the dead node")
   void repairEndsThoughMovesWaitForASmallNode() {
     for (int seed : new int[] {1, 5, 20, 38}) {
       var random = new SplittableRandom(seed);
@@ -315,8 +334,27 @@ class ProducerRoomTest {
     }
   }
 
-  private void fillFourNodes() {
-    cluster = start(4, seconds(600));
+  @Test
+  void drainGoesBackToANodeThatItHadGivenUpOnceThatHasRoom() {
+    fillFourNodes(seconds(3_600));
+    cluster.submit(new Command.DrainNode(4));
+    cluster.runFor(seconds(330));
+    var placement = requireNonNull(cluster.metadata().placement(cluster.partitionOf("s4")));
+    int youngest =
+        placement.leaving().stream()
+            .max(Comparator.comparingLong(ReplicaSlot::generation))
+            .orElseThrow()
+            .node();
+
+    var id = requireNonNull(cluster.metadata().topic("s" + youngest)).id();
+    cluster.submit(new Command.DeleteTopics(List.of(id)));
+    cluster.runFor(seconds(200));
+
+    assertThat(cluster.metadata().partitionsOn(4)).as("replicas on the drained node").isZero();
+  }
+
+  private void fillFourNodes(long keptNanos) {
+    cluster = start(4, keptNanos);
     for (int node = 1; node <= 4; node++) {
       cluster.withStream("s" + node, 1);
       move(List.of("s" + node), node);
