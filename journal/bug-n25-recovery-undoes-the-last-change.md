@@ -13,11 +13,7 @@ even if the other nodes returned intact. A stream that had just been created was
 - if a node within reach has a log of a partition that it creates, since that proves the commit, or
 - if it does no harm whether it committed or not: it deletes nothing more, moves nothing, and changes no account or node. A creation is harmless only if no node is absent, since one could return with another stream of that name.
 
-Otherwise only its settings that keep more are applied. A tester of this fix found that a change from a retention to compaction was then dropped, since neither keeps all that the other does, and the retention deleted every key.
-In that case, here and in a merge, the stream now keeps everything until an operator sets it again (`TopicSettings.toward`, `HistoryTest.norDoesOneThatHadJustGivenWayToCompaction`).
-The next tester found that a merge then overwrote a retention that had been set after the recovery. It does not if the policy or a limit has changed since (`aLostChangeToCompactionLiftsOnlyARetentionThatWasNotSetSince`).
-A command that only repeated the old value leaves no such trace, and that stream keeps everything (`aPolicyThatWasSetAgainAfterTheRecoveryStays`, expected to fail).
- A merge [does not take those back](bug-n26-merge-undoes-what-a-recovery-applied.md).
+Otherwise only its settings that keep more are applied. A merge [does not take those back](bug-n26-merge-undoes-what-a-recovery-applied.md).
 An answered deletion or change of an account needs none of this, since its answer waits for checkpoints.
 
 A node that returns reads its own log of the controller in the same way, and offers the result for the merge if that goes beyond the fork.
@@ -27,17 +23,23 @@ A node that returns reads its own log of the controller in the same way, and off
 **Cost.** A harmless change whose client got no answer may take effect with a recovery.
 Below feature level 4 no creation in doubt is applied, since its ids may be another stream's. Its messages are set aside. Two messages between nodes have another ignorable field.
 
+## Settings that only the absent nodes have
+
+**How it showed.** A retention was lifted, and the controller was then recovered without any node that had that on its disk. The old retention deleted the messages before a voter returned to lift it again.
+Testers found the same with a lost change from a retention to compaction. Neither of those keeps all that the other does. A first fix invented settings that kept everything, and overwrote what the operator had set since.
+
+**Fix.** `PausedCleanup`. A recovery that may lack changes pauses every setting that deletes, until it is set again or the operator resumes them all. The settings themselves stay as they are.
+A merge ends no pause, since a node that returns later may know more. It pauses a stream again if it cannot take a change between a retention and compaction.
+A leader's grant now also waits until its node has passed the recovery on to its replicas, which takes a checkpoint. Without that, a leader with a frozen disk still went by the old retention.
+
+**Test.** In `HistoryTest`: `aLiftedRetentionThatOnlyTheAbsentVotersHaveDeletesNothing` and the five after it, `norDoesAnotherLimitThatWasSetSinceLetTheOldRetentionDelete` and `aPolicyThatWasSetAgainAfterTheRecoveryStays`. `RecoverIT` has the command and the status.
+
+**Cost.** One more step for the operator, and disks fill until it is taken. The plan, the recovery and the status say so. A leader of an earlier release knows no pause.
+If every node answers and most voters have their logs, nothing is paused, although those may be old copies: that is how folders are moved.
+
 ## Still open
 
 Each of these has a test in `HistoryTest` that is expected to fail.
-
-**A lifted retention that no node within reach has saved.** The change is answered once the voters have it. If the recovery does without them, the old retention is back, and the stream's leaders expire by it.
-A voter that returns lifts it again, but by then the messages are deleted, and not set aside. A replica may lack the change because it crashed before its checkpoint, or because it was cut off.
-`aLiftedRetentionThatOnlyTheAbsentVotersHaveDeletesNothing` shows both.
-
-[L20's barrier](bug-l20-retention-deletes-too-much.md) cannot close this cheaply. It asks only the leaders of partitions that have a grant, and nothing about disks. It would have to wait for checkpoints on the stream's replicas, as a deletion does.
-A raise would then be pending whenever they are out of reach or their disks are stalled, which is the regression that the grants removed. To wait only for those that answer would mend the crash, but not the cut.
-A recovery could instead suspend all retention until an operator has confirmed each stream's, at the risk of full disks. Neither was tried. Until then, set a lifted retention again right after a recovery.
 
 **A creation whose nodes are all absent.** Nothing vouches for it, so it is dropped. A voter that returns with it brings it back. If only its replicas return, and had no checkpoint with it, they set its messages aside.
 It is not simply applied, because an absent node may return with a stream that took its name, and that one would then be set aside. `aStreamThatWasJustCreatedOnAbsentNodesComesBackWithThem` shows it.

@@ -32,6 +32,16 @@ public record RecoveryPlan(
     rivals = Objects.requireNonNullElse(rivals, List.of());
   }
 
+  /**
+   * Whether the controller is recovered, and may lack changes: see {@link PausedCleanup}. A node
+   * that did not answer may have some even if most voters did, since theirs may be old copies.
+   */
+  public boolean pausesCleanup() {
+    return partitions.stream()
+        .anyMatch(
+            each -> each.stream() == null && (each.loss() != Loss.NONE_KNOWN || !absent.isEmpty()));
+  }
+
   /** What becomes of messages that were acknowledged and are not in the survivor's log. */
   public enum Loss {
     /**

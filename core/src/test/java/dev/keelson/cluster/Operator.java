@@ -70,7 +70,16 @@ public record Operator(Simulation cluster) {
     return outcomes.getFirst();
   }
 
+  /** Resumes cleanup at once, so that no pause hides what retention or compaction would do. */
   public RecoveryPlan recover(SimNode via, Scope scope) {
+    RecoveryPlan plan = recoverWithoutResuming(via, scope);
+    if (plan.pausesCleanup()) {
+      resumeCleanup(via);
+    }
+    return plan;
+  }
+
+  public RecoveryPlan recoverWithoutResuming(SimNode via, Scope scope) {
     RecoveryPlan plan = plan(via, scope);
     assertThat(confirm(via, scope, plan)).isInstanceOf(Recoveries.Done.class);
     return plan;
@@ -78,6 +87,11 @@ public record Operator(Simulation cluster) {
 
   public RecoveryPlan recover(SimNode via) {
     return recover(via, Scope.ALL);
+  }
+
+  /** Gives the word that the recovered settings are right. */
+  public void resumeCleanup(SimNode via) {
+    assertThat(cluster.submit(via, PausedCleanup.RESUME)).isInstanceOf(CommandResult.Decided.class);
   }
 
   /** Publishes at the leader, and runs until the message is saved. */

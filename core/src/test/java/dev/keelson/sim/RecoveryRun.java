@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.Recoveries.Outcome;
 import dev.keelson.cluster.Recoveries.Scope;
@@ -240,6 +241,9 @@ public final class RecoveryRun {
       if (operator.tryToPlan(via, Scope.ALL) instanceof Recoveries.Done(var plan)) {
         if (plan.partitions().isEmpty()
             && plan.skipped().stream().allMatch(s -> s.why() == RecoveryPlan.Obstacle.NO_REPLICA)) {
+          if (PausedCleanup.isOn(via.metadata())) {
+            via.core().cluster().submit(Operator.ACTOR, PausedCleanup.RESUME, _ -> {});
+          }
           return;
         }
         plan.partitions().forEach(this::accept);

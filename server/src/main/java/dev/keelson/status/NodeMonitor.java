@@ -1,6 +1,7 @@
 package dev.keelson.status;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Room;
@@ -192,6 +193,14 @@ public final class NodeMonitor {
 
   private List<Notice> allNotices() {
     var all = new ArrayList<>(notices.get());
+    List<String> paused = PausedCleanup.streamsIn(cluster.metadata());
+    if (!paused.isEmpty()) {
+      all.add(
+          new Notice(
+              false,
+              "since a recovery, retention and compaction are paused in %s: check the settings, and run 'keelson recover --resume-cleanup'"
+                  .formatted(Words.list(paused, "and"))));
+    }
     if (description.stranded() > 0) {
       all.add(
           new Notice(

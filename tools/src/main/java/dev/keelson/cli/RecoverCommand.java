@@ -44,6 +44,11 @@ import picocli.CommandLine.Parameters;
 final class RecoverCommand implements Callable<Integer> {
   private static final int NOT_RECOVERED = 3;
   private static final int MAX_NAMED = 5;
+  private static final String PAUSED_CLEANUP =
+      """
+      This recovery pauses retention and compaction, since it may bring back settings that had been
+      replaced. Disks fill meanwhile. Start the nodes that can return, check the streams' settings,
+      and then run 'keelson recover --resume-cleanup'.""";
 
   @Mixin ApiOptions api = new ApiOptions();
 
@@ -86,6 +91,14 @@ final class RecoverCommand implements Callable<Integer> {
           "Instead, tell a stopped node that its data folder was rolled back, so that it does not vote with what it has forgotten.")
   @Nullable Path restored;
 
+  // This is off because only an operator can know whether the recovered settings are the right
+  // ones.
+  @Option(
+      names = "--resume-cleanup",
+      description =
+          "Instead, give your word that the streams' settings are right, so that retention and compaction go on.")
+  boolean resumesCleanup;
+
   @Option(
       names = "--read",
       arity = "1..*",
@@ -100,6 +113,8 @@ final class RecoverCommand implements Callable<Integer> {
       return new SetAsidePrinter(api).print(setAside) ? 0 : 1;
     } else if (restored != null) {
       return markRestored(restored);
+    } else if (resumesCleanup) {
+      return resumeCleanup();
     } else if (partition != null && stream == null) {
       throw api.misuse("--partition needs a stream");
     }
@@ -137,10 +152,22 @@ final class RecoverCommand implements Callable<Integer> {
                 + ApiClient.escape(planId)
                 + (lost.isEmpty() ? "" : "&lost=" + listOf(lost)),
             null);
+    RecoveryPlan done = ApiClient.as(RecoveryPlan.class, answer);
     api.print(
         answer,
-        "Recovered %s. Run 'keelson recover' again, to see that nothing is left to do."
-            .formatted(subjectOf(ApiClient.as(RecoveryPlan.class, answer))));
+        "Recovered %s. Run 'keelson recover' again, to see that nothing is left to do.%s"
+            .formatted(subjectOf(done), done.pausesCleanup() ? "\n\n" + PAUSED_CLEANUP : ""));
+    return 0;
+  }
+
+  private int resumeCleanup() throws IOException {
+    if (stream != null || confirmed != null) {
+      throw api.misuse("--resume-cleanup is for all streams, and takes no stream or plan");
+    }
+    api.client().send("POST", "/v1/recovery/resume-cleanup", null);
+    api.print(
+        JsonNodeFactory.instance.objectNode().put("resumed", true),
+        "Retention and compaction go by the streams' settings.");
     return 0;
   }
 
@@ -197,6 +224,9 @@ final class RecoverCommand implements Callable<Integer> {
           off, they can go on acknowledging messages, and those will be lost. When such a node
           returns, the messages that it has and the survivor lacks are set aside in its data folder."""
               .formatted(listOf(plan.absent())));
+    }
+    if (plan.pausesCleanup()) {
+      paragraphs.add(PAUSED_CLEANUP);
     }
     if (!plan.rivals().isEmpty()) {
       paragraphs.add(

@@ -99,6 +99,7 @@ class RecoverIT {
     }
     ahead.start();
     cluster.node(3).start();
+    resumeCleanup();
     statusOnceItSays("all is well");
 
     var command = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "recover", "--read"));
@@ -141,8 +142,18 @@ class RecoverIT {
     String id = shown.out().split(" ", 3)[1];
     assertThat(keelson("recover --confirm " + id).output())
         .startsWith("Recovered the controller and 9 partitions.");
+    if (shown.out().contains("--resume-cleanup")) {
+      resumeCleanup();
+    }
     statusOnceItSays("all is well");
     return shown.out();
+  }
+
+  private void resumeCleanup() {
+    statusOnceItSays("retention and compaction are paused in scans");
+    while (keelson("recover --resume-cleanup").exitCode() != 0) {
+      Thread.onSpinWait(); // The controller may still be waiting for its nodes.
+    }
   }
 
   private void statusOnceItSays(String text) {

@@ -8,6 +8,7 @@ import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
@@ -432,6 +433,7 @@ final class ControllerLogic {
     } else if (growthBytes > 0 && !topicFits(settings, growthBytes)) {
       return Verdict.TOO_LARGE;
     }
+    PausedCleanup.onEdits(delta, topic, alter.edits());
     return done(
         new Change.TopicPut(new Topic(topic.name(), topic.id(), topic.partitionIds(), settings)));
   }

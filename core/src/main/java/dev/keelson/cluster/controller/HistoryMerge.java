@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.AccountKeys;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
@@ -24,7 +25,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +95,7 @@ final class HistoryMerge {
     new CommandOrder(delta).adoptLastCommands(theirs, altered);
     var keys = new TreeSet<>(theirs.values("").keySet());
     keys.addAll(ours.values("").keySet());
+    keys.removeIf(PausedCleanup::owns); // Their operator knew nothing of this recovery.
     keys.stream().filter(key -> isTheirChange(History.valueFact(key))).forEach(this::takeValue);
     delta.add(next.storedFor(History.idOf(theirs)));
     delta.invalidateLayouts();
@@ -159,9 +160,11 @@ final class HistoryMerge {
   }
 
   private boolean isTheirChange(String fact) {
-    Long atFork = fork.hashOf(fact);
-    return Objects.equals(ourFacts.get(fact), atFork)
-        && !Objects.equals(theirFacts.get(fact), atFork);
+    return isAsAtFork(fact) && !Objects.equals(theirFacts.get(fact), fork.hashOf(fact));
+  }
+
+  private boolean isAsAtFork(String fact) {
+    return Objects.equals(ourFacts.get(fact), fork.hashOf(fact));
   }
 
   /**
@@ -228,27 +231,23 @@ final class HistoryMerge {
   }
 
   private void mergeSettings(Topic our, Topic their) {
-    TopicSettings merged = our.settings();
+    TopicSettings wanted = our.settings();
     for (TopicSetting setting : TopicSetting.values()) {
       if (isTheirChange(History.settingFact(their, setting))) {
-        merged = merged.withSettingOf(their.settings(), setting);
+        wanted = wanted.withSettingOf(their.settings(), setting);
       }
     }
-    if (isDecidedHere.test(our.name())) {
-      boolean hasNewPolicy =
-          Stream.of(
-                  TopicSetting.CLEANUP_POLICY,
-                  TopicSetting.RETENTION_MS,
-                  TopicSetting.RETENTION_BYTES)
-              .map(setting -> History.settingFact(our, setting))
-              .anyMatch(fact -> !Objects.equals(ourFacts.get(fact), fork.hashOf(fact)));
-      merged =
-          hasNewPolicy ? our.settings().withWhatKeepsMore(merged) : our.settings().toward(merged);
+    TopicSettings merged =
+        isDecidedHere.test(our.name()) ? our.settings().withWhatKeepsMore(wanted) : wanted;
+    // Compaction and a retention each keep something that the other does not.
+    boolean needsOperator = !merged.keepsAsMuchAs(wanted);
+    if (needsOperator) {
+      PausedCleanup.pause(delta, our, setting -> isAsAtFork(History.settingFact(our, setting)));
     }
-    if (!merged.cleanupPolicy().equals(our.settings().cleanupPolicy())) {
+    if (needsOperator || !merged.cleanupPolicy().equals(our.settings().cleanupPolicy())) {
       our.partitionIds().forEach(this::keepOldLogsWhole);
     }
-    if (!merged.equals(our.settings())) {
+    if (needsOperator || !merged.equals(our.settings())) {
       delta.add(new Change.TopicPut(new Topic(our.name(), our.id(), our.partitionIds(), merged)));
     }
   }

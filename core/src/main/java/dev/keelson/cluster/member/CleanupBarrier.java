@@ -1,20 +1,15 @@
 package dev.keelson.cluster.member;
 
-import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
-import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
-import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
-import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
-import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Loop;
@@ -29,7 +24,6 @@ import dev.keelson.schema.Encoder;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -46,14 +40,6 @@ import java.util.function.Consumer;
  * the same command can be sent again. It belongs to the control loop.
  */
 final class CleanupBarrier {
-  private static final Set<TopicSetting> GUARDED =
-      EnumSet.of(
-          CLEANUP_POLICY,
-          RETENTION_MS,
-          RETENTION_BYTES,
-          DELETE_RETENTION_MS,
-          MIN_COMPACTION_LAG_MS);
-
   private static final int WIRE_VERSION = 3;
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
   private static final long CALL_NANOS = Nanos.seconds(1);
@@ -82,7 +68,9 @@ final class CleanupBarrier {
    */
   Consumer<CommandResult> guard(Command command, Consumer<CommandResult> done) {
     if (!(command instanceof Command.AlterSettings alter)
-        || alter.edits().stream().map(SettingEdit::setting).noneMatch(GUARDED::contains)) {
+        || alter.edits().stream()
+            .map(SettingEdit::setting)
+            .noneMatch(PausedCleanup.SETTINGS::contains)) {
       return done;
     }
     return result -> {

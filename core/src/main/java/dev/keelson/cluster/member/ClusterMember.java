@@ -132,7 +132,7 @@ public final class ClusterMember implements Cluster {
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
     var grants = new CleanupGrants(loop, cache, client, barrier, partitions);
     replicaManager.setDirectory(
-        new PartitionDirectory(loop, this, gossip, client, barrier, grants));
+        new PartitionDirectory(loop, this, gossip, client, barrier, grants, reconciler));
     peers.duplicateIds().setRegistration(this::isRegisteredHere);
     peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery

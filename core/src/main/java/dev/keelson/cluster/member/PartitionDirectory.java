@@ -28,6 +28,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   private final ControllerReporter reporter;
   private final MetadataBarrier barrier;
   private final CleanupGrants grants;
+  private final ReplicaReconciler reconciler;
   private final Set<ControllerRequest.SettledMove> unreported = new LinkedHashSet<>();
 
   PartitionDirectory(
@@ -36,13 +37,15 @@ final class PartitionDirectory implements ReplicaManager.Directory {
       Gossip gossip,
       ControllerClient client,
       MetadataBarrier barrier,
-      CleanupGrants grants) {
+      CleanupGrants grants,
+      ReplicaReconciler reconciler) {
     this.gossip = gossip;
     this.loop = loop;
     this.cluster = cluster;
     reporter = new ControllerReporter(loop, client, this::nextReport);
     this.barrier = barrier;
     this.grants = grants;
+    this.reconciler = reconciler;
   }
 
   @Override
@@ -55,7 +58,8 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   @Override
   public void whenCleanupIsGranted(long partitionId, Runnable done) {
     Loop caller = loop.loops().current();
-    loop.execute(() -> grants.await(partitionId, () -> caller.execute(done)));
+    loop.execute(
+        () -> grants.await(partitionId, () -> reconciler.whenAssigned(() -> caller.execute(done))));
   }
 
   @Override

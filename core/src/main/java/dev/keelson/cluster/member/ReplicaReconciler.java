@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.ControllerRequest.ForgottenSlot;
@@ -18,6 +19,7 @@ import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,11 +60,16 @@ final class ReplicaReconciler {
   /** The replicas that the metadata assigns to this node, by partition id. */
   private final Map<Long, WantedReplica> wanted = new TreeMap<>();
 
+  private final List<Runnable> awaitingAssignments = new ArrayList<>();
+
   /** How many slots of those partitions each node has. */
   private final Int2IntCounterMap slotsByNode = new Int2IntCounterMap(0);
 
   /** The version that {@link #wanted} reflects, or -1 before the first. */
   private long wantedVersion = -1;
+
+  /** Whether {@link #wanted} reflects a pause of cleanup, whose end names no partition. */
+  private boolean isCleanupPaused;
 
   private long savedVersion;
 
@@ -110,6 +117,10 @@ final class ReplicaReconciler {
             replicaManager.recovery().renewIncarnation();
           }
           changed.partitionIds().forEach(this::refresh);
+          if (isCleanupPaused && !PausedCleanup.isOn(cache.metadata())) {
+            List.copyOf(wanted.keySet()).forEach(this::refresh);
+          }
+          isCleanupPaused = PausedCleanup.isOn(cache.metadata());
           wantedVersion = cache.version();
           checkpoint.save();
         });
@@ -119,6 +130,18 @@ final class ReplicaReconciler {
   void recover(Metadata first) {
     cache.replace(checkpoint.recover(first));
     deletionAsOfNow().run();
+  }
+
+  /**
+   * Runs {@code done} once the replicas have been sent the present settings. After a recovery that
+   * waits for a checkpoint: see {@link #assign}.
+   */
+  void whenAssigned(Runnable done) {
+    if (savedVersion >= cache.metadata().lastRecoveryVersion()) {
+      done.run();
+    } else {
+      awaitingAssignments.add(done);
+    }
   }
 
   /** The other nodes with which this one shares a partition. */
@@ -214,7 +237,9 @@ final class ReplicaReconciler {
             placement.leaving(),
             placement.initialVoters(),
             placement.isMoving(),
-            topic == null ? CleanupPolicy.KEEP_ALL : topic.settings().cleanupPolicy(),
+            topic == null
+                ? CleanupPolicy.KEEP_ALL
+                : PausedCleanup.policyOf(topic, cache.metadata()),
             placement.recovery(),
             topic == null ? 1 : topic.settings().minInSyncReplicas());
     return new WantedReplica(assignment, slot.generation());
@@ -235,6 +260,9 @@ final class ReplicaReconciler {
       if (before < cache.metadata().lastRecoveryVersion()) {
         wanted.values().forEach(this::assign);
       }
+      List<Runnable> waiting = List.copyOf(awaitingAssignments);
+      awaitingAssignments.clear();
+      waiting.forEach(this::whenAssigned);
       deleteUnassigned();
       forgotten.retain(
           slot ->

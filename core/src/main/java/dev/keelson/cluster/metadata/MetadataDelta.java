@@ -142,6 +142,12 @@ public final class MetadataDelta {
     return committed.partitionsOn(node) + addedPartitionsByNode.get(node);
   }
 
+  /** A read-only view of the value, or null. */
+  public @Nullable ByteBuffer value(String key) {
+    ByteBuffer value = values.getOrDefault(key, committed.value(key));
+    return value == null ? null : value.asReadOnlyBuffer();
+  }
+
   public boolean hasValue(String key) {
     return values.getOrDefault(key, committed.value(key)) != null;
   }

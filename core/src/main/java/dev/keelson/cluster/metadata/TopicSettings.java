@@ -105,27 +105,6 @@ public final class TopicSettings {
                 : SettingEdit.reset(setting)));
   }
 
-  /**
-   * As much of {@code other} as leaves every message that either of the two would keep. If one
-   * compacts and the other deletes by age or size, that takes neither: all is kept.
-   */
-  public TopicSettings toward(TopicSettings other) {
-    TopicSettings settings = withWhatKeepsMore(other);
-    if (settings.keepsAsMuchAs(other)) {
-      return settings;
-    }
-    CleanupPolicy own = settings.cleanupPolicy;
-    return settings.with(
-        List.of(
-            SettingEdit.reset(CLEANUP_POLICY),
-            SettingEdit.set(
-                RETENTION_MS,
-                higherLimit(own.retentionMillis(), other.cleanupPolicy.retentionMillis())),
-            SettingEdit.set(
-                RETENTION_BYTES,
-                higherLimit(own.retentionBytes(), other.cleanupPolicy.retentionBytes()))));
-  }
-
   /** With each setting of {@code other} that leaves every message that these would keep. */
   public TopicSettings withWhatKeepsMore(TopicSettings other) {
     TopicSettings settings = this;
@@ -134,10 +113,6 @@ public final class TopicSettings {
       settings = edited.keepsAsMuchAs(settings) ? edited : settings;
     }
     return settings;
-  }
-
-  private static long higherLimit(long one, long other) {
-    return one < 0 || other < 0 ? -1 : Math.max(one, other);
   }
 
   public boolean keepsAsMuchAs(TopicSettings other) {

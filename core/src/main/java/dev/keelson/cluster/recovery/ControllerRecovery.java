@@ -4,6 +4,7 @@ import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
@@ -62,7 +63,8 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
       List<Long> overruled,
       long aboveVersion,
       List<Long> stalled,
-      List<Long> unknownLogs) {}
+      List<Long> unknownLogs,
+      boolean pausesCleanup) {}
 
   /**
    * Does nothing, and answers false, unless this node's metadata is at the planned version and
@@ -117,6 +119,10 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     metadata.apply(version, newest.asChanges());
     metadata.apply(
         version, History.begin(version, newest, start.present, start.stalled, start.overruled));
+
+    if (start.pausesCleanup) {
+      metadata.apply(version, PausedCleanup.below(metadata.nextPartitionId(), metadata));
+    }
 
     Change.FeatureLevel level = newest.featureLevel();
     if (level.isRising()) {

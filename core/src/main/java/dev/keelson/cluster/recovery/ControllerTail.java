@@ -163,7 +163,7 @@ final class ControllerTail {
     for (Change change : changes) {
       if (change instanceof Change.TopicPut(Topic topic) && metadata.topic(topic.id()) != null) {
         Topic before = requireNonNull(metadata.topic(topic.id()));
-        TopicSettings settings = before.settings().toward(topic.settings());
+        TopicSettings settings = before.settings().withWhatKeepsMore(topic.settings());
         if (!settings.equals(before.settings())) {
           kept.add(
               new Change.TopicPut(

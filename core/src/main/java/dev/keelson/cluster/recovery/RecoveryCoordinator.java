@@ -247,6 +247,7 @@ public final class RecoveryCoordinator implements Recoveries {
     request.ignorable(5, start.stalled(), null, ids -> request.list(ids, request::number));
     request.ignorable(
         6, start.unknownLogs(), List.<Long>of(), ids -> request.list(ids, request::number));
+    request.ignorable(7, start.pausesCleanup(), true, request::flag);
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
@@ -315,7 +316,8 @@ public final class RecoveryCoordinator implements Recoveries {
             in.tagged(3, () -> in.list(in::number), List.of()),
             in.tagged(4, in::number, 0L),
             in.tagged(5, () -> in.list(in::number), List.of()),
-            in.tagged(6, () -> in.list(in::number), List.of()));
+            in.tagged(6, () -> in.list(in::number), List.of()),
+            in.tagged(7, in::flag, true));
     return new RecoverController(start, order, actor);
   }
 

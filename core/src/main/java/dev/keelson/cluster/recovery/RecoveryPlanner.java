@@ -129,14 +129,16 @@ final class RecoveryPlanner {
       }
     }
     String id = HexFormat.of().toHexDigits(overruled.stream().reduce(digest, Hash::of));
-    return new Planned(
+    var plan =
         new RecoveryPlan(
             id,
             unreachable,
             List.copyOf(absent),
             List.copyOf(rivals.keySet()),
             partitions,
-            skipped),
+            skipped);
+    return new Planned(
+        plan,
         orders,
         new ControllerRecovery.Start(
             metadata.version(),
@@ -153,7 +155,8 @@ final class RecoveryPlanner {
             answers.values().stream()
                 .flatMap(answer -> answer.unknownLogs().stream())
                 .distinct()
-                .toList()));
+                .toList(),
+            plan.pausesCleanup()));
   }
 
   /**

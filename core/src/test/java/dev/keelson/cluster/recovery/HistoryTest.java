@@ -3,6 +3,8 @@ package dev.keelson.cluster.recovery;
 import static dev.keelson.cluster.Operator.setAsideOn;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
@@ -17,6 +19,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.Requester;
@@ -25,11 +28,13 @@ import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
+import dev.keelson.sim.clients.SimBatches;
 import dev.keelson.store.disk.SimDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -53,6 +58,8 @@ class HistoryTest {
   private static final int IDS_MAY_BE_SHARED = 3;
 
   private int level = Feature.LEVELS.max();
+
+  private boolean resumesAtOnce = true;
   private Runnable beforeTheCut = () -> {};
   private Simulation cluster = Simulation.ofNodes(5);
   private Operator operator = new Operator(cluster);
@@ -312,6 +319,7 @@ class HistoryTest {
   /** Compaction and a retention each keep something that the other does not. */
   @Test
   void norDoesOneThatHadJustGivenWayToCompaction() {
+    resumesAtOnce = false;
     ofNodes(3);
     create("scans", List.of(1, 2, 3));
     alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
@@ -440,8 +448,8 @@ class HistoryTest {
   /** The replicas either had no time to checkpoint the change, or never heard of it. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(id = "N25", failsWith = "the messages that were to be kept")
   void aLiftedRetentionThatOnlyTheAbsentVotersHaveDeletesNothing(boolean replicasAreCutOff) {
+    resumesAtOnce = false;
     ofNodes(6);
     create("scans", List.of(4, 5, 6));
     alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
@@ -460,9 +468,107 @@ class HistoryTest {
     startTheRest();
     assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
 
-    var kept = new ArrayList<>(cluster.readAll("scans"));
-    nodes(4, 5, 6).forEach(node -> kept.addAll(setAsideOn(node)));
-    assertThat(kept).as("the messages that were to be kept").containsAll(texts("parcel", 3));
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+  }
+
+  /** The leader has long been waiting for a grant, and gets it before it has saved the recovery. */
+  @Test
+  void norDoesItIfTheStreamsDisksAreFrozenDuringTheRecovery() {
+    ofNodes(9);
+    create("scans", List.of(7, 8, 9));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    save("scans", "parcel", 3);
+    cluster.cutOff(nodes(4, 5, 6, 7, 8, 9));
+    alter(set(RETENTION_MS, -1));
+    crash(1, 2, 3);
+    cluster.network().heal();
+    cluster.runFor(seconds(40));
+    operator.begin(cluster.node(4), Scope.ALL, operator.plan(cluster.node(4)));
+    cluster.await("the recovery", () -> History.idOf(cluster.node(4).metadata()) > 0);
+    nodes(7, 8, 9).forEach(node -> node.disk().freeze());
+    cluster.runFor(seconds(2));
+    nodes(7, 8, 9).forEach(node -> node.disk().thaw());
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveredRetentionDeletesOnceItIsSetAgainOrResumed(boolean isSetAgain) {
+    resumesAtOnce = false;
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    save("scans", "parcel", 3);
+    recoverWithout(() -> {});
+    create("later", List.of(4, 5, 6));
+    alter(set(RETENTION_BYTES, 1 << 30));
+    cluster.runFor(seconds(60));
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(PausedCleanup.streamsIn(cluster.metadata())).containsExactly("scans");
+
+    if (isSetAgain) {
+      alter(set(RETENTION_MS, 30_000));
+    } else {
+      operator.resumeCleanup(cluster.node(7));
+    }
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.readAll("scans")).isEmpty();
+    assertThat(PausedCleanup.streamsIn(cluster.metadata())).isEmpty();
+  }
+
+  @Test
+  void aRecoveredCompactionWaitsToo() {
+    resumesAtOnce = false;
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    alter(
+        set(CLEANUP_POLICY, "compact"), set(SEGMENT_MS, 1_000), set(MIN_CLEANABLE_DIRTY_RATIO, 0));
+    recoverWithout(() -> {});
+    save("scans", SimBatches.keyed(1) + "parcel", 3);
+    cluster.runFor(seconds(30));
+    alter(set(MIN_COMPACTION_LAG_MS, 0));
+    cluster.runFor(seconds(30));
+    assertThat(cluster.readAll("scans")).hasSize(3);
+
+    operator.resumeCleanup(cluster.node(7));
+    cluster.runFor(seconds(30));
+
+    assertThat(cluster.readAll("scans")).hasSize(1);
+  }
+
+  /** Node 4 has the stream, but only node 5 knows that its retention was lifted. */
+  @Test
+  void soDoesTheRetentionOfAStreamThatAMergeBringsBack() {
+    resumesAtOnce = false;
+    ofNodes(7);
+    loseTheController(
+        () -> {
+          create("scans", List.of(4));
+          alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+          save("scans", "parcel", 3);
+          crash(4);
+          alter(set(RETENTION_MS, -1));
+        });
+    start(4);
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+  }
+
+  @Test
+  void foldersThatWereAllMovedPauseNothing() {
+    resumesAtOnce = false;
+    ofNodes(3);
+    create("scans", List.of(1, 2, 3));
+    crash(1, 2, 3);
+    cluster.nodes().forEach(node -> node.restartOnCopyOf(node.disk().backup()));
+    recover(1);
+
+    assertThat(History.idOf(cluster.metadata())).isPositive();
+    assertThat(PausedCleanup.isOn(cluster.metadata())).isFalse();
   }
 
   @Test
@@ -799,12 +905,31 @@ class HistoryTest {
     start(4, 5, 6);
     operator.awaitWhole();
 
-    assertThat(topic("scans").settings().cleanupPolicy().retentionMillis())
-        .isEqualTo(isSetSince ? 600_000 : -1);
+    assertThat(policyInForce().retentionMillis()).isEqualTo(isSetSince ? 600_000 : -1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesAnotherLimitThatWasSetSinceLetTheOldRetentionDelete(boolean resumes) {
+    resumesAtOnce = resumes;
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    save("scans", "parcel", 3);
+    loseTheController(() -> alter(set(CLEANUP_POLICY, "compact")));
+    alter(set(RETENTION_BYTES, 1 << 30));
+    startTheRest();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(policyInForce().retentionBytes()).isEqualTo(1 << 30);
+  }
+
+  private CleanupPolicy policyInForce() {
+    return PausedCleanup.policyOf(topic("scans"), cluster.metadata());
   }
 
   @Test
-  @KnownBug(id = "N25", failsWith = "the policy that was set after the recovery")
   void aPolicyThatWasSetAgainAfterTheRecoveryStays() {
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
@@ -1082,7 +1207,11 @@ class HistoryTest {
 
   private void recover(int via) {
     cluster.runFor(seconds(3));
-    operator.recover(cluster.node(via));
+    if (resumesAtOnce) {
+      operator.recover(cluster.node(via));
+    } else {
+      operator.recoverWithoutResuming(cluster.node(via), Scope.ALL);
+    }
   }
 
   private void create(String name, List<Integer> nodes) {

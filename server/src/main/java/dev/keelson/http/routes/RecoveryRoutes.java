@@ -3,8 +3,10 @@ package dev.keelson.http.routes;
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
@@ -22,7 +24,22 @@ public record RecoveryRoutes(Cluster cluster) {
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/recovery", Route.onCluster(ALTER), this::plan),
-        Route.of("POST /v1/recovery", Route.onCluster(ALTER), this::carryOut));
+        Route.of("POST /v1/recovery", Route.onCluster(ALTER), this::carryOut),
+        Route.of("POST /v1/recovery/resume-cleanup", Route.onCluster(ALTER), this::resumeCleanup));
+  }
+
+  /** Finding nothing paused is a success, so that a request can be repeated. */
+  private void resumeCleanup(Exchange exchange) {
+    new CommandSubmitter(cluster)
+        .submit(
+            exchange,
+            PausedCleanup.RESUME,
+            verdict -> {
+              if (verdict != Verdict.NOT_FOUND) {
+                CommandSubmitter.expectDone(verdict, Problem.badRequest("Nothing is paused."));
+              }
+              exchange.reply(Response.noContent());
+            });
   }
 
   private void plan(Exchange exchange) {

@@ -693,6 +693,13 @@ paths:
         - {name: lost, in: query, description: "Your word that these nodes are stopped and may be given up: the plan's `absent`, with commas between.", schema: {type: string}}
       responses: *recoveryPlan
 
+  /v1/recovery/resume-cleanup:
+    post:
+      operationId: resumeCleanup
+      summary: Let retention and compaction go by the streams' settings again, after a recovery of the controller has paused them.
+      x-needs: ALTER on the cluster
+      responses: *done
+
   /v1/nodes/{id}/fault:
     description: Both the node that is called and the one that is named must have been started with `--faults`.
     parameters:

@@ -1,0 +1,150 @@
+package dev.keelson.cluster;
+
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
+
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.partition.CleanupPolicy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A recovery of the controller may bring back settings that had been replaced, and a deletion
+ * cannot be undone. So nothing is deleted by a setting from before such a recovery, until an
+ * operator has set it again or has {@linkplain #RESUME resumed} them all.
+ *
+ * <p>One value in the metadata holds the first partition id that was given out after the recovery.
+ * It covers every older stream, even one that a merge has yet to bring back. A stream's own value
+ * overrides that with a bit for each of its settings that is paused.
+ */
+public final class PausedCleanup {
+  private static final String KEY = "paused-cleanup";
+  private static final String STREAM_PREFIX = KEY + "/";
+
+  /** The operator's word that the settings of all streams are right. */
+  public static final Command RESUME = new Command.DeleteValue(KEY);
+
+  /** The settings that say what may be deleted. Their order is stored. */
+  public static final List<TopicSetting> SETTINGS =
+      List.of(
+          CLEANUP_POLICY,
+          RETENTION_MS,
+          RETENTION_BYTES,
+          DELETE_RETENTION_MS,
+          MIN_COMPACTION_LAG_MS);
+
+  private static final int ALL = bitsOf(_ -> true);
+
+  private PausedCleanup() {}
+
+  public static boolean isOn(Metadata metadata) {
+    return metadata.value(KEY) != null;
+  }
+
+  public static boolean owns(String key) {
+    return key.equals(KEY) || key.startsWith(STREAM_PREFIX);
+  }
+
+  /** The changes that pause every stream whose first partition has a lower id than this. */
+  public static List<Change> below(long partitionId, Metadata metadata) {
+    var changes = new ArrayList<Change>();
+    metadata.values(STREAM_PREFIX).keySet().forEach(k -> changes.add(new Change.ValueDeleted(k)));
+    changes.add(new Change.ValuePut(KEY, ByteBuffer.allocate(Long.BYTES).putLong(0, partitionId)));
+    return changes;
+  }
+
+  /** Pauses these settings of one stream, unless it has been paused since the last resumption. */
+  public static void pause(MetadataDelta delta, Topic topic, Predicate<TopicSetting> settings) {
+    if (!delta.hasValue(KEY)) {
+      below(0, delta.committed()).forEach(delta::add);
+    }
+    if (!delta.hasValue(keyOf(topic)) && pausedIn(topic, delta::value) == 0) {
+      store(delta, topic, bitsOf(settings));
+    }
+  }
+
+  /** Resumes the settings that the edits name, even if they leave the values as they are. */
+  public static void onEdits(MetadataDelta delta, Topic topic, List<SettingEdit> edits) {
+    int paused = pausedIn(topic, delta::value);
+    int edited = bitsOf(setting -> edits.stream().anyMatch(edit -> edit.setting() == setting));
+    if ((paused & edited) != 0) {
+      store(delta, topic, paused & ~edited);
+    }
+  }
+
+  /** The policy that the stream's replicas go by. */
+  public static CleanupPolicy policyOf(Topic topic, Metadata metadata) {
+    CleanupPolicy policy = topic.settings().cleanupPolicy();
+    int paused = pausedIn(topic, metadata::value);
+    if (paused == 0) {
+      return policy;
+    }
+    Predicate<TopicSetting> isPaused = setting -> (paused & bitOf(setting)) != 0;
+    // The stream still counts as compacted, since its log may have been.
+    Predicate<TopicSetting> isEndless =
+        lag -> policy.compacts() && (isPaused.test(CLEANUP_POLICY) || isPaused.test(lag));
+    return new CleanupPolicy(
+        policy.deletes(),
+        policy.compacts(),
+        isPaused.test(RETENTION_MS) ? -1 : policy.retentionMillis(),
+        isPaused.test(RETENTION_BYTES) ? -1 : policy.retentionBytes(),
+        isEndless.test(DELETE_RETENTION_MS) ? Long.MAX_VALUE : policy.deleteRetentionMillis(),
+        isEndless.test(MIN_COMPACTION_LAG_MS) ? Long.MAX_VALUE : policy.minCompactionLagMillis(),
+        policy.maxCompactionLagMillis(),
+        policy.minDirtyRatio(),
+        policy.segmentMillis(),
+        policy.segmentBytes(),
+        policy.usesReserve());
+  }
+
+  /** The names of the streams that keep more than their settings say. */
+  public static List<String> streamsIn(Metadata metadata) {
+    return isOn(metadata)
+        ? metadata.topics().stream()
+            .filter(topic -> !policyOf(topic, metadata).equals(topic.settings().cleanupPolicy()))
+            .map(Topic::name)
+            .toList()
+        : List.of();
+  }
+
+  /** Nobody can change the settings of Keelson's own topics, so those are never out of date. */
+  private static int pausedIn(Topic topic, Function<String, @Nullable ByteBuffer> values) {
+    ByteBuffer firstNewId = values.apply(KEY);
+    if (firstNewId == null || topic.settings().internal()) {
+      return 0;
+    }
+    ByteBuffer own = values.apply(keyOf(topic));
+    if (own != null) {
+      return own.get();
+    }
+    return topic.partitionId(0) < firstNewId.getLong() ? ALL : 0;
+  }
+
+  private static void store(MetadataDelta delta, Topic topic, int paused) {
+    delta.add(new Change.ValuePut(keyOf(topic), ByteBuffer.wrap(new byte[] {(byte) paused})));
+  }
+
+  private static String keyOf(Topic topic) {
+    return STREAM_PREFIX + topic.partitionId(0);
+  }
+
+  private static int bitsOf(Predicate<TopicSetting> settings) {
+    return SETTINGS.stream().filter(settings).mapToInt(PausedCleanup::bitOf).sum();
+  }
+
+  private static int bitOf(TopicSetting setting) {
+    return 1 << SETTINGS.indexOf(setting);
+  }
+}
