@@ -21,3 +21,15 @@ Each answer to a Kafka fetch takes a round for each partition that it lists. A c
 The rounds of those partitions, and of a session's partitions that had messages in the last answer, begin as the fetch arrives. For any other, messages wait a round trip and are copied once more.
 A fetch waits for a round 50 ms longer than the partition's last one took, up to a second.
 A tester of this fix found that with only the 50 ms, nodes 70 ms apart never gave a consumer an end again (`endFollowsAlsoWhereEveryRoundIsSlow`). What this costs at the highest rates has not been measured.
+
+## A relative: one partition's slow rounds delay the others of a fetch session
+
+Found by: a tester of the fix above, by reading.
+
+**How it showed.** Beside a partition whose rounds took half a second, a consumer got 24 answers in 10 s, though another partition had a message for each.
+
+**Fix.** Once messages have waited for a slow round, the session's messages wait only the 50 ms for the next ten times as long. An answer with no messages always waits.
+
+**Test.** `UnconfirmedAnswersTest.partitionWithSlowRoundsSeldomHoldsUpTheMessagesOfAnother`.
+
+**Cost.** While a session has messages, the high watermark of a partition whose rounds take over 50 ms is given only about once in eleven rounds, and is -1 between.

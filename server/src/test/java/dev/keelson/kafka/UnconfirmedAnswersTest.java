@@ -174,6 +174,49 @@ class UnconfirmedAnswersTest {
   }
 
   @Test
+  void partitionWithSlowRoundsSeldomHoldsUpTheMessagesOfAnother() {
+    var scans = node.lead("scans");
+    var far = node.lead("far");
+    var both = fetch("scans", 0).setMaxWaitMs(10);
+    both.topics().add(fetch("far", 0).topics().getFirst().duplicate());
+    int session = ask(12, both.setSessionEpoch(0), FetchResponseData.class).sessionId();
+    var rounds = new ArrayList<Consumer<Boolean>>();
+    far.rounds = rounds;
+
+    int fetches = 0;
+    int endsOfFar = 0;
+    for (int round = 0; round < 20; round++) {
+      for (int step = 0; step < 5; step++) {
+        if (round + step == 0 || client.hasAnswer()) {
+          if (fetches > 0) {
+            endsOfFar += tellsTheEnd(client.answer(FetchResponseData.class), "far") ? 1 : 0;
+          }
+          scans.append(batch("a"), _ -> {});
+          far.append(batch("b"), _ -> {});
+          var next = fetch("scans", fetches).setSessionId(session);
+          next.topics().add(fetch("far", fetches).topics().getFirst().duplicate());
+          client.send(12, next.setSessionEpoch(++fetches));
+        }
+        node.runMillis(100);
+      }
+      var due = List.copyOf(rounds);
+      rounds.clear();
+      due.forEach(each -> each.accept(true));
+      node.runMillis(1);
+    }
+
+    assertThat(fetches).as("fetches in 10 s, with rounds of half a second").isGreaterThan(70);
+    assertThat(endsOfFar).isGreaterThan(1);
+  }
+
+  private static boolean tellsTheEnd(FetchResponseData answer, String topic) {
+    return answer.responses().stream()
+        .anyMatch(
+            each ->
+                each.topic().equals(topic) && each.partitions().getFirst().highWatermark() >= 0);
+  }
+
+  @Test
   void formerLeaderDoesNotTellOfTheEndWhileItWaitsToHearOfItsSuccessor() {
     var scans = node.lead("scans");
     var atTheEnd = fetch("scans", 0).setMaxWaitMs(10);
