@@ -30,6 +30,7 @@ On real processes no node died: in the first case, with 300 ms syncs on the copi
 - Batches of several megabytes are copied one at a time. The 768 MB above took 8 to 11 s. With 300 ms syncs they took 66 s, against 38 s before with `--memory 2g`. With messages of 100 KB or 1 MB it was 3 s, as before. These are single runs on a busy machine.
 - The first large batch of a copy is read twice. A peer of an earlier release also sends it twice, and such a peer's own memory is not bounded.
 - About 37 repairs, or 75 small pieces, can be asked for at once. A peer that does not answer holds their room until they time out.
+  That does not starve other copies, which take turns with them, and a copy that has timed out asks for little room next (`HungSourcesTest`).
 - A repair that lacks space on the disk fetches its entries again every 5 s, and so goes on up to 5 s after space is freed.
 - A shard that is stuck while it holds a large batch delays the other shards' reads from disk. A node with a stuck shard gives up its partitions within 2 s anyway.
 - At wire version 4, `REPAIR` and `RETAINED_DATA` have a longer request and a new reply.

@@ -108,8 +108,7 @@ These are known only by reading.
 - If all replicas of a stream that was just created return before the voter that knows of it, all are set aside.
 - A returning node that doubts its last change between a retention and compaction offers "no limit" as its own change.
 - A first node that was rolled back does not ask other nodes that run an earlier release.
-- Copies of large batches whose sources all hang may starve healthy copies of memory. Over a link of under 100 KB/s such a batch is never copied.
-- One partition with slow rounds delays the others of a fetch session by up to a second.
+- Over a link of under 100 KB/s a large batch is never copied.
 - A crash while files are set aside may leave one segment under two names, which `recover --read` would print twice.
 - A new node that forwards to a leader of an earlier release may be slow to tell librdkafka of a gap that a recovery left.
 - After a recovery of the controller, any change of a limit on retention drops a lost change to compaction, and the retention then deletes keys.
