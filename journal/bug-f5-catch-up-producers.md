@@ -30,10 +30,22 @@ It holds the room until the newcomer votes, or is deleted.
 **Test.** `ProducerRoomTest.replicasThatMoveToANodeBringNoMoreProducersThanItHasRoomFor`, and the three after it.
 
 **Cost.** A request with wire version 4, before each move of a partition that has producers. A move, and so a drain, waits for as long as there is no room.
-To keep repairs going in a cluster that is nearly full, one may take a node to twice its room, and repairs have eight turns on each node beside those of other moves. A recovery does not ask, nor does a node that comes back with an empty disk.
+Repairs have eight turns on each node beside those of other moves.
 
-**Still open.** Those three can take a node beyond its room, and far enough beyond it the heap runs out. To refuse would leave a partition short of replicas, or after a recovery unable to take messages.
-`repairKeepsANodeWithinItsRoom`, `recoveryKeepsANodeWithinItsRoom` and `nodeThatComesBackEmptyAndWithLessMemoryStaysWithinItsRoom` are the expected failures.
+## A relative: repairs and recoveries pass the heap
+
+Found by: the author of the fix above, which left them out.
+
+**How it showed.** A repair could take a node to twice its room, whether or not its heap held that. A recovery did not ask, nor did a node that came back with an empty disk, perhaps with less memory.
+
+**Fix.** Every newcomer asks. One that its partition lacks may still take the node to twice its room, but no further than the heap holds beside the replicas and groups (`maxProducersForRepairs`).
+To wait costs that partition a replica, where a node that runs out of heap at every start is lost to all of them.
+
+**Test.** `ProducerRoomTest.repairKeepsANodeWithinItsRoom` and `recoveryKeepsANodeWithinItsRoom`, whose nodes' heaps now hold just the room, and `nodeThatComesBackEmptyAndWithLessMemoryStaysWithinItsRoom`.
+`repairMayTakeANodeBeyondItsRoom` has a heap that holds more. `MemorySharesTest.stateAndEveryBudgetFitInTheHeap` shows that the new bound fits, where twice the room did not.
+
+**Cost.** Such a replica joins about 0.2 s later if its partition has producers. While no node has the heap for it, the partition stays short of a replica, and a lone survivor takes no messages. The status names the node.
+A node that keeps its disk and is given less memory still loads all that it had, and a node of a release before wire version 4 is not asked.
 
 ## A relative: moves that wait for room hold up those that would make it
 

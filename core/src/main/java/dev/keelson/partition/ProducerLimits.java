@@ -15,6 +15,14 @@ public interface ProducerLimits {
   /** Over all its replicas together. Only the control loop asks. */
   long maxProducers();
 
+  /**
+   * How far the replicas that partitions lack may take the node, which is more than {@link
+   * #maxProducers} if its heap can hold more. Only the control loop asks.
+   */
+  default long maxProducersForRepairs() {
+    return maxProducers();
+  }
+
   /** No producer is forgotten sooner after its last write, in service time. */
   default long keptMillis() {
     return KEPT_MILLIS;

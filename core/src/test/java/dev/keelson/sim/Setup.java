@@ -30,6 +30,7 @@ public final class Setup {
   public IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;
   long maxProducers = Long.MAX_VALUE;
+  private int heapPerProducerRoom = 2;
   public long keepProducersNanos = Nanos.millis(ProducerLimits.KEPT_MILLIS);
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
   public long restartWaitNanos = RestartWait.NO_LIMIT;
@@ -93,6 +94,12 @@ public final class Setup {
     return this;
   }
 
+  /** How many times its room for producers a node's heap can hold. By default, twice. */
+  public Setup heapPerProducerRoom(int times) {
+    heapPerProducerRoom = times;
+    return this;
+  }
+
   /** How long a producer must be idle before it may be forgotten. By default, a day. */
   public Setup keepProducersNanos(long nanos) {
     keepProducersNanos = nanos;
@@ -105,6 +112,11 @@ public final class Setup {
       @Override
       public long maxProducers() {
         return room;
+      }
+
+      @Override
+      public long maxProducersForRepairs() {
+        return heapPerProducerRoom * Math.min(room, Integer.MAX_VALUE);
       }
 
       @Override

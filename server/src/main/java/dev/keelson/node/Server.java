@@ -94,7 +94,7 @@ public final class Server {
             settings.cluster(),
             heap.account(),
             settings.memory().unansweredBytes(),
-            heap::maxProducers,
+            heap,
             settings.restartWaitNanos(),
             Server::quit);
     core = new Core(loop, faults == null ? network : faults.network(), store, coreSettings);

@@ -138,12 +138,13 @@ public final class Reconfiguration {
         && now.voters().size() > RecoveryPoint.minVotersOf(assignment.slots().size());
   }
 
-  /** A node that has lost its disk had room before, and a recovery cannot wait for any. */
+  /** Even a repair must ask: a node that ran out of heap would be lost to all its partitions. */
   private boolean mayJoin(long member, RoomCheck room) {
-    return !assignment.moving()
-        || awaitsVoters
-        || now.voters().stream().anyMatch(voter -> sameNode(voter, member))
-        || room.fitOn(replica, member, now.voters().stream().anyMatch(this::isLost));
+    boolean isRepair =
+        !assignment.moving()
+            || awaitsVoters
+            || now.voters().stream().anyMatch(voter -> sameNode(voter, member) || isLost(voter));
+    return room.fitOn(replica, member, isRepair);
   }
 
   private boolean isLost(long voter) {

@@ -70,7 +70,7 @@ public final class MovingProducers {
   /**
    * Whether the leader may add this member. If not, it must ask again.
    *
-   * @param isRepair whether the member replaces one whose node is down
+   * @param isRepair whether the partition lacks a replica until the member has joined
    */
   public boolean fitOn(Replica leader, long member, boolean isRepair) {
     int node = nodeOf(member);

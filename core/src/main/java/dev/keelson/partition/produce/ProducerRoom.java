@@ -75,6 +75,7 @@ public final class ProducerRoom implements Peers.Listener {
   private volatile long movesWaitUntilNanos = Long.MIN_VALUE;
   private volatile long warnOfMovesAfterNanos;
   private volatile long capacity;
+  private volatile long capacityForRepairs;
   private volatile long free;
   private volatile int askedToKeep = Integer.MAX_VALUE;
 
@@ -89,6 +90,7 @@ public final class ProducerRoom implements Peers.Listener {
     this.links = links;
     this.limits = limits;
     capacity = capacityNow();
+    capacityForRepairs = limits.maxProducersForRepairs();
     free = capacity;
     links.addListener(this);
     links.rpc().receive(Service.PRODUCER_ROOM, RoomReport::decode, this::note);
@@ -123,6 +125,7 @@ public final class ProducerRoom implements Peers.Listener {
 
   public void tick() {
     long nowNanos = loop.nanos();
+    capacityForRepairs = limits.maxProducersForRepairs();
     if (askedToKeep < Integer.MAX_VALUE && nowNanos >= askedUntilNanos) {
       askedToKeep = Integer.MAX_VALUE;
     }
@@ -281,10 +284,10 @@ public final class ProducerRoom implements Peers.Listener {
 
   /**
    * Sets room aside for the producers of a replica that is to move here. A repair may take the node
-   * to twice its room, since a partition that lacks a replica is in more danger than the heap then.
+   * beyond its room, since a partition that lacks a replica is in danger, but not beyond its heap.
    */
   boolean reserve(long producers, boolean isRepair, long nowNanos) {
-    if (reserved.addAndGet(producers) + count() <= (isRepair ? 2 : 1) * capacity) {
+    if (reserved.addAndGet(producers) + count() <= (isRepair ? capacityForRepairs : capacity)) {
       return true;
     }
     movesWaitUntilNanos = nowNanos + REFUSAL_HOLDS_NANOS;

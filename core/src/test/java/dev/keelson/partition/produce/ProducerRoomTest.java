@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -367,7 +366,6 @@ class ProducerRoomTest {
   }
 
   @Test
-  @KnownBug(id = "F5", failsWith = "producers on the spare")
   void repairKeepsANodeWithinItsRoom() {
     SimNode spare = fillAStreamAndItsSpare();
     List<SimNode> holders = cluster.replicasOf("s0");
@@ -379,7 +377,6 @@ class ProducerRoomTest {
   }
 
   @Test
-  @KnownBug(id = "F5", failsWith = "producers on the spare")
   void recoveryKeepsANodeWithinItsRoom() {
     SimNode spare = fillAStreamAndItsSpare();
     List<SimNode> holders = cluster.replicasOf("s0");
@@ -393,7 +390,6 @@ class ProducerRoomTest {
   }
 
   @Test
-  @KnownBug(id = "F5", failsWith = "producers on the emptied node")
   void nodeThatComesBackEmptyAndWithLessMemoryStaysWithinItsRoom() {
     cluster = start(3, seconds(600)).withStream("s0");
     fill("s0", 0);
@@ -407,10 +403,19 @@ class ProducerRoomTest {
     assertThat(emptied.core().replicaManager().producers())
         .as("producers on the emptied node")
         .isLessThanOrEqualTo(30);
+    assertThat(keepsMovesWaiting(emptied)).isTrue();
+    assertThat(send("s0", 0, 1, 1)).isInstanceOf(Outcome.Saved.class);
+
+    cluster.setup.maxProducers(100);
+    emptied.restart();
+    cluster.runFor(seconds(10));
+    assertThat(isLevel(emptied, "s0")).as("it has caught up, given its memory back").isTrue();
   }
 
+  /** The heaps hold no more than the room, as on nodes that are full of replicas. */
   private SimNode fillAStreamAndItsSpare() {
-    cluster = start(4, seconds(600)).withStream("s0").withStream("s1", 1);
+    var setup = Simulation.setup(4).maxProducers(100).keepProducersNanos(seconds(600));
+    cluster = setup.heapPerProducerRoom(1).start().withStream("s0").withStream("s1", 1);
     List<SimNode> holders = cluster.replicasOf("s0");
     SimNode spare =
         cluster.nodes().stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();

@@ -87,7 +87,16 @@ public record Memory(long totalBytes) {
 
   /** Heap: as many remembered producers as fit in a tenth, and beside the other state. */
   public long maxProducers(long otherStateBytes) {
-    long roomBytes = Math.min(totalBytes / 10, stateBytes() - otherStateBytes);
+    return producersIn(totalBytes / 10, otherStateBytes);
+  }
+
+  /** Heap: the same in a fifth, for the replicas that partitions lack. */
+  public long maxProducersForRepairs(long otherStateBytes) {
+    return producersIn(totalBytes / 5, otherStateBytes);
+  }
+
+  private long producersIn(long shareBytes, long otherStateBytes) {
+    long roomBytes = Math.min(shareBytes, stateBytes() - otherStateBytes);
     return Math.max(MIN_PRODUCERS, roomBytes / PRODUCER_BYTES);
   }
 

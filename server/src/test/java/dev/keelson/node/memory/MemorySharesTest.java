@@ -25,7 +25,8 @@ class MemorySharesTest {
       for (long groupBytes : new long[] {0, memory.groupBytes()}) {
         var heap = new HeapDivision(memory);
         heap.update(replicas, 0, groupBytes);
-        long producers = heap.maxProducers();
+        long producers = heap.maxProducersForRepairs();
+        assertThat(producers).isGreaterThanOrEqualTo(heap.maxProducers());
         heap.update(replicas, producers, groupBytes);
 
         long stateBytes =
