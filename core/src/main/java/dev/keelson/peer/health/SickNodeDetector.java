@@ -18,14 +18,18 @@ import org.jspecify.annotations.Nullable;
  * busy, the worst half second, and what a link loses beyond three times the median.
  */
 public final class SickNodeDetector {
-  // The lost time that is too much among peers that lose none: five stalled ticks, or four lost
+  // The lost time that is too much among peers that lose none: five stalled ticks, or five lost
   // heartbeats in one direction.
   private static final long STALL_LIMIT_NANOS = Nanos.millis(100);
-  private static final long LINK_LIMIT_NANOS = Nanos.millis(200);
+  private static final long LINK_LIMIT_NANOS = Nanos.millis(275);
 
   // With this many peers the noise is known well enough for three lost heartbeats to be too much.
   private static final int MANY_PEERS = 5;
   private static final long LINK_LIMIT_AMONG_MANY_NANOS = Nanos.millis(150);
+
+  // A commit that has waited is evidence too, since most of the partition's links were late at
+  // once.
+  private static final long LINK_LIMIT_WHEN_HELD_UP_NANOS = Nanos.millis(125);
 
   /** How far above the median one peer's noise on its links can count. That peer may be sick. */
   private static final long LINK_NOISE_SPREAD_NANOS = Nanos.millis(25);
@@ -136,7 +140,7 @@ public final class SickNodeDetector {
   private boolean isExcused(Sickness found, long nowNanos) {
     boolean isWarmingUp = sinceNewPeerNanos <= WARM_UP_NANOS;
     if (found != Sickness.STALLING) {
-      return isWarmingUp && sinceHeldUpNanos > WARM_UP_NANOS;
+      return isWarmingUp && !hasHeldUpAStream();
     }
     return isWarmingUp
         || (sinceNewReplicaNanos <= WARM_UP_NANOS
@@ -144,43 +148,61 @@ public final class SickNodeDetector {
   }
 
   private @Nullable Sickness diagnose(List<LinkWatch> links) {
-    List<LateTime> stalls = List.of(loops.stalled);
-    List<LateTime> all = bestFirst(links, link -> link.late);
-    long medianNanos = medianNanos(all);
-
     // The noise leaves out less than a verdict does, or rare events would leave it at nothing until
     // the unluckiest node had been found sick. An outlier counts as one period lost.
-    long stallsNanos = Math.min(loops.stalled.totalNanos(), lostNanos(stalls) + periodNanos);
-    long linksNanos =
-        all.subList(0, all.size() - 1).stream()
-            .mapToLong(link -> Math.min(link.totalNanos(), medianNanos + periodNanos))
-            .sum();
+    long stallsNanos = Math.min(loops.stalled.totalNanos(), lostNanos(loops.stalled) + periodNanos);
     stallNoiseNanos = remember(stallNoiseNanos, stallsNanos);
-    linkNoiseNanos = remember(linkNoiseNanos, linksNanos / (all.size() - 1));
+    List<LateTime> late = bestFirst(withoutSickPeers(links), link -> link.late);
+    linkNoiseNanos = remember(linkNoiseNanos, noiseOf(late));
 
-    if (isTooLate(stalls, STALL_LIMIT_NANOS, peersNoise(links, Lateness::stallNoiseNanos, 0))) {
+    long peersStallsNanos = peersNoise(links, Lateness::stallNoiseNanos, 0);
+    if (lostNanos(loops.stalled) > STALL_LIMIT_NANOS + FAR_WORSE * peersStallsNanos) {
       return Sickness.STALLING;
     }
     // Noise that all nodes share is spread over both directions, and a fault shows in full in one.
     long noiseNanos = peersNoise(links, Lateness::linkNoiseNanos, LINK_NOISE_SPREAD_NANOS);
-    long limitNanos = links.size() < MANY_PEERS ? LINK_LIMIT_NANOS : LINK_LIMIT_AMONG_MANY_NANOS;
-    if (isTooLate(evidence(links, link -> link.inbound), limitNanos, noiseNanos)
-        || isTooLate(evidence(links, link -> link.outbound), limitNanos, noiseNanos)) {
+    long limitNanos = linkLimitNanos(links);
+    if (areTooLate(links, link -> link.inbound, limitNanos, noiseNanos)
+        || areTooLate(links, link -> link.outbound, limitNanos, noiseNanos)) {
       boolean isAlwaysLate = links.stream().allMatch(link -> link.lastLateNanos() > 0);
       return isAlwaysLate ? Sickness.FAR_AWAY : Sickness.LOSING_PACKETS;
     }
     return null;
   }
 
-  /** Leaves out a link that is worse than the median if its peer is sick, which explains it. */
-  private static List<LateTime> evidence(
-      List<LinkWatch> links, Function<LinkWatch, LateTime> kind) {
-    long mostNanos = medianNanos(bestFirst(links, kind));
-    return bestFirst(
-        links.stream()
-            .filter(link -> !link.isPeerSick() || kind.apply(link).totalNanos() <= mostNanos)
-            .toList(),
-        kind);
+  /**
+   * A sick peer explains a commit that has waited. A node that is itself sick leads nothing, so it
+   * cannot count in its favour that it holds nothing up.
+   */
+  private long linkLimitNanos(List<LinkWatch> links) {
+    if (sickness != null
+        || (hasHeldUpAStream() && links.stream().noneMatch(LinkWatch::isPeerSick))) {
+      return LINK_LIMIT_WHEN_HELD_UP_NANOS;
+    }
+    return links.size() < MANY_PEERS ? LINK_LIMIT_NANOS : LINK_LIMIT_AMONG_MANY_NANOS;
+  }
+
+  private boolean hasHeldUpAStream() {
+    return sinceHeldUpNanos <= WARM_UP_NANOS;
+  }
+
+  /** A sick peer explains its link's lateness, which is then neither evidence nor noise. */
+  private static List<LinkWatch> withoutSickPeers(List<LinkWatch> links) {
+    List<LinkWatch> others = links.stream().filter(link -> !link.isPeerSick()).toList();
+    return others.isEmpty() ? links : others;
+  }
+
+  /** With one link, no other can outvote a stall, which would excuse a sick peer for a minute. */
+  private long noiseOf(List<LateTime> bestFirst) {
+    int counted = bestFirst.size() - 1;
+    if (counted == 0) {
+      return lostNanos(bestFirst.getFirst());
+    }
+    long mostNanos = medianNanos(bestFirst) + periodNanos;
+    return bestFirst.subList(0, counted).stream()
+            .mapToLong(link -> Math.min(link.totalNanos(), mostNanos))
+            .sum()
+        / counted;
   }
 
   private static List<LateTime> bestFirst(
@@ -197,12 +219,8 @@ public final class SickNodeDetector {
     return bestFirst.get((bestFirst.size() - 1) / 2).totalNanos();
   }
 
-  /**
-   * An outlier is scaled down rather than left out, or a further loss on a link could make the node
-   * look better.
-   */
-  private static long lostNanos(List<LateTime> bestFirst) {
-    return LateTime.withoutWorstStall(bestFirst, FAR_WORSE * medianNanos(bestFirst));
+  private static long lostNanos(LateTime time) {
+    return LateTime.withoutWorstStall(List.of(time), Long.MAX_VALUE);
   }
 
   private static long remember(long noiseNanos, long latestNanos) {
@@ -232,8 +250,16 @@ public final class SickNodeDetector {
             / all.length;
   }
 
-  private static boolean isTooLate(List<LateTime> bestFirst, long limitNanos, long noiseNanos) {
-    return lostNanos(bestFirst) > limitNanos + FAR_WORSE * noiseNanos * bestFirst.size();
+  /**
+   * An outlier is scaled down rather than left out, or a further loss on a link could make the node
+   * look better. A good link to a sick peer still shows that the others are outliers.
+   */
+  private static boolean areTooLate(
+      List<LinkWatch> links, Function<LinkWatch, LateTime> kind, long limitNanos, long noiseNanos) {
+    List<LateTime> evidence = bestFirst(withoutSickPeers(links), kind);
+    long usualNanos = Math.min(medianNanos(evidence), medianNanos(bestFirst(links, kind)));
+    return LateTime.withoutWorstStall(evidence, FAR_WORSE * usualNanos)
+        > limitNanos + FAR_WORSE * noiseNanos * evidence.size();
   }
 
   /** Null unless the node is sick. */

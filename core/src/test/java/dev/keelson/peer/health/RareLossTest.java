@@ -2,10 +2,12 @@ package dev.keelson.peer.health;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.peer.health.DiskReport.NO_LIMIT;
 import static dev.keelson.peer.health.Lateness.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import java.util.List;
@@ -14,6 +16,8 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The detector alone, on heartbeats that are lost at random. One run says little about so few
@@ -56,6 +60,60 @@ class RareLossTest {
     }
 
     assertThat(node.detector.sickness()).as("the verdict after one stall").isNull();
+  }
+
+  /** The noise that a node reports raises the limit of its sick peer, for a minute or more. */
+  @Test
+  void oneStallBesideASickPeerIsNotReportedAsNoise() {
+    Node node = besideASickPeer();
+    for (int period = 0; period < 140; period++) {
+      node.links.get(0).onHeartbeat(millis(40), NONE);
+      if (period == 130) {
+        node.links.get(1).onLinkDown();
+      } else {
+        node.links.get(1).onHeartbeat(0, NONE);
+      }
+      node.detector.endPeriod(period * PERIOD_NANOS, node.links);
+    }
+
+    assertThat(node.detector.report(node.links.get(0)).linkNoiseNanos()).isZero();
+  }
+
+  @Test
+  void goodLinkToASickPeerShowsThatTheOtherLinkIsAtFault() {
+    Node node = besideASickPeer();
+    for (int period = 0; period < 140; period++) {
+      node.links.get(0).onHeartbeat(0, NONE);
+      node.links.get(1).onHeartbeat(millis(40), NONE);
+      node.detector.endPeriod(period * PERIOD_NANOS, node.links);
+    }
+
+    assertThat(node.detector.sickness()).isNull();
+  }
+
+  private static Node besideASickPeer() {
+    Node node = new Node(2);
+    node.links.get(0).onPeersReport(new DiskReport(0, 0, Fitness.SICK, NO_LIMIT, NO_LIMIT));
+    return node;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, true, true", "3, false, false", "5, false, false", "6, false, true"})
+  void fewerLostHeartbeatsAreEnoughIfAStreamWasHeldUp(int lost, boolean heldUp, boolean isSick) {
+    Node node = new Node(2);
+    for (int period = 0; period < 160; period++) {
+      int turn = period % 8 == 0 ? period / 8 - 13 : -1;
+      for (int link = 0; link < 2; link++) {
+        boolean isLost = turn >= 0 && turn < lost && turn % 2 == link;
+        node.links.get(link).onHeartbeat(isLost ? PERIOD_NANOS : 0, NONE);
+      }
+      if (heldUp && period == 100) {
+        node.detector.onStreamHeldUp();
+      }
+      node.detector.endPeriod(period * PERIOD_NANOS, node.links);
+    }
+
+    assertThat(node.detector.sickness() != null).isEqualTo(isSick);
   }
 
   @Test

@@ -160,8 +160,9 @@ class SickNodeTest {
     SimNode sick = load.cluster.node(2);
 
     fault.begin(sick);
-    load.runFor(seconds(5));
-    OpenLoad.Span span = load.runFor(seconds(40));
+    load.runFor(millis(2_500));
+    assertThat(load.partitionsLedBy(sick)).isEmpty();
+    OpenLoad.Span span = load.runFor(millis(42_500));
 
     assertThat(load.partitionsLedBy(sick)).isEmpty();
     assertThat(span.mostLeaderChanges()).isZero();
