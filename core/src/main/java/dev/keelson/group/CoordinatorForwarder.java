@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * old commit cannot overwrite a newer one that has been acknowledged. A request is sent only if its
  * client is still waiting, so a successor gets none that was given up before its time. See also
  * {@link LateRequests}.
+ *
+ * <p>A refusal speaks only for its own attempt. While another attempt may have been carried out,
+ * the client is told that the outcome is unknown.
  */
 final class CoordinatorForwarder {
 
@@ -48,6 +51,9 @@ final class CoordinatorForwarder {
     final long deadlineNanos;
     final Function<ByteBuffer, Answer> decoder;
     final Consumer<Answer> done;
+
+    /** The attempts that a coordinator may have carried out without saying so. */
+    int attemptsInDoubt;
 
     PendingRequest(
         Envelope.Encoded encoded,
@@ -124,10 +130,15 @@ final class CoordinatorForwarder {
     }
   }
 
-  /** A request must not overtake others on a new path, so they are then all sent again. */
+  /**
+   * A request must not overtake others on a new path, so they are then all sent again. Nor is a
+   * change sent after a coordinator that may be dead, which would leave its outcome in doubt.
+   */
   private void dispatchInOrder(PendingRequest request, Target to) {
     PeerRpc.Path now = pathTo(to);
-    if (mayCall(to.node()) && (pending.size() == 1 || Objects.equals(now, path))) {
+    boolean isBlind =
+        now == null && to.node() != peers.self() && request.encoded.ifUnknown() != null;
+    if (!isBlind && mayCall(to.node()) && (pending.size() == 1 || Objects.equals(now, path))) {
       path = now;
       dispatch(request, to);
     } else {
@@ -147,6 +158,7 @@ final class CoordinatorForwarder {
       return;
     }
     request.encoded.setSeen(requester.isRecent(seenAtNanos) ? seen : LateRequests.BEFORE_ALL);
+    request.attemptsInDoubt++;
     long sentIn = search;
     peers
         .rpc()
@@ -157,14 +169,18 @@ final class CoordinatorForwarder {
             Math.max(1, request.deadlineNanos - loop.nanos()),
             request.decoder,
             answer -> {
+              if (answer != null && answer.isTurnedAway()) {
+                request.attemptsInDoubt--;
+              }
               if (sentIn != search) {
                 return;
               }
               if (answer != null && answer.overtakenAt() > 0) {
                 overtaken(request, to, answer);
               } else if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
-                // The answer may come minutes later. The refusal leaves open what has been done.
+                // The answer may come minutes later. To withhold it leaves open what has been done.
                 boolean isAllowed = requester.isAllowed().getAsBoolean();
+                request.attemptsInDoubt -= isAllowed ? 1 : 0;
                 finish(request, isAllowed ? answer : Answer.refusal(Errors.NOT_COORDINATOR));
               } else if (loop.nanos() >= request.deadlineNanos) {
                 finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
@@ -259,7 +275,8 @@ final class CoordinatorForwarder {
   private void finish(PendingRequest request, Answer answer) {
     pending.remove(request);
     budget.charge(-weightBytes(request.message));
-    request.done.accept(answer);
+    Errors ifUnknown = request.attemptsInDoubt > 0 ? request.encoded.ifUnknown() : null;
+    request.done.accept(ifUnknown == null ? answer : answer.inDoubt(ifUnknown));
   }
 
   private static int weightBytes(ByteBuffer message) {

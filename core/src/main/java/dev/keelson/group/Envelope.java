@@ -14,7 +14,11 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -77,23 +81,52 @@ record Envelope(
    * @param response null if the request was refused, with {@code error}
    * @param overtakenAt the count of the coordinator's {@link LateRequests} if those refused it, or
    *     0
+   * @param isTurnedAway whether no coordinator took the request. Any other NOT_COORDINATOR may come
+   *     from one that has carried it out, and then lost its leadership.
    */
-  record Answer(Errors error, @Nullable ApiMessage response, long overtakenAt) {
+  record Answer(
+      Errors error, @Nullable ApiMessage response, long overtakenAt, boolean isTurnedAway) {
     static Answer refusal(Errors error) {
-      return new Answer(error, null, 0);
+      return new Answer(error, null, 0, false);
+    }
+
+    /** What a client may be told if another attempt may have been carried out. */
+    Answer inDoubt(Errors ifUnknown) {
+      boolean saysTheSame =
+          ifUnknown == Errors.NOT_COORDINATOR && error == Errors.COORDINATOR_NOT_AVAILABLE;
+      return refusesChange() && !saysTheSame ? refusal(ifUnknown) : this;
+    }
+
+    /** Whether a change was refused, as a whole or in part. */
+    private boolean refusesChange() {
+      return switch (response) {
+        case null -> true;
+        case OffsetCommitResponseData commit ->
+            commit.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .anyMatch(partition -> partition.errorCode() != 0);
+        case OffsetDeleteResponseData delete ->
+            delete.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .anyMatch(partition -> partition.errorCode() != 0);
+        case LeaveGroupResponseData leave ->
+            leave.errorCode() != 0
+                || leave.members().stream().anyMatch(member -> member.errorCode() != 0);
+        default -> false;
+      };
     }
 
     static Answer decode(ByteBuffer in, short apiKey, short version) {
       Errors error = Errors.forCode(in.getShort());
       if (error == OVERTAKEN) {
         // A client that is still waiting looks up the coordinator, and asks again.
-        return new Answer(Errors.NOT_COORDINATOR, null, in.getLong());
+        return new Answer(Errors.NOT_COORDINATOR, null, in.getLong(), true);
       } else if (error != Errors.NONE) {
-        return refusal(error);
+        return new Answer(error, null, 0, in.hasRemaining());
       }
       ApiMessage response = ApiMessageType.fromApiKey(apiKey).newResponse();
       response.read(new ByteBufferAccessor(in), version);
-      return new Answer(error, response, 0);
+      return new Answer(error, response, 0, false);
     }
   }
 
@@ -111,8 +144,12 @@ record Envelope(
     message.put(ADDRESS_BYTES, (byte) 1);
   }
 
-  /** An envelope in which each attempt fills in what it has {@link #seen}. */
-  record Encoded(ByteBuffer message, int seenAt) {
+  /**
+   * An envelope in which each attempt fills in what it has {@link #seen}.
+   *
+   * @param ifUnknown see {@link #errorIfUnknown}
+   */
+  record Encoded(ByteBuffer message, int seenAt, @Nullable Errors ifUnknown) {
     void setSeen(long seen) {
       message.putLong(seenAt, seen);
     }
@@ -133,7 +170,20 @@ record Envelope(
         ByteBuffer.allocate(ADDRESS_BYTES + 1 + header.remaining() + request.size(sizes, version));
     out.position(ADDRESS_BYTES).put((byte) (held ? 1 : 0)).put(header);
     request.write(new ByteBufferAccessor(out), sizes, version);
-    return new Encoded(out.flip(), seenAt);
+    return new Encoded(out.flip(), seenAt, errorIfUnknown());
+  }
+
+  /**
+   * What the client is told of a change that may or may not have been made. A commit can simply be
+   * repeated. A client that repeated a deletion would hear that there is nothing to delete, so it
+   * gets an error that it reports. Null if an answer only says how things stand now.
+   */
+  private @Nullable Errors errorIfUnknown() {
+    return switch (ApiKeys.forId(request.apiKey())) {
+      case OFFSET_COMMIT -> Errors.NOT_COORDINATOR;
+      case DELETE_GROUPS, OFFSET_DELETE, LEAVE_GROUP -> Errors.REQUEST_TIMED_OUT;
+      default -> null;
+    };
   }
 
   /** Reads what follows the address. The result shares no bytes with {@code message}. */
@@ -196,6 +246,11 @@ record Envelope(
 
   static ByteBuffer refusal(Errors error) {
     return ByteBuffer.allocate(Short.BYTES).putShort(0, error.code());
+  }
+
+  /** The answer of a node that lacks the coordinator. Earlier releases ignore the last byte. */
+  static ByteBuffer turnedAway() {
+    return ByteBuffer.allocate(Short.BYTES + 1).putShort(0, Errors.NOT_COORDINATOR.code());
   }
 
   /** The answer to a request that {@link LateRequests} did not admit. */

@@ -361,7 +361,7 @@ public final class Groups {
     } else if (runtime != null && runtime.id == message.coordinator()) {
       runtime.take(from, envelope, message.sizeBytes(), reply);
     } else {
-      reply.accept(Envelope.refusal(Errors.NOT_COORDINATOR));
+      reply.accept(Envelope.turnedAway());
     }
   }
 

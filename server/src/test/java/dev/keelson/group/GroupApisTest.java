@@ -5,7 +5,6 @@ import static dev.keelson.group.GroupCluster.TOPIC;
 import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.configs.BrokerSettings;
@@ -294,7 +293,6 @@ class GroupApisTest {
   }
 
   @Test
-  @KnownBug(id = "N31", failsWith = "the deletion of a group that existed")
   void deletionThatMeetsAChangeOfCoordinatorIsNotToldThatThereWasNoGroup() {
     for (int change = 0; change < 20; change++) {
       SimNode coordinator = rig.coordinator();

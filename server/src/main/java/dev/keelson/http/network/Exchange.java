@@ -248,13 +248,15 @@ public final class Exchange {
   }
 
   /**
-   * Renders the answer on a worker thread, or answers 503 if too many renders are waiting, so use
-   * this only for requests that change nothing. {@code render} must use nothing that the loop
-   * changes.
+   * Renders the answer on a worker thread. If too many renders are waiting the answer is 503, but
+   * not for a change, of which that would say that it was not made. {@code render} must use nothing
+   * that the loop changes.
    */
   public void replyFromWorker(Supplier<Response> render) {
     loop.loops().control().requireCurrent();
-    if (workers.beginRender()) {
+    if (isChange()) {
+      offLoop(render, this::reply);
+    } else if (workers.beginRender()) {
       offLoop(render, workers::endRender, this::reply);
     } else {
       reply(Problem.unavailable("Too many answers are waiting to be written.").response());
