@@ -24,6 +24,12 @@ public interface AuditLog {
   void reportFirst(
       Actor actor, String action, List<AuditRecord.Item> items, Consumer<Boolean> isRecorded);
 
+  /**
+   * As {@link #reportFirst}, for a change that must not wait for a controller: the record goes to
+   * this node's disk at once, and whichever saves it first is enough.
+   */
+  void reportAtOnce(AuditRecord record, Consumer<Boolean> isRecorded);
+
   /** Up to {@code limit} of the newest records, oldest first, from this node's metadata. */
   List<AuditRecord> newest(int limit);
 

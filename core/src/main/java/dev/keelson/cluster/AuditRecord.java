@@ -18,7 +18,7 @@ public record AuditRecord(long id, long timeMillis, Actor actor, String action, 
   /** The ordinal is stored and sent. */
   public enum Result {
     DONE,
-    /** Allowed, and about to be carried out by a partition. A failure has a record of its own. */
+    /** Allowed, and about to be carried out with no command. A failure has a record of its own. */
     STARTED,
     /** No access rule allows it. */
     DENIED,

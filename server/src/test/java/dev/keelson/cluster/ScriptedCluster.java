@@ -38,6 +38,8 @@ public final class ScriptedCluster implements Cluster {
   /** What the controller says of every item, or null if it never answers. */
   public @Nullable Verdict verdict = Verdict.DONE;
 
+  public long verdictAfterNanos;
+
   public boolean checked = true;
   public boolean reachesController = true;
 
@@ -161,7 +163,7 @@ public final class ScriptedCluster implements Cluster {
     commands.add(command);
     if (verdict != null) {
       var result = new CommandResult.Decided(Collections.nCopies(command.items(), verdict));
-      loop.schedule(0, () -> done.accept(result));
+      loop.schedule(verdictAfterNanos, () -> done.accept(result));
     }
   }
 
@@ -176,6 +178,11 @@ public final class ScriptedCluster implements Cluster {
       @Override
       public void reportFirst(
           Actor actor, String action, List<AuditRecord.Item> items, Consumer<Boolean> isRecorded) {
+        isRecorded.accept(auditHasRoom);
+      }
+
+      @Override
+      public void reportAtOnce(AuditRecord record, Consumer<Boolean> isRecorded) {
         isRecorded.accept(auditHasRoom);
       }
 

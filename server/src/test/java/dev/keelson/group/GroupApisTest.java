@@ -5,6 +5,7 @@ import static dev.keelson.group.GroupCluster.TOPIC;
 import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.configs.BrokerSettings;
@@ -307,6 +308,36 @@ class GroupApisTest {
       coordinator.disk().thaw();
       rig.cluster.runFor(Nanos.seconds(30));
     }
+  }
+
+  @Test
+  void deletionsAreRecordedBeforeTheyAreMade() {
+    commit("", -1);
+
+    assertThat(deleteOffset()).isEqualTo(Errors.NONE);
+    assertThat(started()).containsExactly("OffsetDelete dispatch scans");
+    assertThat(deleteGroup()).isEqualTo(Errors.NONE);
+    assertThat(started()).containsExactly("OffsetDelete dispatch scans", "DeleteGroups dispatch");
+  }
+
+  @Test
+  void deletionThatIsDeniedIsNotRecordedAsStarted() {
+    forbidden.add(GROUP);
+
+    assertThat(deleteGroup()).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+    assertThat(started()).isEmpty();
+  }
+
+  /** What the controller has saved. */
+  private List<String> started() {
+    return node.core().cluster().audit().newest(100).stream()
+        .flatMap(
+            record ->
+                record.items().stream()
+                    .filter(item -> item.result() == AuditRecord.Result.STARTED)
+                    .map(item -> String.join(" ", record.action(), item.target(), item.details())))
+        .map(String::strip)
+        .toList();
   }
 
   private long partition() {

@@ -1,6 +1,7 @@
 package dev.keelson.http;
 
 import dev.keelson.core.Core;
+import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
 import dev.keelson.http.network.HostNames;
@@ -18,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The real HTTP listener, on every node of a simulation. The loop stands in for the workers. */
 public final class SimHttp {
@@ -30,7 +33,14 @@ public final class SimHttp {
   private final Map<Integer, HttpListener> listeners = new HashMap<>();
   private final Map<Integer, Groups> groupsByNode = new HashMap<>();
 
+  private final Function<SimNode, @Nullable FaultLayer> faults;
+
   public SimHttp(Simulation cluster) {
+    this(cluster, _ -> null);
+  }
+
+  public SimHttp(Simulation cluster, Function<SimNode, @Nullable FaultLayer> faults) {
+    this.faults = faults;
     this.cluster = cluster;
     cluster.onEachProcess(this::open);
   }
@@ -94,7 +104,7 @@ public final class SimHttp {
             new HostNames.Own(List.of("keelson")),
             BUFFER_BYTES,
             heap,
-            null,
+            faults.apply(node),
             node.loop(),
             List.of()));
   }

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -205,6 +207,41 @@ class KafkaConnectionTest {
     assertThat(node.connect().isOpen()).isFalse();
     node.memoryPartitions.cutOff = false;
     assertThat(node.connect().isOpen()).isTrue();
+  }
+
+  @Test
+  void nodeThatIsCutOffForAMomentAnswersAChangeBeforeItHangsUp() {
+    var admin = node.connect();
+    node.cluster.verdictAfterNanos = Nanos.seconds(2);
+    admin.send(7, creation("parcels"));
+
+    node.memoryPartitions.cutOff();
+    node.runMillis(2_100);
+
+    assertThat(admin.hasAnswer()).isTrue();
+    assertThat(admin.answer(CreateTopicsResponseData.class).topics().find("parcels").errorCode())
+        .isZero();
+    assertThat(admin.isOpen()).isFalse();
+  }
+
+  @Test
+  void nodeThatStaysCutOffHangsUpOnAChangeInTheEnd() {
+    var admin = node.connect();
+    node.cluster.verdictAfterNanos = Nanos.seconds(25);
+    admin.send(7, creation("parcels"));
+
+    node.memoryPartitions.cutOff();
+    node.runMillis(5_100);
+
+    assertThat(admin.isOpen()).isFalse();
+    node.runMillis(20_000);
+  }
+
+  private static CreateTopicsRequestData creation(String name) {
+    var request = new CreateTopicsRequestData();
+    var topic = new CreateTopicsRequestData.CreatableTopic().setName(name);
+    request.topics().add(topic.setNumPartitions(1).setReplicationFactor((short) 1));
+    return request;
   }
 
   @Test

@@ -87,8 +87,7 @@ class AuditIT {
               "admin 127.0.0.1 (kafka) done DeleteRule bob ALLOW DESCRIBE on CLUSTER")
           .doesNotContain(
               SECRET, bob.password(), "salaries", "Partitions ", "done PUT /v1/streams");
-      // An attempt that the client repeated has a record too, which says that it is unknown.
-      assertThat(log.lines().filter(line -> line.contains("xxxx") && !line.contains(" unknown ")))
+      assertThat(log.lines().filter(line -> line.contains("xxxx")))
           .allMatch(line -> line.contains(" done CreateTopics "))
           .map(line -> line.split(" ", -1)[6])
           .hasSize(600)

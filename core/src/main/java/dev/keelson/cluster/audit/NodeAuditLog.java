@@ -25,6 +25,9 @@ public final class NodeAuditLog implements AuditLog {
   /** Longer than the election of a controller, so that the record usually outlives this disk. */
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
 
+  /** Shorter than the time for which a node waits for another to set a fault. */
+  private static final long DISK_PATIENCE_NANOS = Nanos.seconds(4);
+
   /** About the most that one read decodes. */
   private static final int PAGE_BYTES = 64 << 10;
 
@@ -48,13 +51,7 @@ public final class NodeAuditLog implements AuditLog {
   @Override
   public void reportFirst(
       Actor actor, String action, List<AuditRecord.Item> items, Consumer<Boolean> isRecorded) {
-    var isAnswered = new AtomicBoolean();
-    Consumer<Boolean> once =
-        answer -> {
-          if (!isAnswered.getAndSet(true)) {
-            isRecorded.accept(answer);
-          }
-        };
+    Consumer<Boolean> once = onlyOnce(isRecorded);
     var record = new AuditRecord(0, loop.wallMillis(), actor, action, items);
     ReportQueue.Report report = reports.add(record, () -> once.accept(true));
     if (report == null) {
@@ -62,6 +59,27 @@ public final class NodeAuditLog implements AuditLog {
     } else {
       loop.schedule(PATIENCE_NANOS, () -> once.accept(report.isOnDisk()));
     }
+  }
+
+  @Override
+  public void reportAtOnce(AuditRecord record, Consumer<Boolean> isRecorded) {
+    Consumer<Boolean> once = onlyOnce(isRecorded);
+    ReportQueue.Report report = reports.add(record, () -> once.accept(true));
+    if (report == null) {
+      once.accept(false);
+    } else {
+      reports.saveOnDisk(report, () -> once.accept(true));
+      loop.schedule(DISK_PATIENCE_NANOS, () -> once.accept(false));
+    }
+  }
+
+  private static Consumer<Boolean> onlyOnce(Consumer<Boolean> listener) {
+    var isAnswered = new AtomicBoolean();
+    return answer -> {
+      if (!isAnswered.getAndSet(true)) {
+        listener.accept(answer);
+      }
+    };
   }
 
   @Override

@@ -47,6 +47,7 @@ final class ReportQueue {
   static final class Report {
     private final AuditRecord record;
     private final Runnable onSaved;
+    private Runnable onDisk = () -> {};
     private boolean isOnDisk;
 
     private Report(AuditRecord record, Runnable onSaved) {
@@ -80,6 +81,8 @@ final class ReportQueue {
   private int queuedBytes;
   private boolean sending;
   private boolean isNoteDue;
+  private boolean isWritingNote;
+  private boolean isAnotherNoteWanted;
   private List<Report> noted = List.of();
 
   ReportQueue(Loop loop, Cluster cluster, Store store) {
@@ -126,26 +129,47 @@ final class ReportQueue {
   private void writeNoteSoon() {
     if (!isNoteDue) {
       isNoteDue = true;
-      loop.schedule(NOTE_AFTER_NANOS, this::writeNote);
+      loop.schedule(
+          NOTE_AFTER_NANOS,
+          () -> {
+            isNoteDue = false;
+            writeNote();
+          });
     }
+  }
+
+  /** Writes the note without the usual wait. {@code done} may run more than once, or never. */
+  void saveOnDisk(Report report, Runnable done) {
+    report.onDisk = done;
+    writeNote();
   }
 
   /** One note is written at a time, so that a frozen disk's buffer does not fill with them. */
   private void writeNote() {
+    isAnotherNoteWanted = isWritingNote;
+    if (isWritingNote) {
+      return;
+    }
     List<Report> changes = queue.stream().filter(report -> !isRefusal(report.record)).toList();
     if (changes.equals(noted)) {
-      isNoteDue = false;
       return;
     }
     noted = changes;
+    isWritingNote = true;
     var out = new Encoder();
     out.list(changes, report -> report.record.write(out));
     store.putNote(
         NOTE,
         out.end().toArray(),
         () -> {
-          changes.forEach(report -> report.isOnDisk = true);
-          loop.schedule(NOTE_AFTER_NANOS, this::writeNote);
+          isWritingNote = false;
+          if (isAnotherNoteWanted) {
+            writeNote();
+          }
+          for (Report report : changes) {
+            report.isOnDisk = true;
+            report.onDisk.run();
+          }
         });
   }
 

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.AuditRecord;
@@ -201,18 +200,22 @@ class AuditLogTest {
   }
 
   @Test
-  @KnownBug(id = "N2", failsWith = "done with no record")
-  void aChangeThatIsReportedAfterItsAnswerKeepsItsRecordIfItsNodeDiesAtOnce() {
+  void aChangeThatCannotWaitForAControllerKeepsItsRecordIfItsNodeDiesAtOnce() {
     loseTheController();
-    var done = List.of(new Item("billing", "", Result.DONE));
-    via.loop().execute(() -> auditOf(via).report(ANN, "DeleteGroups", done));
+    var answers = new ArrayList<Boolean>();
+    for (String target : List.of("1", "2")) {
+      var record =
+          new AuditRecord(0, 0, ANN, "Fault", List.of(new Item(target, "", Result.STARTED)));
+      via.loop().execute(() -> auditOf(via).reportAtOnce(record, answers::add));
+    }
     cluster.runFor(millis(100));
+    assertThat(answers).containsExactly(true, true);
 
     via.crash();
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(10));
 
-    assertThat(targets(readAll(via))).as("done with no record").containsExactly("billing");
+    assertThat(targets(readAll(via))).containsExactly("1", "2");
   }
 
   private void loseTheController() {

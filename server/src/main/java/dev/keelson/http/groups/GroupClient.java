@@ -93,16 +93,15 @@ record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
     var request = new DeleteGroupsRequestData().setGroupsNames(List.of(group));
     GroupReply<DeleteGroupsResponseData> reply =
         reply(_ -> done.run(), error -> exchange.fail(notChanged(group, error)));
-    groups.call(group, caller(), exchange.requester(), request, (short) 2, reply);
+    exchange.recordFirst(
+        () -> groups.call(group, caller(), exchange.requester(), request, (short) 2, reply));
   }
 
   void reset(OffsetCommitRequestData request, Consumer<OffsetCommitResponseData> done) {
     GroupReply<OffsetCommitResponseData> reply =
         reply(done, error -> exchange.fail(notChanged(request.groupId(), error)));
-    groups.prepare(
-        () ->
-            exchange.attempt(
-                () -> groups.resetOffsets(caller(), exchange.requester(), request, reply)));
+    Runnable reset = () -> groups.resetOffsets(caller(), exchange.requester(), request, reply);
+    groups.prepare(() -> exchange.attempt(() -> exchange.recordFirst(reset)));
   }
 
   private <R extends ApiMessage> GroupReply<R> reply(Consumer<R> done, Consumer<Errors> refused) {

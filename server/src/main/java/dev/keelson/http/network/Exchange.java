@@ -3,6 +3,8 @@ package dev.keelson.http.network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.AuditRecord.Result;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
@@ -200,6 +202,32 @@ public final class Exchange {
   public Actor actor() {
     Objects.requireNonNull(audit, "this route is not audited").skipSuccess();
     return audit.actor(user(), !may(new Permission.OnCluster(AclOperation.ALTER)));
+  }
+
+  /** The record that says that this request's change is about to be made. */
+  public AuditRecord startRecord() {
+    return Objects.requireNonNull(audit).record(user(), loop.wallMillis(), Result.STARTED);
+  }
+
+  /** Makes a change that needs no command, once its record would outlive this node. */
+  public void recordFirst(Runnable change) {
+    AuditRecord record = startRecord();
+    Consumer<Boolean> then =
+        isRecorded -> attempt(isRecorded ? change : () -> fail(Problem.notRecorded()));
+    Objects.requireNonNull(audit)
+        .log()
+        .reportFirst(record.actor(), record.action(), record.items(), then);
+  }
+
+  /** Answers for a change that could have no record until it was made. */
+  public void replyOnceRecorded(Response response) {
+    Objects.requireNonNull(audit).skipSuccess();
+    audit
+        .log()
+        .reportAtOnce(
+            audit.record(user(), loop.wallMillis(), Result.DONE),
+            isRecorded ->
+                attempt(isRecorded ? () -> reply(response) : () -> fail(Problem.doneUnrecorded())));
   }
 
   /** Says that the request only tries a change out, so that its success is not audited. */

@@ -61,6 +61,15 @@ public final class Problem extends RuntimeException {
     return new Problem(Kind.BAD_REQUEST, detail);
   }
 
+  public static Problem notRecorded() {
+    return unavailable("Nothing changed: the audit log cannot take the record of it just now.");
+  }
+
+  public static Problem doneUnrecorded() {
+    return new Problem(
+        Kind.OUTCOME_UNKNOWN, "The change was made, but the audit log has yet to save its record.");
+  }
+
   public static Problem unavailable(String detail) {
     return new Problem(Kind.UNAVAILABLE, detail).withHeader(HttpHeaderNames.RETRY_AFTER, "1");
   }

@@ -1,6 +1,7 @@
 package dev.keelson.http.network;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.AuditRecord.Item;
 import dev.keelson.cluster.AuditRecord.Result;
@@ -58,6 +59,19 @@ final class RequestAudit {
     successIsRecorded = true;
   }
 
+  AuditLog log() {
+    return cluster.audit();
+  }
+
+  AuditRecord record(String user, long nowMillis, Result result) {
+    var items = List.of(new Item(target, "", result));
+    return new AuditRecord(0, nowMillis, actor(user, false), action(), items);
+  }
+
+  private String action() {
+    return route.method() + " " + String.join("/", route.path());
+  }
+
   void answered(String user, HttpResponseStatus status, @Nullable Problem problem) {
     Result result =
         switch (status.code()) {
@@ -66,9 +80,8 @@ final class RequestAudit {
           default -> status.code() < 400 ? Result.DONE : Result.REFUSED;
         };
     if (result != Result.DONE || !successIsRecorded) {
-      String action = route.method() + " " + String.join("/", route.path());
       String why = problem == null ? "" : String.valueOf(problem.getMessage());
-      cluster.audit().report(actor(user, false), action, List.of(new Item(target, why, result)));
+      cluster.audit().report(actor(user, false), action(), List.of(new Item(target, why, result)));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.keelson.http.routes;
 
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 
+import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.http.network.Exchange;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Faults of the network and the CPU are set on the node itself, since they can put it out of its
  * peers' reach. No route says which faults are on: an operator sees a fault in the disk's latency,
  * as with a real one.
+ *
+ * <p>The node that has a fault writes its audit record, since any other may have a stalled disk and
+ * no controller. For the same reason a fault is lifted without waiting for that record.
  */
 public final class FaultRoutes {
   private static final long MAX_DELAY_MILLIS = 600_000;
@@ -37,9 +41,9 @@ public final class FaultRoutes {
   /** The body of a PUT: a delay for some or all syncs, or a stall of every call. */
   record FaultRequest(
       @Nullable Long syncDelayMillis, @Nullable Double percent, @Nullable Boolean stall) {
-    ByteBuffer encode() {
+    Fault fault() {
       if (Objects.equals(stall, true) && syncDelayMillis == null && percent == null) {
-        return message(true, 0, 0);
+        return new Fault(true, 0, 0, null);
       }
       double share = Objects.requireNonNullElse(percent, 100.0);
       if (stall != null
@@ -51,7 +55,7 @@ public final class FaultRoutes {
             "Give {\"stall\":true}, or a syncDelayMillis from 1 to %d and perhaps a percent."
                 .formatted(MAX_DELAY_MILLIS));
       }
-      return message(false, Nanos.millis(syncDelayMillis), share);
+      return new Fault(false, Nanos.millis(syncDelayMillis), share, null);
     }
   }
 
@@ -91,16 +95,41 @@ public final class FaultRoutes {
     }
   }
 
-  private record Fault(boolean stall, long delayNanos, double percent) {
+  /** {@code record} is null from an earlier release, which reports the change by itself. */
+  private record Fault(
+      boolean stall, long delayNanos, double percent, @Nullable AuditRecord record) {
+    static final Fault NONE = new Fault(false, 0, 0, null);
+
+    boolean heals() {
+      return !stall && delayNanos == 0;
+    }
+
+    ByteBuffer encodeWith(AuditRecord started) {
+      var out = new Encoder().flag(stall).number(delayNanos).real(percent);
+      return out.ignorable(1, started, null, each -> each.write(out)).end().written();
+    }
+
     static Fault decode(ByteBuffer message) {
       var in = new Decoder(message);
-      return in.end(new Fault(in.flag(), in.number(), in.real()));
+      return in.end(
+          new Fault(in.flag(), in.number(), in.real(), in.tagged(1, () -> AuditRecord.read(in))));
     }
+  }
+
+  /** The ordinal is sent. */
+  private enum Result {
+    NO_FAULT_LAYER,
+    DONE,
+    NOT_RECORDED,
+    DONE_UNRECORDED
   }
 
   private final Peers peers;
   private final Cluster cluster;
   private final @Nullable FaultLayer layer;
+
+  /** Counted, so that a fault that has waited for its record does not undo a later healing. */
+  private long healings;
 
   /** {@code layer} is null unless the node was started with {@code --faults}. */
   public FaultRoutes(Peers peers, Cluster cluster, @Nullable FaultLayer layer) {
@@ -112,7 +141,10 @@ public final class FaultRoutes {
         .respond(
             Service.FAULT,
             Fault::decode,
-            (_, fault, reply) -> reply.accept(ByteBuffer.wrap(new byte[] {apply(fault)})));
+            (_, fault, reply) ->
+                apply(
+                    fault,
+                    result -> reply.accept(ByteBuffer.wrap(new byte[] {(byte) result.ordinal()}))));
   }
 
   public List<Route> routes() {
@@ -122,37 +154,38 @@ public final class FaultRoutes {
             Route.onCluster(ALTER),
             exchange ->
                 exchange.offLoop(
-                    () -> Json.read(exchange.body().bytes(), FaultRequest.class).encode(),
+                    () -> Json.read(exchange.body().bytes(), FaultRequest.class).fault(),
                     fault -> send(exchange, fault))),
         Route.of(
             "DELETE /v1/nodes/*/fault",
             Route.onCluster(ALTER),
-            exchange -> send(exchange, message(false, 0, 0))),
+            exchange -> send(exchange, Fault.NONE)),
         Route.of(
             "PUT /v1/nodes/*/fault/network",
             Route.onCluster(ALTER),
             exchange ->
                 exchange.offLoop(
                     () -> Json.read(exchange.body().bytes(), NetworkRequest.class).impairment(),
-                    impairment -> applyHere(exchange, own -> own.network().impair(impairment)))),
+                    impairment ->
+                        applyHere(exchange, false, own -> own.network().impair(impairment)))),
         Route.of(
             "DELETE /v1/nodes/*/fault/network",
             Route.onCluster(ALTER),
-            exchange -> applyHere(exchange, own -> own.network().impair(Impairment.NONE))),
+            exchange -> applyHere(exchange, true, own -> own.network().impair(Impairment.NONE))),
         Route.of(
             "PUT /v1/nodes/*/fault/cpu",
             Route.onCluster(ALTER),
             exchange ->
                 exchange.offLoop(
                     () -> Json.read(exchange.body().bytes(), CpuRequest.class).action(),
-                    action -> applyHere(exchange, action))),
+                    action -> applyHere(exchange, false, action))),
         Route.of(
             "DELETE /v1/nodes/*/fault/cpu",
             Route.onCluster(ALTER),
-            exchange -> applyHere(exchange, own -> own.cpu().heal())));
+            exchange -> applyHere(exchange, true, own -> own.cpu().heal())));
   }
 
-  private void applyHere(Exchange exchange, Consumer<FaultLayer> action) {
+  private void applyHere(Exchange exchange, boolean heals, Consumer<FaultLayer> action) {
     int node = NodeRoutes.nodeIn(exchange.request());
     if (layer == null) {
       throw noFaultLayer(cluster.self());
@@ -161,15 +194,10 @@ public final class FaultRoutes {
       throw Problem.badRequest(
           "This is node %d. Send this request to node %d itself.".formatted(cluster.self(), node));
     }
-    action.accept(layer);
-    exchange.reply(Response.noContent());
+    change(exchange.startRecord(), heals, action, result -> answer(exchange, node, result));
   }
 
-  private static ByteBuffer message(boolean stall, long delayNanos, double percent) {
-    return new Encoder().flag(stall).number(delayNanos).real(percent).end().written();
-  }
-
-  private void send(Exchange exchange, ByteBuffer fault) {
+  private void send(Exchange exchange, Fault fault) {
     int node = NodeRoutes.nodeIn(exchange.request());
     if (layer == null) {
       throw noFaultLayer(cluster.self());
@@ -182,33 +210,70 @@ public final class FaultRoutes {
         .call(
             node,
             Service.FAULT,
-            fault,
+            fault.encodeWith(exchange.startRecord()),
             TIMEOUT_NANOS,
-            in -> in.get() == 1,
-            applied -> {
-              if (applied == null) {
-                exchange.fail(
-                    new Problem(Problem.Kind.OUTCOME_UNKNOWN, "Node " + node + " did not answer."));
-              } else {
-                exchange.reply(applied ? Response.noContent() : noFaultLayer(node).response());
-              }
-            });
+            in -> Result.values()[in.get()],
+            result -> answer(exchange, node, result));
   }
 
-  /** Returns the RPC's answer: 1 if the fault was applied, or 0 if this node has no fault layer. */
-  private byte apply(Fault fault) {
-    if (layer == null) {
-      return 0;
+  private static void answer(Exchange exchange, int node, @Nullable Result result) {
+    switch (result) {
+      case null ->
+          exchange.fail(
+              new Problem(Problem.Kind.OUTCOME_UNKNOWN, "Node " + node + " did not answer."));
+      case NO_FAULT_LAYER -> exchange.fail(noFaultLayer(node));
+      case DONE -> exchange.reply(Response.noContent());
+      case NOT_RECORDED -> exchange.fail(Problem.notRecorded());
+      case DONE_UNRECORDED -> exchange.fail(Problem.doneUnrecorded());
     }
-    FaultyDisk disk = layer.disk();
-    if (fault.stall) {
-      disk.stall();
-    } else if (fault.delayNanos > 0) {
-      disk.slow(fault.delayNanos, fault.percent);
+  }
+
+  private void apply(Fault fault, Consumer<Result> done) {
+    Consumer<FaultLayer> action =
+        own -> {
+          FaultyDisk disk = own.disk();
+          if (fault.heals()) {
+            disk.heal();
+          } else if (fault.stall) {
+            disk.stall();
+          } else {
+            disk.slow(fault.delayNanos, fault.percent);
+          }
+        };
+    change(fault.record, fault.heals(), action, done);
+  }
+
+  private void change(
+      @Nullable AuditRecord record,
+      boolean heals,
+      Consumer<FaultLayer> action,
+      Consumer<Result> done) {
+    FaultLayer own = layer;
+    if (own == null) {
+      done.accept(Result.NO_FAULT_LAYER);
+    } else if (record == null) {
+      action.accept(own);
+      done.accept(Result.DONE);
+    } else if (heals) {
+      healings++;
+      action.accept(own);
+      cluster
+          .audit()
+          .reportAtOnce(record, saved -> done.accept(saved ? Result.DONE : Result.DONE_UNRECORDED));
     } else {
-      disk.heal();
+      long healingsBefore = healings;
+      cluster
+          .audit()
+          .reportAtOnce(
+              record,
+              saved -> {
+                boolean isInTime = saved && healings == healingsBefore;
+                if (isInTime) {
+                  action.accept(own);
+                }
+                done.accept(isInTime ? Result.DONE : Result.NOT_RECORDED);
+              });
     }
-    return 1;
   }
 
   private static Problem noFaultLayer(int node) {

@@ -29,10 +29,13 @@ public record FoundingRoutes(Peers peers) {
   private static void reply(Exchange exchange, FoundingResult result) {
     switch (result) {
       case FoundingResult.Member(boolean isNew) -> {
-        if (!isNew) {
+        Response response = Response.json(new Founded(isNew));
+        if (isNew) {
+          exchange.replyOnceRecorded(response);
+        } else {
           exchange.changesNothing();
+          exchange.reply(response);
         }
-        exchange.reply(Response.json(new Founded(isNew)));
       }
       case FoundingResult.NotYet(String reason) -> throw Problem.unavailable(reason);
     }

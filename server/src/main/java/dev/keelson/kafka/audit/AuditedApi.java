@@ -71,6 +71,8 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
     if (error.name().endsWith("_AUTHORIZATION_FAILED")) {
       return Result.DENIED;
     }
-    return error == Errors.REQUEST_TIMED_OUT ? Result.UNKNOWN : Result.REFUSED;
+    // A leader that has lost its place may have deleted messages before it did.
+    boolean isUnknown = error == Errors.REQUEST_TIMED_OUT || error == Errors.NOT_LEADER_OR_FOLLOWER;
+    return isUnknown ? Result.UNKNOWN : Result.REFUSED;
   }
 }

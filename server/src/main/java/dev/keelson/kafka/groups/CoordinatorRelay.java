@@ -1,15 +1,27 @@
 package dev.keelson.kafka.groups;
 
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditRecord.Item;
+import dev.keelson.cluster.AuditRecord.Result;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
@@ -17,7 +29,9 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a request to its group's coordinator, if the client may make it. */
-record CoordinatorRelay(Groups groups) {
+record CoordinatorRelay(Groups groups, Cluster cluster) {
+  private static final int GROUPS_PER_AUDIT_RECORD = 50;
+
   /** Holds a call for as long as its client is there. */
   private static final class Awaited<R extends ApiMessage> implements Consumer<R> {
     private @Nullable Call call;
@@ -60,6 +74,45 @@ record CoordinatorRelay(Groups groups) {
     return denies && !call.isMetadataConfirmed()
         ? Errors.COORDINATOR_LOAD_IN_PROGRESS.code()
         : error;
+  }
+
+  /**
+   * Records the deletions that the client may make, since this node may not outlive them. {@code
+   * then} hears which groups may be passed to {@link #send}. For the others the client is to ask
+   * again.
+   */
+  void recordDeletions(
+      Call call,
+      ApiKeys api,
+      Collection<String> named,
+      String details,
+      Consumer<Predicate<String>> then) {
+    call.holdLaterRequests();
+    Predicate<String> may = group -> call.may(AclOperation.DELETE, ResourceType.GROUP, group);
+    Set<String> recorded = new HashSet<>();
+    Actor actor = call.actorAt(cluster.self());
+    var records =
+        new Countdown(
+            () ->
+                call.attempt(
+                    () -> then.accept(group -> recorded.contains(group) || !may.test(group))));
+    for (List<String> some :
+        named.stream()
+            .filter(may)
+            .gather(Gatherers.windowFixed(GROUPS_PER_AUDIT_RECORD))
+            .toList()) {
+      var items = some.stream().map(group -> new Item(group, details, Result.STARTED)).toList();
+      records.begin();
+      Consumer<Boolean> done =
+          isRecorded -> {
+            if (isRecorded) {
+              recorded.addAll(some);
+            }
+            records.end();
+          };
+      cluster.audit().reportFirst(actor, api.name, items, done);
+    }
+    records.seal();
   }
 
   /**

@@ -5,6 +5,9 @@ import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -21,21 +24,29 @@ record DeleteGroupsApi(CoordinatorRelay relay) implements Api<DeleteGroupsReques
 
   @Override
   public void handle(Call call, DeleteGroupsRequestData request) {
+    var groups = new LinkedHashSet<>(request.groupsNames());
+    relay.recordDeletions(
+        call, signature().key(), groups, "", mayBeSent -> delete(call, groups, mayBeSent));
+  }
+
+  private void delete(Call call, Set<String> groups, Predicate<String> mayBeSent) {
     var response = new DeleteGroupsResponseData();
     Countdown.forEach(
         call,
-        new LinkedHashSet<>(request.groupsNames()),
-        (group, done) ->
-            relay.send(
-                call,
-                AclOperation.DELETE,
-                group,
-                new DeleteGroupsRequestData().setGroupsNames(List.of(group)),
-                error -> failed(group, error),
-                one -> {
-                  response.results().addAll(one.results());
-                  done.run();
-                }),
+        groups,
+        (group, done) -> {
+          Consumer<DeleteGroupsResponseData> add =
+              one -> {
+                response.results().addAll(one.results());
+                done.run();
+              };
+          if (mayBeSent.test(group)) {
+            var one = new DeleteGroupsRequestData().setGroupsNames(List.of(group));
+            relay.send(call, AclOperation.DELETE, group, one, error -> failed(group, error), add);
+          } else {
+            add.accept(failed(group, Errors.COORDINATOR_LOAD_IN_PROGRESS));
+          }
+        },
         () -> call.reply(response));
   }
 

@@ -12,7 +12,7 @@ public final class GroupApis {
 
   public static void register(
       ApiRegistry registry, Loop loop, Groups groups, Cluster cluster, MetadataWaiters waiters) {
-    var relay = new CoordinatorRelay(groups);
+    var relay = new CoordinatorRelay(groups, cluster);
     registry.register(new FindCoordinatorApi(groups));
     registry.register(new JoinGroupApi(relay));
     registry.register(new SyncGroupApi(relay));

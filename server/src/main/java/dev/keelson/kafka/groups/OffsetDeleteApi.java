@@ -7,6 +7,7 @@ import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
@@ -20,6 +21,8 @@ import org.apache.kafka.common.resource.ResourceType;
 /** Forgets a group's offsets in topics that it no longer reads. */
 record OffsetDeleteApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters waiters)
     implements Api<OffsetDeleteRequestData> {
+  private static final int MAX_AUDITED_TOPICS = 20;
+
   @Override
   public Signature<OffsetDeleteRequestData> signature() {
     return new Signature<>(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequestData::new);
@@ -49,10 +52,32 @@ record OffsetDeleteApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters 
         denied.add(denied(topic));
       }
     }
+    String topics =
+        allowed.topics().stream()
+            .limit(MAX_AUDITED_TOPICS)
+            .map(OffsetDeleteRequestTopic::name)
+            .collect(Collectors.joining(" "));
+    relay.recordDeletions(
+        call,
+        signature().key(),
+        List.of(request.groupId()),
+        topics,
+        mayBeSent -> {
+          if (mayBeSent.test(request.groupId())) {
+            send(call, allowed, denied);
+          } else {
+            short tryAgain = Errors.COORDINATOR_LOAD_IN_PROGRESS.code();
+            call.reply(new OffsetDeleteResponseData().setErrorCode(tryAgain));
+          }
+        });
+  }
+
+  private void send(
+      Call call, OffsetDeleteRequestData allowed, List<OffsetDeleteResponseTopic> denied) {
     relay.send(
         call,
         AclOperation.DELETE,
-        request.groupId(),
+        allowed.groupId(),
         allowed,
         error -> new OffsetDeleteResponseData().setErrorCode(error.code()),
         response -> {

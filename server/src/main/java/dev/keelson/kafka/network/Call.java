@@ -74,6 +74,7 @@ public final class Call extends Pipeline.Entry {
     final Auditor auditor;
     final List<Right> usedRights = new ArrayList<>();
     boolean isRecorded;
+    boolean isFinished;
 
     Audit(Actor actor, Auditor auditor) {
       this.actor = actor;
@@ -210,6 +211,7 @@ public final class Call extends Pipeline.Entry {
 
   public void audit(Actor actor, Auditor auditor) {
     audit = new Audit(actor, auditor);
+    connection.unansweredChanges++;
   }
 
   /**
@@ -374,6 +376,10 @@ public final class Call extends Pipeline.Entry {
 
   private void finishWith(@Nullable ByteBuf frame) {
     answered = true;
+    if (audit != null && !audit.isFinished) {
+      audit.isFinished = true;
+      connection.unansweredChanges--;
+    }
     forgetRequest();
     if (isOnConnection()) {
       connection.finish(this, frame);

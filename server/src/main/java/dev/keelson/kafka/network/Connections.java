@@ -27,6 +27,9 @@ import java.util.Set;
 public final class Connections {
   private static final long CLOSE_UNUSED_AFTER_NANOS = Nanos.millis(25);
 
+  /** Enough for a node that was only starved, or cut off for a moment, to be back. */
+  private static final long AWAIT_CHANGE_NANOS = Nanos.seconds(5);
+
   final Loop control;
   final List<Poller> pollers;
   final Dispatcher dispatcher;
@@ -91,7 +94,20 @@ public final class Connections {
     List<KafkaConnection> all = List.copyOf(open);
     open.clear(); // Or each call would queue more tasks for a shard that is stuck.
     all.forEach(KafkaConnection::hangUpIfUsed);
-    control.schedule(CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(each -> each.socket().close()));
+    control.schedule(CLOSE_UNUSED_AFTER_NANOS, () -> all.forEach(this::closeUnused));
+  }
+
+  /**
+   * A client that loses its connection repeats its change, and may then be told that what it has
+   * created exists already. So a change that is under way gets some time for its answer.
+   */
+  private void closeUnused(KafkaConnection connection) {
+    if (connection.unansweredChanges == 0) {
+      connection.socket().close();
+    } else {
+      connection.socket().execute(connection::closeAfterAnswers);
+      control.schedule(AWAIT_CHANGE_NANOS, connection.socket()::close);
+    }
   }
 
   /** Closes connections whose memory others need. */

@@ -80,6 +80,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   /** {@link #NEVER} while a request is unanswered. */
   private volatile long idleSinceNanos;
 
+  /** The administrative requests that have started. It belongs to the control loop. */
+  int unansweredChanges;
+
   private Habit habit = Habit.NONE;
 
   private boolean starting;

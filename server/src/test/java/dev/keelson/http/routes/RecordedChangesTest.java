@@ -1,0 +1,117 @@
+package dev.keelson.http.routes;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.AuditRecord;
+import dev.keelson.fault.FaultLayer;
+import dev.keelson.fault.FaultyCpu;
+import dev.keelson.http.SimHttp;
+import dev.keelson.peer.Address;
+import dev.keelson.peer.Network;
+import dev.keelson.peer.fault.FaultyNetwork;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.store.disk.FaultyDisk;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A change that needs no command keeps its audit record, though every node dies as it answers. */
+class RecordedChangesTest {
+  private static final String STALL = "{\"stall\":true}";
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimHttp http = new SimHttp(cluster, RecordedChangesTest::unconnectedFaults);
+
+  @Test
+  void reset() {
+    assertThat(resetGroup()).isEqualTo(200);
+
+    assertThat(actionsAfterACrash()).contains("POST /v1/groups/*/reset");
+  }
+
+  @Test
+  void deletionOfAGroup() {
+    resetGroup();
+    assertThat(call("DELETE /v1/groups/dispatch", "")).isEqualTo(204);
+
+    assertThat(actionsAfterACrash()).contains("DELETE /v1/groups/*");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          PUT /v1/nodes/*/fault            | {"stall":true}
+          DELETE /v1/nodes/*/fault         | ''
+          PUT /v1/nodes/*/fault/network    | {"cut":true}
+          DELETE /v1/nodes/*/fault/network | ''
+          """)
+  void faultWithNoController(String route, String body) {
+    cluster.node(2).crash();
+    cluster.node(3).crash();
+
+    assertThat(call(route.replace("*", "1"), body)).isEqualTo(204);
+
+    assertThat(actionsAfterACrash()).contains(route);
+  }
+
+  @Test
+  void faultThatIsSetThroughANodeWhoseDiskIsFrozen() {
+    cluster.node(3).crash();
+    cluster.node(1).disk().freeze();
+
+    assertThat(call("PUT /v1/nodes/2/fault", STALL)).isEqualTo(204);
+
+    assertThat(actionsAfterACrash()).contains("PUT /v1/nodes/*/fault");
+  }
+
+  @Test
+  void faultThatNobodyCanRecordIsNotSetButIsLifted() {
+    cluster.node(3).crash();
+    cluster.node(1).disk().freeze();
+
+    assertThat(call("PUT /v1/nodes/1/fault", STALL)).isEqualTo(503);
+    assertThat(call("DELETE /v1/nodes/1/fault", "")).isEqualTo(504);
+  }
+
+  private int resetGroup() {
+    return call("POST /v1/groups/dispatch/reset", "{\"offset\":0,\"stream\":\"scans\"}");
+  }
+
+  private int call(String line, String body) {
+    return http.connect(cluster.node(1)).call(line, body).status();
+  }
+
+  private List<String> actionsAfterACrash() {
+    cluster.nodes().stream().filter(SimNode::isRunning).forEach(SimNode::crash);
+    cluster.node(1).disk().thaw();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    return cluster.node(1).core().cluster().audit().newest(100).stream()
+        .map(AuditRecord::action)
+        .toList();
+  }
+
+  /** The node does not use these, so a fault that is set has no effect. */
+  private static FaultLayer unconnectedFaults(SimNode node) {
+    var nowhere =
+        new Network() {
+          @Override
+          public void listen(Function<Connection, Handler> acceptor) {}
+
+          @Override
+          public Connection dial(Address address, Handler handler) {
+            throw new UnsupportedOperationException();
+          }
+        };
+    return new FaultLayer(
+        new FaultyDisk(node.disk(), 0),
+        new FaultyNetwork(node.loop(), nowhere),
+        new FaultyCpu(node.loop()));
+  }
+}
