@@ -40,6 +40,8 @@ public final class FileDisk implements Disk, Closeable {
   private static final int F_FILES = 40;
   private static final int F_FAVAIL = 56;
 
+  private static final int PIECE_BYTES = 256 << 10;
+
   private final Path folder;
   private final FileChannel lock;
   private final FileStore fileSystem;
@@ -256,7 +258,8 @@ public final class FileDisk implements Disk, Closeable {
       long shift = position - into.position();
       int read = 0;
       while (into.hasRemaining() && read >= 0) {
-        read = channel.read(into, shift + into.position());
+        read = channel.read(nextPiece(into), shift + into.position());
+        into.position(into.position() + Math.max(0, read));
       }
     }
 
@@ -264,8 +267,18 @@ public final class FileDisk implements Disk, Closeable {
     public void write(ByteBuffer from, long position) throws IOException {
       long shift = position - from.position();
       while (from.hasRemaining()) {
-        channel.write(from, shift + from.position());
+        int written = channel.write(nextPiece(from), shift + from.position());
+        from.position(from.position() + written);
       }
+    }
+
+    /**
+     * The JDK copies a heap buffer through a direct one of the same size, which the thread then
+     * keeps. So each disk thread would hold as much as the largest batch that it has ever read.
+     */
+    private static ByteBuffer nextPiece(ByteBuffer bytes) {
+      int length = bytes.isDirect() ? bytes.remaining() : Math.min(bytes.remaining(), PIECE_BYTES);
+      return bytes.slice(bytes.position(), length);
     }
 
     @Override
