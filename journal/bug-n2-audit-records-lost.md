@@ -12,11 +12,20 @@ A node kept its own reports only in memory, and after 5 s deleted without the co
 A node saves the reports of changes in a note once they have waited for a second, and sends them again after a restart. Messages are deleted only if the controller or that note has the record after 5 s.
 A request that named a topic twice could also delete under the record of its other half. Each half now needs its own.
 
-**Still open.** Changes to groups, elections and faults are reported after their answers. A node that dies before the controller or the note has the record loses it.
-They could be recorded first, as deletions of messages are, but would then take 5 s whenever there is no controller. That has not been tried.
+Changes that need no command were still reported after their answers, and lost their records if the node died within a second. Now none is answered before its record is saved:
+
+- A deletion of a group or of offsets, and a reset, is recorded first as `started`, like a deletion of messages.
+- A fault is recorded by the node that has it, at the controller or on its own disk, whichever is first. The node that was asked would not do: a rehearsal may have stalled its disk and the controller's.
+  A fault is set only once it is recorded. It is lifted at once, since that may be what lets a disk write, and the answer waits.
+- The answer to `keelson init` waits for its record.
+- ElectLeaders changes nothing. It only waits for hand-backs that happen anyway.
+
+`AuditIT` once found 20 `unknown` records beside its 600, on an overloaded machine. The client had lost its connection and asked again, by all signs because the starved node had [hung up](bug-n31-deleted-group-is-not-found.md). That is mended, and the test allows no such record.
 
 **Test.** `AuditLogTest.everyChangeKeepsItsRecordWhileTheTopicIsDown`, `usersWaitForTheTopicAndLeaveRoomForItsRepair`, `anAdministratorsRecordsNeverOutgrowASnapshot`, `aDeletionKeepsItsRecordIfItsNodeDiesWhileThereIsNoController`
-and `aDeletionWhoseRecordNobodyCanSaveIsRefused`. The first three replace a test that required the loss. `aChangeThatIsReportedAfterItsAnswerKeepsItsRecordIfItsNodeDiesAtOnce` is expected to fail.
+and `aDeletionWhoseRecordNobodyCanSaveIsRefused`. The first three replace a test that required the loss.
+`RecordedChangesTest` kills every node at the answer. See also `GroupApisTest.deletionsAreRecordedBeforeTheyAreMade`.
 
 **Cost.** After some thousands of changes with that stream down, new streams and ordinary users' changes time out until it is repaired. With no controller, a node whose disk is frozen refuses DeleteRecords.
 There is one new note, `audit.reports`, which earlier releases keep and ignore.
+A deletion or a reset of a group takes up to 50 ms more, and 5 s with no controller. One user gets some 8,000 a minute on each node. A node with a frozen disk and no controller sets no fault. The request for a fault has an ignorable field.

@@ -121,7 +121,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F22 | [Group requests do not go round a cut link](bug-f22-groups-round-a-cut.md) | fixed |
 | F23 | [A node passes its memory limit under ordinary faults](bug-f23-compilers-memory.md) | fixed |
 | N1 | [An offset goes sooner than its commit asked](bug-n1-offsets-expire-early.md) | fixed |
-| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | **in part** |
+| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | fixed |
 | N3 | [A repair stops a node whose disk is full](bug-n3-repair-on-a-full-disk.md) | fixed |
 | N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
 | N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | fixed |
@@ -150,5 +150,5 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N28 | [A node that starts on its own disk says that it is empty](bug-n28-starting-node-called-empty.md) | fixed |
 | N29 | [`recover` gives up nodes without a warning if it asks an old node](bug-n29-no-warning-against-an-old-node.md) | fixed |
 | N30 | [Messages of 8 MB take a node past the memory that is promised](bug-n30-large-messages-pass-the-memory.md) | **open** |
-| N31 | [A group is deleted, and the answer is that there was none](bug-n31-deleted-group-is-not-found.md) | **open** |
+| N31 | [A group is deleted, and the answer is that there was none](bug-n31-deleted-group-is-not-found.md) | fixed |
 | N32 | [A large message waits over 2 s for a healthy majority](bug-n32-large-message-waits.md) | **open** |

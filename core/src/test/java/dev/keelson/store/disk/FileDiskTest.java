@@ -17,7 +17,7 @@ class FileDiskTest {
     ByteBuffer read = ByteBuffer.allocate(4 << 20).position(5);
 
     try (var disk = FileDisk.lock(folder);
-        Disk.File file = disk.create("large")) {
+        Disk.File file = disk.openOrCreate("large")) {
       file.write(ByteBuffer.wrap(bytes).position(3), 100);
       file.read(read, 100);
     }
