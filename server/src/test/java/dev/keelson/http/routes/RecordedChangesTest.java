@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.fault.FaultyCpu;
 import dev.keelson.http.SimHttp;
@@ -25,11 +26,15 @@ class RecordedChangesTest {
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private final SimHttp http = new SimHttp(cluster, RecordedChangesTest::unconnectedFaults);
+  private final SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+  private final SimNode via = cluster.node(controller.id() % 3 + 1);
+  private final SimNode third = cluster.node(via.id() % 3 + 1);
 
   @Test
   void reset() {
     assertThat(resetGroup()).isEqualTo(200);
 
+    assertThat(actions()).contains("POST /v1/groups/*/reset");
     assertThat(actionsAfterACrash()).contains("POST /v1/groups/*/reset");
   }
 
@@ -52,31 +57,31 @@ class RecordedChangesTest {
           DELETE /v1/nodes/*/fault/network | ''
           """)
   void faultWithNoController(String route, String body) {
-    cluster.node(2).crash();
-    cluster.node(3).crash();
+    controller.crash();
+    third.crash();
 
-    assertThat(call(route.replace("*", "1"), body)).isEqualTo(204);
+    assertThat(call(route.replace("*", "" + via.id()), body)).isEqualTo(204);
 
     assertThat(actionsAfterACrash()).contains(route);
   }
 
   @Test
   void faultThatIsSetThroughANodeWhoseDiskIsFrozen() {
-    cluster.node(3).crash();
-    cluster.node(1).disk().freeze();
+    controller.crash();
+    via.disk().freeze();
 
-    assertThat(call("PUT /v1/nodes/2/fault", STALL)).isEqualTo(204);
+    assertThat(call("PUT /v1/nodes/" + third.id() + "/fault", STALL)).isEqualTo(204);
 
     assertThat(actionsAfterACrash()).contains("PUT /v1/nodes/*/fault");
   }
 
   @Test
   void faultThatNobodyCanRecordIsNotSetButIsLifted() {
-    cluster.node(3).crash();
-    cluster.node(1).disk().freeze();
+    controller.crash();
+    via.disk().freeze();
 
-    assertThat(call("PUT /v1/nodes/1/fault", STALL)).isEqualTo(503);
-    assertThat(call("DELETE /v1/nodes/1/fault", "")).isEqualTo(504);
+    assertThat(call("PUT /v1/nodes/" + via.id() + "/fault", STALL)).isEqualTo(503);
+    assertThat(call("DELETE /v1/nodes/" + via.id() + "/fault", "")).isEqualTo(504);
   }
 
   private int resetGroup() {
@@ -84,17 +89,19 @@ class RecordedChangesTest {
   }
 
   private int call(String line, String body) {
-    return http.connect(cluster.node(1)).call(line, body).status();
+    return http.connect(via).call(line, body).status();
   }
 
   private List<String> actionsAfterACrash() {
     cluster.nodes().stream().filter(SimNode::isRunning).forEach(SimNode::crash);
-    cluster.node(1).disk().thaw();
+    via.disk().thaw();
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(10));
-    return cluster.node(1).core().cluster().audit().newest(100).stream()
-        .map(AuditRecord::action)
-        .toList();
+    return actions();
+  }
+
+  private List<String> actions() {
+    return via.core().cluster().audit().newest(100).stream().map(AuditRecord::action).toList();
   }
 
   /** The node does not use these, so a fault that is set has no effect. */
