@@ -114,4 +114,3 @@ These are known only by reading.
 - A crash while files are set aside may leave one segment under two names, which `recover --read` would print twice.
 - A new node that forwards to a leader of an earlier release may be slow to tell librdkafka of a gap that a recovery left.
 - After a recovery of the controller, any change of a limit on retention drops a lost change to compaction, and the retention then deletes keys.
-- No test shows that a repair of several segments ends when its log is deleted between two of them. `DamageTest` did, until repairs stopped waiting in the store.

@@ -13,6 +13,7 @@ import dev.keelson.store.disk.SimFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,31 @@ class DamageTest {
     rig.disk.setCapacityBytes(1L << 40);
     rig.runMillis(10_000);
 
+    assertThat(rig.disk.files(Kind.SEGMENT)).isEmpty();
+  }
+
+  @Test
+  void repairOfSeveralSegmentsEndsIfItsLogIsDeletedBetweenThem() {
+    StoredLog log = rig.logInSegments();
+    List<String> segments = rig.disk.files(Kind.SEGMENT);
+    assertThat(segments).hasSizeGreaterThan(2);
+    var outcomes = new ArrayList<Boolean>();
+    segments.forEach(rig.disk::remove);
+    rig.runMillis(1_000);
+
+    log.repair(entries(1, 100), outcomes::add);
+    rig.runUntil(() -> !rig.disk.files(Kind.SEGMENT).isEmpty());
+    assertThat(outcomes).isEmpty();
+    log.delete();
+    var written = new HashSet<String>();
+    rig.runUntil(
+        () -> {
+          written.addAll(rig.disk.files(Kind.SEGMENT));
+          return !outcomes.isEmpty();
+        });
+    rig.runMillis(10_000);
+
+    assertThat(written).as("the segments that the repair wrote").hasSize(1);
     assertThat(rig.disk.files(Kind.SEGMENT)).isEmpty();
   }
 
