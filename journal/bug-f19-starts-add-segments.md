@@ -19,11 +19,13 @@ So a search now uses the last sound slot wherever the bad ones lie, and a start 
 
 Elections also added up, by 30 bytes on each replica for the term, and 50 more for a leader epoch, of which retention removed none. Terms are now packed into 2 to 6 bytes each. A node remembers 200,000 leader epochs in all,
 and between 8 and 1,000 for each replica. Beyond its share, a replica keeps the first epoch after every recovery, which it knows by the jump in the number. Without that, a consumer was not told that the log had been cut, and idle producers might never be forgotten.
-Consumers read only what has committed, so no other epoch's end can lie behind one.
+
+OffsetForLeaderEpoch at first gave a forgotten epoch too late an end, as it always had beyond 1,000. Every batch is stamped with its epoch, so the leader now finds the end by a binary search of its log (`EpochSearch`).
+The answer is the first batch of a later epoch that is still there, or the start of the log. To refuse instead would stop a consumer that has been away for long, or send it to the end.
 
 **Still open.** Nothing bounds the packed terms, until retention passes them (`RoomTest.electionsDoNotAddUpOnTheHeap`). With 10,500 partitions that keep all their messages, each restart of the cluster takes about 40 kB of heap.
 A bound would mean reading old terms from the segments, and Raft and recoveries both need them at once. A repair even needs the term of an entry that its segment has lost. Remembering fewer would keep a replica from noticing that its log has diverged.
 
-**Test.** `RoomTest.startsAddNoSegments`, `damageThatASnapshotCovers...`, `norDoesItWhenPartsOfTheIndexAreLost` and `electionsTakeOnly...`; `LeaderEpochsTest`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
+**Test.** `RoomTest.startsAddNoSegments`, `damageThatASnapshotCovers...`, `norDoesItWhenPartsOfTheIndexAreLost` and `electionsTakeOnly...`; `LeaderEpochsTest`; `EpochSearchTest`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
 
-**Cost.** A start looks at each log's last segment and index, and syncs each index that it cuts or goes on in. On a node with more than 200 replicas, OffsetForLeaderEpoch gives too late an end for an epoch that has been forgotten, as it always did beyond 1,000 (`LeaderEpochsTest.forgottenEpochEndsWhereItDid`, expected to fail). A run of 500 forgotten epochs looks like a recovery's jump, and keeps 16 bytes of state. If a node dies within a flush interval of the first message after a long pause, the start appends that to the old segment, whose earlier messages then stay for as long as it does. No format changes.
+**Cost.** A start looks at each log's last segment and index, and syncs each index that it cuts or goes on in. OffsetForLeaderEpoch reads the disk for an epoch that may have been forgotten: once if it was not, and otherwise once for each halving of the range. While that part of the log cannot be read, the client must retry. A run of 500 forgotten epochs looks like a recovery's jump, and keeps 16 bytes of state. If a node dies within a flush interval of the first message after a long pause, the start appends that to the old segment, whose earlier messages then stay for as long as it does. No format changes.

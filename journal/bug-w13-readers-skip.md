@@ -27,21 +27,30 @@ It is now told `SAFE BELOW`, or the start of the survivor's last epoch if that i
 
 **Test.** `LastCopyTest.aReaderWithALostEpochIsSentBackToTheMessagesThatOnlyTheSurvivorHad`, and `LeaderEpochsTest.onlyAConsumerWithALostEpochIsSentBackToWhatWasCertain`.
 
-**Cost.** If the messages in that range were saved after all, such a reader gets them again, at the same offsets, after it was told of the truncation. It needs feature level 4 at the time of the recovery.
+**Cost.** If the messages in that range were saved after all, such a reader gets them again, at the same offsets, after it was told of the truncation.
 
-**Still open.** These readers still miss such messages:
+Testers of that fix found four more readers that it missed. All are fixed.
 
-- One that has only an offset: over HTTP, with a position that was stored without its epoch, or with a client that keeps none, such as librdkafka 2.0.2.
-- One whose epoch is the survivor's last. A leader that loses unsynced messages and is then elected again keeps its epoch, so a follower that survives may hold others under the same one.
-- One that stayed away through a further recovery, or any if `SAFE BELOW` was 0. Only the last recovery's offset is kept, and 0 there stands for none. These two could be mended with more in the metadata, and are not.
-  Without it, such a reader could only be sent back to the start of the survivor's last epoch, which may be the whole log. `soIsOneThatStayedAwayThroughASecondRecovery` and `soIsOneIfTheSurvivorKnewOfNoSavedMessage` show them, and are expected to fail.
+- One was sent back to before the start of the log, where Java's default is to go on from the end. It now goes no further back than the start (`LastCopyTest.butNotToBeforeTheStartOfTheLog`).
+- One had stayed away through a further recovery, or `SAFE BELOW` was 0. Only the last recovery's offset was kept, and 0 stood for none. A partition's placement now lists the cut of every recovery
+  (`soIsOneThatStayedAwayThroughASecondRecovery`, `soIsOneIfTheSurvivorKnewOfNoSavedMessage`).
+- One had the survivor's last epoch. A leader that lost unsynced messages and was elected again kept its epoch, so a surviving follower could hold others under the same one.
+  A leader now keeps its epoch only if it has neither restarted nor lost an entry (`aLeaderThatHasLostMessagesDoesNotKeepItsEpoch`).
+- One had stopped at the survivor's end, and came back when retention or DeleteRecords had passed the jump. It was out of range though it had missed nothing, and Java's default skipped to the end: 0 of 10 new messages.
+  If only jumps lie between a read and the start of the log, it now gets an empty batch like those that were deleted
+  (`aReaderThatHadReadEverythingGoesOnOnceTheJumpIsDeleted`, `soDoesOneThatStayedAwayThroughTwoJumpsUnlessAMessageLayBetweenThem`).
 
-For the first two, no answer gives every reader each message once. Let the survivor hold X at offset 1, not known to be committed, and let a reader come back at offset 2. In one world X was saved, and the reader has read it. In the other the lost majority saved Y there, and the reader has read that.
-The survivor's disk and the reader's request are the same in both. If X is dropped, the first world loses a saved message. If X is served again, the first world's reader gets it twice, though it read nothing that was given up. If X stays at 1, the second world's reader misses it.
-Nodes that return separate the worlds, but by then other readers may have read X at offset 1, so it can be neither dropped nor moved. The third choice is taken, because X was then never acknowledged.
+**Cost.** About 15 bytes of metadata for each recovery of a partition. The list is ignorable, so a controller of an earlier release drops it, and then only the last recovery is known. A restart may add a leader epoch.
+
+**No fix is possible** for a reader that has only an offset: over HTTP, with a position that was stored without its epoch, or with a client that keeps none, such as librdkafka 2.0.2.
+Let the survivor hold X at offset 1, not known to be committed, and let a reader come back at offset 2. In one world X was saved, and the reader has read it. In the other the lost majority saved Y there, and the reader has read that.
+The survivor's disk and the reader's request are the same in both, so the answer is too:
+
+- If X is dropped, the first world loses a saved message.
+- If X is served again, at 1 or beyond the jump, the first world's reader gets it twice, though it read nothing that was given up.
+- If the read is refused, so is that of every reader that has read X since the recovery. Kafka has no refusal but "out of range", at which a client skips to the end by default, or one that it retries for ever.
+- If X stays at 1, the second world's reader misses it.
+
+Nodes that return separate the worlds, but by then other readers may have read X at offset 1, so it can be neither dropped nor moved. Only offsets that jump at every election would separate them beforehand,
+and then no stream's offsets would count its messages. The last choice is taken, because X had then not been acknowledged when the reader passed it. A retry after the recovery may be.
 `aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad` shows it, and is expected to fail.
-
-A tester of that fix found that a reader could be sent back to before the start of the log, where Java's default is to go on from the end. It now goes no further back than the start, if that is within the survivor's messages (`LastCopyTest.butNotToBeforeTheStartOfTheLog`).
-
-**Also open,** found by the next tester. Once the start of the log has passed the jump, a reader that stopped at the survivor's end is out of range, though it has missed nothing. Java's default then skips to the end: 0 of 10 new messages.
-Such a read could be served from the start. That has not been tried (`aReaderThatHadReadEverythingGoesOnOnceTheJumpIsDeleted`, expected to fail).

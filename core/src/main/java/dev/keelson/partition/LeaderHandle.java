@@ -3,6 +3,7 @@ package dev.keelson.partition;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads from and appends to a partition for as long as this node leads it without a break. The
@@ -56,8 +57,11 @@ public interface LeaderHandle {
    */
   void lastOffsetsOfProducers(int most, Consumer<List<Long>> done);
 
-  /** The last epoch that is not after {@code epoch}, and the offset at which the next one began. */
-  EpochEnd endOfEpoch(int epoch);
+  /**
+   * The last epoch that is not after {@code epoch}, and the offset at which the next one began. An
+   * old epoch may have to be found in the log, and the answer is null if that cannot be read.
+   */
+  void endOfEpoch(int epoch, Consumer<@Nullable EpochEnd> done);
 
   /**
    * Raft's ReadIndex (thesis 6.4): asks a majority whether this node still leads. If so, nothing

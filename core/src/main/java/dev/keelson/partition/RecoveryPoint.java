@@ -25,6 +25,8 @@ import java.util.List;
  *     another history, though it may be newer. Empty if an earlier release has dropped the list.
  * @param savedOffset how far the survivor knew the partition to be committed. 0 below feature level
  *     4.
+ * @param cuts those of this recovery and all before it, oldest first. Empty if an earlier release
+ *     has made the plan or dropped the list: see {@link #knownCuts}.
  */
 public record RecoveryPoint(
     long version,
@@ -37,11 +39,18 @@ public record RecoveryPoint(
     int minVoters,
     long resumeOffset,
     List<Long> generations,
-    long savedOffset) {
+    long savedOffset,
+    List<Cut> cuts) {
+
+  /**
+   * What a reader needs to know of one recovery, however long it has stayed away. The fields are
+   * those of its point, but {@code savedOffset} needs no feature level.
+   */
+  public record Cut(int epoch, long savedOffset, long resumeOffset) {}
 
   /** Of a partition that has never been recovered. */
   public static final RecoveryPoint NONE =
-      new RecoveryPoint(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0);
+      new RecoveryPoint(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, List.of());
 
   public static final long NOTHING = -1;
 
@@ -68,7 +77,15 @@ public record RecoveryPoint(
         minVoters,
         resumeOffset,
         replaced,
-        savedOffset);
+        savedOffset,
+        cuts);
+  }
+
+  /** Without the list, only the last recovery is known, and a saved offset of 0 says nothing. */
+  public List<Cut> knownCuts() {
+    return cuts.isEmpty() && epoch > 0
+        ? List.of(new Cut(epoch, savedOffset == 0 ? Long.MAX_VALUE : savedOffset, resumeOffset))
+        : cuts;
   }
 
   /**

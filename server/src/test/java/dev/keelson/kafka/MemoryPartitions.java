@@ -263,8 +263,8 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public EpochEnd endOfEpoch(int asked) {
-      return new EpochEnd(Math.min(asked, epoch), asked < epoch ? 0 : endOffset);
+    public void endOfEpoch(int asked, Consumer<@Nullable EpochEnd> done) {
+      done.accept(new EpochEnd(Math.min(asked, epoch), asked < epoch ? 0 : endOffset));
     }
 
     @Override

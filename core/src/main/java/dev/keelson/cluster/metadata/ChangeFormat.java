@@ -121,7 +121,14 @@ public final class ChangeFormat {
     out.number(point.term()).number(point.epoch()).number(point.minVoters());
     out.tagged(1, point.resumeOffset(), 0L, out::number);
     out.ignorable(2, point.generations(), List.<Long>of(), all -> out.list(all, out::number));
-    out.ignorable(3, point.savedOffset(), 0L, out::number).end();
+    out.ignorable(3, point.savedOffset(), 0L, out::number);
+    out.ignorable(4, point.cuts(), List.<RecoveryPoint.Cut>of(), cuts -> writeCuts(out, cuts))
+        .end();
+  }
+
+  private static void writeCuts(Encoder out, List<RecoveryPoint.Cut> cuts) {
+    out.list(
+        cuts, cut -> out.number(cut.epoch()).number(cut.savedOffset()).number(cut.resumeOffset()));
   }
 
   static Change readChange(Decoder in) {
@@ -205,7 +212,12 @@ public final class ChangeFormat {
             in.integer(),
             in.tagged(1, in::number, 0L),
             in.tagged(2, () -> in.list(in::number), List.of()),
-            in.tagged(3, in::number, 0L)));
+            in.tagged(3, in::number, 0L),
+            in.tagged(4, () -> readCuts(in), List.of())));
+  }
+
+  private static List<RecoveryPoint.Cut> readCuts(Decoder in) {
+    return in.list(() -> new RecoveryPoint.Cut(in.integer(), in.number(), in.number()));
   }
 
   private static Placement readPlacement(Decoder in) {

@@ -376,13 +376,13 @@ final class RecoveryPlanner {
                         placement.recovery().epoch(),
                         announcedEpoch.applyAsInt(placement.partitionId())),
                     Math::max);
-    int minVoters =
-        placement.partitionId() == CONTROLLER_PARTITION
-            ? nodes.size() / 2 + 1
-            : RecoveryPoint.minVotersOf(nodes.size());
+    boolean isController = placement.partitionId() == CONTROLLER_PARTITION;
+    int minVoters = isController ? nodes.size() / 2 + 1 : RecoveryPoint.minVotersOf(nodes.size());
+    long resumeOffset = isController ? 0 : resumeOffsetOf(placement, logs);
+    var cuts = new ArrayList<>(placement.recovery().knownCuts());
+    cuts.add(new RecoveryPoint.Cut(epoch, survivor.savedOffset(), resumeOffset));
 
     // The controller starts again on empty logs, so all its nodes can vote from the start.
-    boolean isController = placement.partitionId() == CONTROLLER_PARTITION;
     List<Integer> founders = isController ? present : List.of(survivor.node());
     return new RecoveryOrder(
         placement.partitionId(),
@@ -395,7 +395,7 @@ final class RecoveryPlanner {
                         .member(requireNonNull(answers.get(node)).incarnation()))
             .toList(),
         isController
-            ? new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, minVoters, 0, List.of(), 0)
+            ? new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, minVoters, 0, List.of(), 0, List.of())
             : new RecoveryPoint(
                 0,
                 0,
@@ -405,9 +405,10 @@ final class RecoveryPlanner {
                 term,
                 epoch,
                 minVoters,
-                resumeOffsetOf(placement, logs),
+                resumeOffset,
                 List.of(),
-                metadata.isOn(Feature.MORE_SAFEGUARDS) ? survivor.savedOffset() : 0));
+                metadata.isOn(Feature.MORE_SAFEGUARDS) ? survivor.savedOffset() : 0,
+                List.copyOf(cuts)));
   }
 
   /** Keelson's own topics have no readers that keep an offset through a recovery. */

@@ -13,6 +13,7 @@ import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.LeaderEpochs;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's {@link LeaderHandle}: it serves reads, and appends that are valid only within this
@@ -47,7 +49,7 @@ public final class LocalLeader implements LeaderHandle {
   private final Cleanup cleanup;
   private final int epoch;
   private final LeaderEpochs epochs;
-  private final RecoveryPoint recovery;
+  private final List<RecoveryPoint.Cut> cuts;
   private final StoredLog.Recent recent;
   private final Queue<Runnable> watchers = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<PendingReadIndex> pendingReadIndexes = new ArrayDeque<>(0);
@@ -78,7 +80,7 @@ public final class LocalLeader implements LeaderHandle {
     this.recent = replica.log().recent();
     this.epochs = replica.state().epochs().copy();
     Assignment assignment = replica.assignment();
-    this.recovery = assignment == null ? RecoveryPoint.NONE : assignment.recovery();
+    this.cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
     this.epoch = replica.state().logEpoch().number();
     onCommit();
     watchedOffset = endOffset;
@@ -135,10 +137,11 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   private void readFrom(long offset, int maxBytes, Consumer<ReadResult> done) {
+    long start = startOffset();
     if (over) {
       done.accept(new ReadResult.Unavailable());
-    } else if (offset < startOffset()) {
-      done.accept(new ReadResult.OutOfRange(startOffset(), endOffset()));
+    } else if (offset < start) {
+      done.accept(readBefore(start, offset));
     } else if (offset > endOffset()) {
       readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
     } else if (offset == endOffset()) {
@@ -161,6 +164,18 @@ public final class LocalLeader implements LeaderHandle {
         fromDisk(maxBytes, (bytes, then) -> readLog(offset, bytes, then), done);
       }
     }
+  }
+
+  /**
+   * A reader that has only a recovery's jump between itself and the start has missed nothing, so it
+   * gets an empty batch like those that were deleted.
+   */
+  private ReadResult readBefore(long start, long offset) {
+    if (epochs.afterJumps(offset, endOffset(), cuts) < start) {
+      return new ReadResult.OutOfRange(start, endOffset());
+    }
+    ByteBuffer gap = Payload.batch(BatchFilter.gap(offset, start));
+    return new ReadResult.Batches(List.of(gap), start, endOffset());
   }
 
   /** Runs on the partition's shard. */
@@ -294,8 +309,9 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
-  public EpochEnd endOfEpoch(int asked) {
-    return epochs.endForConsumer(asked, startOffset(), endOffset(), recovery);
+  public void endOfEpoch(int asked, Consumer<@Nullable EpochEnd> done) {
+    EpochEnd remembered = epochs.endForConsumer(asked, startOffset(), endOffset(), cuts);
+    new EpochSearch(this, asked, epochs.uncertainFrom(asked), remembered, done).begin();
   }
 
   @Override

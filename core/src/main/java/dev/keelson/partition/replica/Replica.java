@@ -79,9 +79,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** The partition, and the low halves of the sending and the receiving member's ids. */
   private static final int ENVELOPE_BYTES = 16;
 
-  /** A batch counts its offsets in an int. */
-  private static final long MAX_GAP = 1 << 30;
-
   private static final byte SNAPSHOT_VERSION = 2;
 
   /** A replica that lacks its retained data could not serve it, so the others campaign first. */
@@ -105,6 +102,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private List<Long> mayTakeSnapshot = List.of();
   private boolean deleted;
   private boolean takesPart;
+
+  /**
+   * Whether the log has lost nothing since this replica was last elected. If it has, a follower may
+   * hold other messages of that epoch than those that would take their offsets, so the epoch ends.
+   */
+  private boolean mayKeepItsEpoch;
 
   private LogComparison comparison;
 
@@ -338,8 +341,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && state.logEndOffset() < assignment.recovery().resumeOffset()
         && raft.isAccepting()) {
       long from = state.logEndOffset();
-      ByteBuffer gap =
-          BatchFilter.gap(from, Math.min(assignment.recovery().resumeOffset(), from + MAX_GAP));
+      ByteBuffer gap = BatchFilter.gap(from, assignment.recovery().resumeOffset());
       Payload.stamp(gap, from, state.logEpoch().number());
       raft.propose(Entry.Kind.DATA, Payload.records(gap), 0, gap);
     }
@@ -606,6 +608,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public ByteBuffer leaderEntryPayload() {
     int lowest = assignment == null ? 0 : assignment.recovery().epoch();
+    if (!mayKeepItsEpoch) {
+      lowest = Math.max(lowest, state.logEpoch().number() + 1);
+    }
+    mayKeepItsEpoch = true;
     return state.logEpoch().followedBy(links.self(), state.logEndOffset(), lowest).encode();
   }
 
@@ -630,6 +636,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     var base = new StoredLog.Base(install.baseIndex(), install.baseTerm(), in.getLong());
     state = PartitionState.decode(install.stateIndex(), in);
     state.resumeAt(log.serviceMillis(), false);
+    mayKeepItsEpoch = false;
     log.reset(base, in.hasRemaining() ? in.getLong() : base.offset(), snapshot());
     log.allow(state.cleanup());
     listener.onEntriesLost(0);
@@ -648,6 +655,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public void truncatedAfter(long index) {
     state.truncateAfter(index);
+    mayKeepItsEpoch = false;
     listener.onEntriesLost(index);
   }
 

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class BatchFilter implements RecordFormat {
   public static final RecordFormat INSTANCE = new BatchFilter();
 
+  /** A batch counts its offsets in an int. */
+  private static final long MAX_GAP = 1 << 30;
+
   private static final int HEADER_BYTES = Payload.BATCH + DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
   private static final int LENGTH = Payload.BATCH + 8;
   private static final int CHECKSUM = Payload.BATCH + 17;
@@ -141,7 +144,9 @@ public final class BatchFilter implements RecordFormat {
     return gap(endOffset - 1, endOffset);
   }
 
-  /** The payload of a batch that takes up these offsets, and has no records. */
+  /**
+   * The payload of a batch that has no records, and takes up as many of these offsets as it can.
+   */
   public static ByteBuffer gap(long firstOffset, long endOffset) {
     var payload = ByteBuffer.allocate(HEADER_BYTES).putLong(Partitions.NO_PRODUCER);
     DefaultRecordBatch.writeEmptyHeader(
@@ -151,7 +156,7 @@ public final class BatchFilter implements RecordFormat {
         RecordBatch.NO_PRODUCER_EPOCH,
         RecordBatch.NO_SEQUENCE,
         firstOffset,
-        endOffset - 1,
+        Math.min(endOffset, firstOffset + MAX_GAP) - 1,
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         TimestampType.CREATE_TIME,
         RecordBatch.NO_TIMESTAMP,

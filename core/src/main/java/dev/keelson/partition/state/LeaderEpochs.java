@@ -2,13 +2,15 @@ package dev.keelson.partition.state;
 
 import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.RecoveryPoint.Cut;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A partition's committed changes of leader. Terms jump and are 64 bits wide, so what Kafka clients
- * see is this separate count, which stays the same when a leader only re-elects itself.
+ * see is this separate count, which stays the same when a leader only re-elects itself, and has
+ * lost none of its entries.
  */
 public final class LeaderEpochs {
   private static final int REMEMBERED = 1_000;
@@ -60,10 +62,9 @@ public final class LeaderEpochs {
   }
 
   /**
-   * Keeps to an equal share of what a node remembers for all its {@code replicas}. An epoch that
-   * has been forgotten seems to end where the next that is remembered begins. That misleads no
-   * consumer, since none has read beyond an epoch's end, unless a recovery cut the log there. So
-   * the epochs on both sides of each recovery stay.
+   * Keeps to an equal share of what a node remembers for all its {@code replicas}. The end of an
+   * epoch that has been forgotten must be found in the log: see {@link #uncertainFrom}. The epochs
+   * on both sides of each recovery stay.
    *
    * @param recoveryEpoch the lowest leader epoch since the last recovery, or 0
    */
@@ -114,27 +115,61 @@ public final class LeaderEpochs {
   }
 
   /**
-   * As {@link #endOf}, for a consumer. One whose epoch the last recovery gave up may have read
-   * other messages than those that the survivor did not know to be committed, and is sent back to
-   * those of them that are still there.
+   * As {@link #endOf}, for a consumer. One whose epoch a recovery gave up may have read other
+   * messages than those that the survivor did not know to be committed, and is sent back to those
+   * of them that are still there.
    */
-  public EpochEnd endForConsumer(
-      int number, long startOffset, long endOffset, RecoveryPoint recovery) {
+  public EpochEnd endForConsumer(int number, long startOffset, long endOffset, List<Cut> cuts) {
     EpochEnd end = endOf(number, endOffset);
-    for (Epoch survivors : epochs.reversed()) {
-      if (survivors.number < recovery.epoch()) {
-        if (recovery.savedOffset() == 0
-            || number <= survivors.number
-            || number >= recovery.epoch()) {
-          break;
-        }
-        // A leader takes no message until all before its epoch has committed.
-        long certainOffset = Math.max(recovery.savedOffset(), survivors.startOffset);
-        return new EpochEnd(
-            end.epoch(), Math.min(end.endOffset(), Math.max(certainOffset, startOffset)));
+    int index = indexOf(number);
+    if (index == epochs.size() - 1 || (index >= 0 && epochs.get(index).number == number)) {
+      return end;
+    }
+    long certainOffset = end.endOffset();
+    for (Cut cut : cuts) {
+      if (number < cut.epoch() && cut.epoch() <= epochs.get(index + 1).number) {
+        certainOffset = Math.min(certainOffset, cut.savedOffset());
       }
     }
-    return end;
+    // A leader takes no message until all before its epoch has committed.
+    long lowestOffset = Math.max(startOffset, index < 0 ? 0 : epochs.get(index).startOffset);
+    return new EpochEnd(
+        end.epoch(), Math.min(end.endOffset(), Math.max(certainOffset, lowestOffset)));
+  }
+
+  /**
+   * The offset from which {@link #endOf} may count the messages of forgotten epochs to this one, or
+   * {@code Long.MAX_VALUE}. A number may also be missing because its epoch had no message.
+   */
+  public long uncertainFrom(int number) {
+    int index = indexOf(number);
+    if (index >= epochs.size() - ALWAYS_REMEMBERED) {
+      return Long.MAX_VALUE;
+    } else if (index < 0) {
+      return 0;
+    }
+    Epoch epoch = epochs.get(index);
+    return epochs.get(index + 1).number == epoch.number + 1 ? Long.MAX_VALUE : epoch.startOffset;
+  }
+
+  /** The place of the last epoch that is not after {@code number}, or -1. */
+  private int indexOf(int number) {
+    int index = epochs.size() - 1;
+    while (index >= 0 && epochs.get(index).number > number) {
+      index--;
+    }
+    return index;
+  }
+
+  /** The first offset from {@code offset} on that no recovery has jumped over. */
+  public long afterJumps(long offset, long endOffset, List<Cut> cuts) {
+    long after = offset;
+    for (Cut cut : cuts) {
+      if (cut.epoch() <= last().number && endOf(cut.epoch() - 1, endOffset).endOffset() <= after) {
+        after = Math.max(after, cut.resumeOffset());
+      }
+    }
+    return after;
   }
 
   int encodedBytes() {

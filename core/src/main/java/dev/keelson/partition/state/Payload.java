@@ -106,6 +106,21 @@ public final class Payload {
     return payload.getLong(payload.position() + BASE_OFFSET);
   }
 
+  /** Of a batch that has no producer's key in front. -1 if no leader has stamped it. */
+  public static int leaderEpochOfBatch(ByteBuffer batch) {
+    return batch.getInt(batch.position() + LEADER_EPOCH - BATCH);
+  }
+
+  public static long baseOffsetOfBatch(ByteBuffer batch) {
+    return batch.getLong(batch.position() + BASE_OFFSET - BATCH);
+  }
+
+  public static long endOffsetOfBatch(ByteBuffer batch) {
+    return baseOffsetOfBatch(batch)
+        + batch.getInt(batch.position() + LAST_OFFSET_DELTA - BATCH)
+        + 1;
+  }
+
   static short producerEpoch(ByteBuffer payload) {
     return payload.getShort(payload.position() + PRODUCER_EPOCH);
   }

@@ -28,6 +28,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.sim.SimLoop;
@@ -552,23 +553,16 @@ class LastCopyTest {
   }
 
   @Test
-  @KnownBug(id = "W13", failsWith = "where the reader goes on.*expected: 1L.*but was: 2L")
   void soIsOneThatStayedAwayThroughASecondRecovery() {
     int lostEpoch = recoverFromALeaderThatWasCutOff();
     operator.save("scans", "new");
-    cluster.runFor(seconds(2));
-    others.forEach(SimNode::cutPower);
-    cluster.runFor(seconds(3));
-    operator.recover(survivor);
-    others.forEach(SimNode::start);
-    operator.awaitWhole();
+    recoverAgain();
     assertThat(operator.readByOffset("scans")).containsEntry(1L, "unsaved");
 
     assertThat(endOfEpoch(lostEpoch)).as("where the reader goes on").isEqualTo(1);
   }
 
   @Test
-  @KnownBug(id = "W13", failsWith = "where the reader goes on.*expected: 0L.*but was: 1L")
   void soIsOneIfTheSurvivorKnewOfNoSavedMessage() {
     int lostEpoch = recoverFromALeaderThatWasCutOffAfter(List.of());
     operator.save("scans", "new");
@@ -578,7 +572,6 @@ class LastCopyTest {
   }
 
   @Test
-  @KnownBug(id = "W13", failsWith = "a read at the survivor's end")
   void aReaderThatHadReadEverythingGoesOnOnceTheJumpIsDeleted() {
     recoverFromALeaderThatWasCutOff();
     operator.save("scans", "new");
@@ -586,17 +579,101 @@ class LastCopyTest {
     cluster.trimBefore(cluster.partitionOf("scans"), firstNew);
     cluster.runFor(seconds(1));
 
-    var results = new ArrayList<ReadResult>();
-    cluster.leaderOf("scans").loop().execute(() -> leadership().read(2, 1 << 20, results::add));
-    cluster.await("an answer", () -> !results.isEmpty());
+    assertThat(readOnFrom(2)).containsExactly("new");
+    assertThat(readOnFrom(15)).as("a reader that was ahead").containsExactly("new");
+    assertThat(read(1))
+        .as("one that has missed a message")
+        .isInstanceOf(ReadResult.OutOfRange.class);
+  }
 
-    assertThat(results.getFirst() instanceof ReadResult.OutOfRange)
-        .as("a read at the survivor's end is out of range")
-        .isFalse();
+  @Test
+  void soDoesOneThatStayedAwayThroughTwoJumpsUnlessAMessageLayBetweenThem() {
+    recoverFromALeaderThatWasCutOff();
+    recoverAgain();
+    operator.save("scans", "between");
+    long between = operator.readByOffset("scans").lastKey();
+    recoverAgain();
+    operator.save("scans", "new");
+
+    cluster.trimBefore(cluster.partitionOf("scans"), between);
+    cluster.runFor(seconds(1));
+    assertThat(readOnFrom(2)).containsExactly("between", "new");
+
+    cluster.trimBefore(cluster.partitionOf("scans"), leadership().endOffset() - 1);
+    cluster.runFor(seconds(1));
+    assertThat(read(2)).isInstanceOf(ReadResult.OutOfRange.class);
+    assertThat(readOnFrom(between + 1)).containsExactly("new");
+  }
+
+  /** The leader loses a message that only the survivor has, and gives its offset to another. */
+  @Test
+  void aLeaderThatHasLostMessagesDoesNotKeepItsEpoch() {
+    save(SHARED.subList(0, 1));
+    SimNode leader = cluster.leaderOf("scans");
+    survivor = cluster.followersOf("scans").getFirst();
+    SimNode third = cluster.followersOf("scans").getLast();
+    others = List.of(leader, third);
+    cluster.runFor(seconds(1));
+    third.host().isolate();
+    leader.disk().freeze();
+    cluster.publish(leader, "scans", "unsaved");
+    cluster.runFor(millis(20));
+    survivor.host().isolate();
+    leader.crash();
+    leader.disk().thaw();
+    leader.start();
+    cluster.runFor(seconds(1));
+    third.host().rejoin();
+    save(AHEAD.subList(0, 1));
+    assertThat(cluster.leaderOf("scans")).isEqualTo(leader);
+    int readersEpoch = leadership().epoch();
+    others.forEach(SimNode::cutPower);
+    survivor.host().rejoin();
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    assertThat(operator.readByOffset("scans")).containsEntry(1L, "unsaved");
+
+    assertThat(endOfEpoch(readersEpoch)).as("where the reader goes on").isEqualTo(1);
+  }
+
+  private void recoverAgain() {
+    cluster.runFor(seconds(2));
+    others.forEach(SimNode::cutPower);
+    cluster.runFor(seconds(3));
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+  }
+
+  private List<String> readOnFrom(long offset) {
+    var texts = new ArrayList<String>();
+    for (long next = offset; next < leadership().endOffset(); ) {
+      ReadResult result = read(next);
+      assertThat(result).as("a read at %d", next).isInstanceOf(ReadResult.Batches.class);
+      for (ByteBuffer batch : ((ReadResult.Batches) result).batches()) {
+        texts.addAll(SimBatches.texts(batch));
+        next = Payload.endOffsetOfBatch(batch);
+      }
+    }
+    return texts;
+  }
+
+  private ReadResult read(long offset) {
+    var results = new ArrayList<ReadResult>();
+    cluster
+        .leaderOf("scans")
+        .loop()
+        .execute(() -> leadership().read(offset, 1 << 20, results::add));
+    cluster.await("an answer", () -> !results.isEmpty());
+    return results.getFirst();
   }
 
   private long endOfEpoch(int epoch) {
-    return leadership().endOfEpoch(epoch).endOffset();
+    var ends = new ArrayList<LeaderHandle.@Nullable EpochEnd>();
+    cluster.leaderOf("scans").loop().execute(() -> leadership().endOfEpoch(epoch, ends::add));
+    cluster.await("an answer", () -> !ends.isEmpty());
+    return requireNonNull(ends.getFirst()).endOffset();
   }
 
   private LeaderHandle leadership() {

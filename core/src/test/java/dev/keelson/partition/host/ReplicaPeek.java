@@ -37,6 +37,11 @@ public record ReplicaPeek(Loop control, Core core, Store store) {
     return replica == null ? List.of() : replica.awaitedNodes();
   }
 
+  /** Has every replica remember as few leader epochs as on the most crowded node. */
+  public void forgetOldEpochs() {
+    replicas().forEach(replica -> replica.state().epochs().keepShareAmong(Integer.MAX_VALUE, 0));
+  }
+
   private List<Replica> replicas() {
     var host = (ReplicaHost) core.replicaManager();
     return store.logs().stream()

@@ -2,7 +2,6 @@ package dev.keelson.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
@@ -89,26 +88,33 @@ class LeaderEpochsTest {
     for (int i = 0; i < 100; i++) {
       epochs.add(new Epoch(1_005 + i, i % 3, 60 + i));
     }
-    var recovery = new RecoveryPoint(9, 0, 0, 0, 0, 0, 1_005, 2, 0, List.of(), savedOffset);
+    var recovery =
+        new RecoveryPoint(9, 0, 0, 0, 0, 0, 1_005, 2, 0, List.of(), savedOffset, List.of());
 
     for (int replicas : List.of(3, 100_000)) {
       epochs.keepShareAmong(replicas, recovery.epoch());
 
-      assertThat(epochs.endForConsumer(6, 0, 900, recovery)).isEqualTo(new EpochEnd(5, expected));
-      assertThat(epochs.endForConsumer(5, 0, 900, recovery)).isEqualTo(new EpochEnd(5, 60));
-      assertThat(epochs.endForConsumer(4, 0, 900, recovery).endOffset()).isEqualTo(50);
-      assertThat(epochs.endForConsumer(1_005, 0, 900, recovery).endOffset()).isGreaterThan(60);
+      assertThat(epochs.endForConsumer(6, 0, 900, recovery.knownCuts()))
+          .isEqualTo(new EpochEnd(5, expected));
+      assertThat(epochs.endForConsumer(5, 0, 900, recovery.knownCuts()))
+          .isEqualTo(new EpochEnd(5, 60));
+      assertThat(epochs.endForConsumer(4, 0, 900, recovery.knownCuts()).endOffset()).isEqualTo(50);
+      assertThat(epochs.endForConsumer(1_005, 0, 900, recovery.knownCuts()).endOffset())
+          .isGreaterThan(60);
     }
   }
 
-  /** No consumer can have read beyond the true end, so only a tool that asks can tell. */
+  /** {@code EpochSearchTest} finds their ends there. */
   @Test
-  @KnownBug(id = "F19", failsWith = "the end of a forgotten epoch")
-  void forgottenEpochEndsWhereItDid() {
+  void onlyForgottenEpochsMustBeLookedForInTheLog() {
     elect(500);
 
     epochs.keepShareAmong(10_000, 7);
 
-    assertThat(epochs.endOf(1, 9_000).endOffset()).as("the end of a forgotten epoch").isEqualTo(20);
+    assertThat(epochs.uncertainFrom(1)).isZero();
+    assertThat(epochs.uncertainFrom(7)).isEqualTo(70);
+    assertThat(epochs.uncertainFrom(100)).isEqualTo(70);
+    assertThat(epochs.uncertainFrom(6)).isEqualTo(Long.MAX_VALUE);
+    assertThat(epochs.uncertainFrom(490)).isEqualTo(Long.MAX_VALUE);
   }
 }

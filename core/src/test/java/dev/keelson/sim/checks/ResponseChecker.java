@@ -14,6 +14,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.Publish.Sequence;
@@ -293,7 +294,12 @@ public final class ResponseChecker {
         checkRange(startOffset, endOffset);
         long nextOffset = offset;
         for (ByteBuffer batch : batches) {
-          nextOffset = checkBatch(nextOffset, batch);
+          boolean isMadeUp =
+              nextOffset < startOffset
+                  && partition.holding(nextOffset).isGap
+                  && SimBatches.epochOf(batch) < 0;
+          nextOffset =
+              isMadeUp ? checkDeletedJump(nextOffset, batch) : checkBatch(nextOffset, batch);
         }
       }
       case ReadResult.OutOfRange(long startOffset, long endOffset) -> {
@@ -334,6 +340,18 @@ public final class ResponseChecker {
         }
       }
     }
+  }
+
+  /** An empty batch may stand for a recovery's jump that has been deleted, and for nothing else. */
+  private long checkDeletedJump(long offset, ByteBuffer batch) {
+    long endOffset = Payload.endOffsetOfBatch(batch);
+    for (long at = offset; at < endOffset; at = partition.holding(at).endOffset) {
+      if (!partition.holding(at).isGap || !SimBatches.messages(batch).isEmpty()) {
+        throw NOTHING_VANISHES.broken(
+            "a read of %s at %d passes over offset %d".formatted(partition, offset, at));
+      }
+    }
+    return endOffset;
   }
 
   private long checkBatch(long offset, ByteBuffer batch) {
@@ -388,7 +406,17 @@ public final class ResponseChecker {
     if (epoch == null) {
       return;
     }
-    LeaderHandle.EpochEnd end = leadership.endOfEpoch(epoch);
+    leadership.endOfEpoch(
+        epoch,
+        end -> {
+          if (end != null) {
+            checkEndOfEpoch(leadership, offset, epoch, end);
+          }
+        });
+  }
+
+  private void checkEndOfEpoch(
+      LeaderHandle leadership, long offset, int epoch, LeaderHandle.EpochEnd end) {
     long endOffset = end.endOffset();
     int last = epochByTerm.getOrDefault(partition.holding(endOffset - 1).term, epoch);
     int following =

@@ -4,13 +4,13 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.partition.LeaderHandle;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Tells a consumer where a leader epoch ended. An end that is too low would rewind it, and an
@@ -50,11 +50,20 @@ public final class OffsetForLeaderEpochApi implements Api<OffsetForLeaderEpochRe
                 asked.currentLeaderEpoch()),
             leadership -> {
               // Any other epoch was never this partition's, and the answer's defaults say so.
-              if (asked.leaderEpoch() >= 0 && asked.leaderEpoch() <= leadership.epoch()) {
-                LeaderHandle.EpochEnd end = leadership.endOfEpoch(asked.leaderEpoch());
-                answer.setLeaderEpoch(end.epoch()).setEndOffset(end.endOffset());
+              if (asked.leaderEpoch() < 0 || asked.leaderEpoch() > leadership.epoch()) {
+                parts.end();
+                return;
               }
-              parts.end();
+              leadership.endOfEpoch(
+                  asked.leaderEpoch(),
+                  end -> {
+                    if (end == null) {
+                      answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+                    } else {
+                      answer.setLeaderEpoch(end.epoch()).setEndOffset(end.endOffset());
+                    }
+                    parts.end();
+                  });
             },
             error -> {
               answer.setErrorCode(error.code());
