@@ -33,7 +33,7 @@ An earlier verdict did little for the starved node's clients, who can be sent aw
 ## Open: one stall beside one bad link
 
 Scaling an outlier down brought a fault of its own. One stall gives the median link a loss, and the outlier then counts for three times that, spread beyond the worst half second.
-So beside a sick peer, one pause of 150 ms made well nodes sick. A link that is worse than the median is now left out if its peer says that it is sick, so a second sick node has less evidence (`SickNodeTest.oneStallMakesNobodySickBesideASickPeer`).
+So beside a sick peer, one pause of 150 ms made well nodes sick. A link is now left out if its peer says that it is sick, so a second sick node has less evidence (`SickNodeTest.oneStallMakesNobodySickBesideASickPeer`).
 It can still happen beside a bad link whose ends are both well, or before the peer has been found sick (`RareLossTest.oneStallBesideOneBadLinkMakesNobodySick`, expected to fail).
 Leaving outliers out whenever the median link has had only one stall was tried. It found 5% loss later than 2.5 s in 2 of 60 runs, against none.
 
@@ -41,7 +41,7 @@ Leaving outliers out whenever the median link has had only one stall was tried. 
 
 A loss of 5% on one node is still sometimes not found in 2.5 s, and a loss that all nodes share still sometimes makes one sick.
 `RareLossTest.lossOnOneNodeIsNeverMissed` and `lossThatAllShareNeverMakesOneSick` count 300 runs each, and are expected to fail.
-**So a change elsewhere, which deals the simulator's dice anew, can still make `SickNodeTest` fail**: about one time in eight, by the second table below.
+**So a change elsewhere, which deals the simulator's dice anew, can still make `SickNodeTest` fail**: see the last section for how often.
 
 The evidence is thin. A lost packet on a busy connection is repaired within the 10 ms that are allowed, and so, most often, is a lost ping. That leaves 0.7 late heartbeats a second on each link.
 These rules were tried on the same recorded runs. A miss is no verdict on 5% loss in 2.25 s (3 s on eleven nodes). The equal losses were of 0.2 to 2%.
@@ -79,3 +79,32 @@ To count a stall of the median link as one lost heartbeat would mend that test, 
 
 **Cost.** Each noisy peer raises a node's limit by up to 75 ms, for a minute or two after its noise has ended. The simulator loses only the packets that a node sends, as in all the figures above. A loss in both directions used to count twice, and now is found little sooner than a loss in one.
 On idle links, 5% both ways was found within 2.5 s in 123 of 300 runs on three nodes and 294 on six, and now is in 20 and 267. None of this was measured on real processes.
+
+## Later: a commit that has waited is evidence too
+
+A leader's commit waits only if most of the partition's links are late at once, which is far rarer at a loss of 1% than at 5%. So the limit is now 125 ms for five seconds after such a wait, unless a peer is sick.
+That leaves room to raise it from 200 to 275 ms otherwise, on nodes with fewer than five peers (`RareLossTest.fewerLostHeartbeatsAreEnoughIfAStreamWasHeldUp`).
+Both rules were judged on the same records of whole clusters of three nodes, from which the new one was also chosen. On six nodes they did not differ, in 500 runs.
+
+| | 200 ms | 275 or 125 ms |
+|---|---|---|
+| 5% on one node, 1,500 messages a second: misses in 400 | 22 | 13 |
+| the same at 200 a second: misses in 200 | 138 | **144** |
+| the same at 10 a second: median time to a verdict | 4.0 s | **4.6 s** |
+| 0.2 to 2% on all, 10 a second: false verdicts in 1,000 | 39 | 15 |
+| 0.5 to 2% on all, 1,500 a second: false verdicts in 300 | 29 | 25 |
+
+These did no better: a limit that falls with each wait, one that rises with the lateness of the other direction, a higher factor for the noise, and a verdict that must stand for 2 to 4 s.
+
+### A relative: one stall beside a sick peer
+
+Found by: running `SickNodeTest.oneStallMakesNobodySickBesideASickPeer` on other seeds. It failed at 3 of 30.
+
+While a node's good link was down for a moment, its link to the sick peer was its best, and was reported as the cluster's noise. The sick node then thought itself well for a minute or more, and the next stall made a well node sick.
+A link to a sick peer is now neither noise nor evidence, and a single link that is left counts without its worst half second.
+That scenario went wrong in 7 runs of 120, and now in none of 300 (`RareLossTest.oneStallBesideASickPeerIsNotReportedAsNoise`).
+
+### The limits of `SickNodeTest`
+
+A node with a severe fault must again have given up its partitions in 2.5 s, where the test had allowed 5.
+The longest wait at the onset of a loss of 20% or more stays at 2 s, which is what is promised. At 30% on three nodes it was 1.09 s.
