@@ -249,6 +249,12 @@ public interface StoredLog extends Log {
    */
   void setAsideAfter(long index, long recoveryVersion, long savedOffset, Consumer<Cut> done);
 
+  /**
+   * Durably puts the messages from {@code offset} on into files like those of {@link
+   * #setAsideAfter}, whose recovery version is 0. The log stays as it is, and may go on.
+   */
+  void setAsideFrom(long offset, Runnable done);
+
   /** Removes the log and its files. The owner hears nothing more. */
   void delete();
 }

@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import static dev.keelson.cluster.Operator.setAsideOn;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
@@ -40,6 +41,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No replica deletes by its own clock or its own copy of the settings. */
@@ -413,9 +416,14 @@ class CleanupThroughTheLogTest {
     assertThat(logOn(5).startOffset()).isEqualTo(KEYS);
   }
 
-  @Test
-  void holeThatAnEarlierReleaseLeftIsCopiedBackBeforeItCanSpread() {
-    leaveHolesOnTheFollowers(new Range(1, 3));
+  static Stream<Range> levels() {
+    return Stream.of(new Range(1, 3), Feature.LEVELS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("levels")
+  void holeThatAnEarlierReleaseLeftIsCopiedBackBeforeItCanSpread(Range levels) {
+    leaveHolesOnTheFollowers(levels);
     cluster.runFor(seconds(5));
 
     replaceDiskOf(4);
@@ -525,9 +533,10 @@ class CleanupThroughTheLogTest {
     assertThat(List.of(5, 6)).allMatch(id -> logOn(id).startOffset() == KEYS);
   }
 
-  @Test
-  void holeIsCopiedFromALogThatHasBeenCompactedSince() {
-    leaveHolesUnderAnEarlierRelease(new Range(1, 3));
+  @ParameterizedTest
+  @MethodSource("levels")
+  void holeIsCopiedFromALogThatHasBeenCompactedSince(Range levels) {
+    leaveHolesUnderAnEarlierRelease(levels);
     Stream.of(5, 6).forEach(id -> cluster.node(id).disk().setSegmentSyncNanos(seconds(600)));
     upgradeTheLeader();
     alter(set(SEGMENT_MS, 100));
@@ -561,8 +570,9 @@ class CleanupThroughTheLogTest {
 
   /** If node 5 has lost its disk, no majority is left until node 6 has caught up. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void lastCopyFromBeforeAGapWaitsForTheFeatureLevel(boolean fiveLosesItsDisk) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void lastCopyFromBeforeAGapWaitsForTheFeatureLevel(
+      boolean fiveLosesItsDisk, boolean isRaisedToTheNewest) {
     var release = new AtomicReference<>(Release.ofThisBuild("new").limitedTo(1));
     cluster = Simulation.setup(6).releases(_ -> release.get()).start();
     if (fiveLosesItsDisk) {
@@ -581,49 +591,145 @@ class CleanupThroughTheLogTest {
       node.restart();
       cluster.runFor(seconds(3));
     }
-    assertThat(cluster.submit(new Command.SetFeatureLevel(2))).isEqualTo(DONE);
+    int level = isRaisedToTheNewest ? Feature.LEVELS.max() : 2;
+    assertThat(cluster.submit(new Command.SetFeatureLevel(level))).isEqualTo(DONE);
     cluster.runFor(seconds(10));
 
     assertEveryReplicaHasTheFirstKeys();
   }
 
   @Test
-  @KnownBug(id = "L18", failsWith = "messages that only one replica had")
   void lastCopyFromBeforeAGapIsKeptUnderALongerRetention() {
     strandTheLastCopy(3_600_000);
 
     assertThat(logOn(6).startOffset())
         .as("the start of the messages that only one replica had")
         .isZero();
+
+    cluster.node(5).start();
+    cluster.runFor(seconds(10));
+    assertEveryReplicaHasTheFirstKeys();
+  }
+
+  @Test
+  void soItIsUnderALimitOnSizeThatHasNotBeenReached() {
+    create(set(RETENTION_MS, -1), set(RETENTION_BYTES, 1 << 30));
+    strandSixBehindAMajority();
+
+    assertEveryReplicaHasTheFirstKeys();
+  }
+
+  /** The usual case in an upgrade: the follower was away while its messages rightly expired. */
+  @Test
+  void expiredMessagesDoNotComeBackAndKeepNoFollowerWaiting() {
+    cluster = Simulation.setup(6).releases(_ -> Release.ofThisBuild("new").limitedTo(1)).start();
+    create(set(RETENTION_MS, 60_000));
+    writeKeys();
+    cluster.runFor(seconds(1));
+    cluster.node(6).crash();
+    writeKeys();
+    expireEverythingOnFourAndFive();
+    cluster.runFor(seconds(60));
+
+    cluster.node(6).start();
+    cluster.runFor(seconds(5));
+
+    assertThat(logOn(6).endOffset()).isEqualTo(2 * KEYS);
+    assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).startOffset() == 2 * KEYS);
+  }
+
+  @Test
+  void lastCopyThatCannotGoBackIntoACompactedStreamIsSetAside() {
+    strandAValueUnderCompaction();
+
+    cluster.node(6).start();
+    cluster.runFor(seconds(20));
+
+    assertThat(logOn(6).endOffset()).isEqualTo(1 + KEYS);
+    assertThat(setAsideOn(cluster.node(6))).containsExactly(VALUE);
+  }
+
+  @Test
+  void soIsOneThatItsReplicaDoesNotKnowToHaveCommitted() {
+    strandAMessageOfAnEarlierTerm();
+
+    cluster.node(6).start();
+    cluster.runFor(seconds(20));
+
+    assertThat(logOn(6).endOffset()).isEqualTo(1 + KEYS);
+    assertThat(setAsideOn(cluster.node(6))).containsExactly("the first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void powerCutsWhileALastCopyIsSetAsideLoseNothing(int seed) {
+    var random = new SplittableRandom(seed);
+    strandAValueUnderCompaction();
+    SimNode six = cluster.node(6);
+
+    for (int round = 0; round < 5; round++) {
+      six.start();
+      cluster.await("a file", () -> !setAsideOn(six).isEmpty() || logOn(6).startOffset() > 0);
+      cluster.runFor(random.nextLong(millis(1) << (3 * round)));
+      six.cutPower();
+    }
+    six.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(logOn(6).endOffset()).isEqualTo(1 + KEYS);
+    assertThat(setAsideOn(six)).containsOnly(VALUE);
+  }
+
+  @Test
+  void followerThatIsBehindACommittedStartOrACompactionSetsNothingAside() {
+    create(set(CLEANUP_POLICY, "compact"), set(SEGMENT_MS, 100), set(MIN_CLEANABLE_DIRTY_RATIO, 0));
+    writeKeys();
+    cluster.node(6).crash();
+    writeKeys();
+    cluster.trimBefore(cluster.partitionOf("parcels"), 10);
+    cluster.await("compaction", () -> logOn(4).base().offset() > KEYS);
+
+    cluster.node(6).start();
+    cluster.runFor(seconds(20));
+
+    assertThat(logOn(6).endOffset()).isEqualTo(2 * KEYS);
+    assertThat(setAsideOn(cluster.node(6))).isEmpty();
   }
 
   @Test
   @KnownBug(id = "L18", failsWith = "messages that only one replica had")
   void lastCopyFromBeforeAGapIsKeptUnderCompaction() {
+    strandAValueUnderCompaction();
+
+    assertThatSixComesBackAndKeepsItsStart();
+  }
+
+  private void strandAValueUnderCompaction() {
     create(set(CLEANUP_POLICY, "compact"), set(MIN_COMPACTION_LAG_MS, 3_600_000));
     save(VALUE);
     cluster.runFor(seconds(1));
     cluster.node(6).crash();
     writeKeys();
     expireEverythingOnFourAndFive();
-
-    assertThatSixComesBackAndKeepsItsStart();
   }
 
   @Test
   @KnownBug(id = "L18", failsWith = "messages that only one replica had")
   void lastCopyOfAnEarlierTermIsKeptThoughItsReplicaDoesNotKnowThatItCommitted() {
+    strandAMessageOfAnEarlierTerm();
+
+    assertThatSixComesBackAndKeepsItsStart();
+  }
+
+  private void strandAMessageOfAnEarlierTerm() {
     crashSixBeforeItHearsOfACommit();
     cluster.node(4).restart();
     cluster.runFor(seconds(5));
     writeKeys();
     expireEverythingOnFourAndFive();
-
-    assertThatSixComesBackAndKeepsItsStart();
   }
 
   @Test
-  @KnownBug(id = "L18", failsWith = "messages that only the second replica had")
   void lastCopiesOfTwoReplicasFromBeforeAGapAreBothKept() {
     strandTwoReplicas(true);
   }
@@ -709,7 +815,7 @@ class CleanupThroughTheLogTest {
     strandTheLastCopyAtTheFirstLevel();
 
     ReplicaManager.Description waiting = describe(4);
-    submit(set(RETENTION_MS, 3_600_000));
+    submit(set(RETENTION_MS, 10_000));
     cluster.runFor(seconds(5));
 
     assertThat(votersBeside(waiting)).containsExactly(5);
@@ -756,6 +862,10 @@ class CleanupThroughTheLogTest {
 
   private void strandTheLastCopyBehindAMajority() {
     create(set(RETENTION_MS, -1));
+    strandSixBehindAMajority();
+  }
+
+  private void strandSixBehindAMajority() {
     writeKeys();
     cluster.runFor(seconds(1));
     cluster.node(6).crash();
@@ -822,7 +932,7 @@ class CleanupThroughTheLogTest {
   void retentionGivesUpALastCopyFromBeforeAGap() {
     strandTheLastCopy(-1);
 
-    submit(set(RETENTION_MS, 3_600_000));
+    submit(set(RETENTION_MS, 10_000));
 
     save("later");
   }

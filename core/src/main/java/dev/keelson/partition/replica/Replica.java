@@ -115,6 +115,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private boolean fenced;
 
   private final GivenUpEntries givenUp;
+  private final SnapshotGuard snapshotGuard;
 
   public Replica(
       Loop loop, LoopLinks links, Directory directory, StoredLog log, Listener listener) {
@@ -126,6 +127,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     this.log = log;
     this.comparison = new LogComparison(this, links, directory);
     this.givenUp = new GivenUpEntries(this);
+    this.snapshotGuard = new SnapshotGuard(log);
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
@@ -413,6 +415,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /** Only for a message that it {@link #accepts}. */
   public void receive(int fromNode, RaftCodec.Envelope envelope) {
+    if (envelope.message() instanceof Message.InstallSnapshot install
+        && install.term() >= raft.term()
+        && !snapshotGuard.admits(install)) {
+      return;
+    }
     raft.receive(memberOf(fromNode, envelope), envelope.message());
   }
 

@@ -12,7 +12,9 @@ import dev.keelson.partition.replication.BatchCalls.Room;
 import dev.keelson.partition.replication.DamageRepair.Compacted;
 import dev.keelson.partition.replication.DamageRepair.PeerCopy;
 import dev.keelson.partition.replication.DamageRepair.Reply;
+import dev.keelson.partition.replication.RetainedDataCopier.Span;
 import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -24,10 +26,12 @@ import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +49,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A follower may hold messages of the hole and yet end before the leader's log begins. A
  * snapshot would replace them, so it waits until the leader has copied them, as retained data with
- * a gap.
+ * gaps. Where they cannot go back into the stream, the follower only sets them aside.
  */
 final class HoleRepair {
   private static final Logger LOG = LoggerFactory.getLogger(HoleRepair.class);
@@ -64,20 +68,33 @@ final class HoleRepair {
   /** No log has this entry, so a peer that is asked for it gives only its base. */
   private static final long BEYOND_ANY_LOG = Long.MAX_VALUE / 2;
 
-  /** A leader adds its term and its log's base for a follower that needs a snapshot; else 0. */
-  private record Question(long partitionId, long term, long baseIndex, long baseTerm) {
+  /**
+   * A leader adds its term and its log's base for a follower that needs a snapshot; else 0. It may
+   * then add the time before which the stream's messages have expired; else 0.
+   */
+  private record Question(
+      long partitionId, long term, long baseIndex, long baseTerm, long expiryMillis) {
     static final int BASE_WIRE_VERSION = 4;
+    static final int EXPIRY_WIRE_VERSION = 5;
 
     ByteBuffer encode() {
-      var out = ByteBuffer.allocate(4 * Long.BYTES).putLong(partitionId);
-      return (baseIndex > 0 ? out.putLong(term).putLong(baseIndex).putLong(baseTerm) : out).flip();
+      var out = ByteBuffer.allocate(5 * Long.BYTES).putLong(partitionId);
+      if (baseIndex > 0) {
+        out.putLong(term).putLong(baseIndex).putLong(baseTerm);
+      }
+      return (baseIndex > 0 && expiryMillis > 0 ? out.putLong(expiryMillis) : out).flip();
     }
 
     static Question decode(ByteBuffer in) {
       long partitionId = in.getLong();
       return in.hasRemaining()
-          ? new Question(partitionId, in.getLong(), RaftCodec.natural(in), in.getLong())
-          : new Question(partitionId, 0, 0, 0);
+          ? new Question(
+              partitionId,
+              in.getLong(),
+              RaftCodec.natural(in),
+              in.getLong(),
+              in.hasRemaining() ? in.getLong() : 0)
+          : new Question(partitionId, 0, 0, 0, 0);
     }
   }
 
@@ -90,10 +107,18 @@ final class HoleRepair {
       return Math.max(logStartOffset, startOffset);
     }
 
-    boolean isBetterThan(Range other) {
-      return firstOffset() == other.firstOffset()
-          ? endOffset > other.endOffset
-          : firstOffset() < other.firstOffset();
+    /** The part from the first batch that has not expired. None, if that could not be read. */
+    Range from(StoredLog.Read first) {
+      long offset =
+          first instanceof StoredLog.Read.Entries found && !found.entries().isEmpty()
+              ? Payload.baseOffset(found.entries().getFirst().payload())
+              : endOffset;
+      return new Range(offset, startOffset, endOffset);
+    }
+
+    ByteBuffer encode() {
+      var out = ByteBuffer.allocate(3 * Long.BYTES).putLong(logStartOffset);
+      return out.putLong(startOffset).putLong(endOffset).flip();
     }
   }
 
@@ -134,19 +159,39 @@ final class HoleRepair {
             Service.LOG_RANGE,
             Question::decode,
             (from, question, reply) ->
-                reply.accept(answer(replicas.apply(question.partitionId), from, question)));
+                answer(replicas.apply(question.partitionId), from, question, reply));
   }
 
   /** A follower that has crashed does not know that its last entries were committed. */
-  private static ByteBuffer answer(@Nullable Replica replica, int from, Question question) {
-    if (replica != null && question.baseIndex > 0 && !replica.isFenced()) {
+  private static void answer(
+      @Nullable Replica replica, int from, Question question, Consumer<ByteBuffer> reply) {
+    if (replica == null || replica.isFenced() || replica.log().lacksRetainedData()) {
+      reply.accept(ByteBuffer.allocate(0));
+      return;
+    }
+    if (question.baseIndex > 0) {
       if (replica.leaderNode() == from && replica.raft().term() == question.term) {
         replica.raft().onCommittedAtLeader(question.baseIndex, question.baseTerm);
       } else if (replica.log().lastIndex() > replica.log().commitIndex()) {
-        return ByteBuffer.allocate(1);
+        reply.accept(ByteBuffer.allocate(1));
+        return;
       }
     }
-    return encode(replica);
+    var range =
+        new Range(
+            replica.log().startOffset(),
+            replica.state().startOffset(),
+            replica.state().endOffset());
+    if (question.expiryMillis <= 0) {
+      reply.accept(range.encode());
+    } else {
+      replica
+          .log()
+          .findByTime(
+              question.expiryMillis,
+              range.firstOffset(),
+              first -> reply.accept(range.from(first).encode()));
+    }
   }
 
   /** How many replicas are copying a hole, or wait to. */
@@ -185,9 +230,8 @@ final class HoleRepair {
   }
 
   /**
-   * Whether a snapshot might replace the last copy of some messages. Under a retention, a follower
-   * that is so far behind has only what has expired while it was away. Under compaction, the
-   * tombstones of its values may have been in the gap.
+   * Whether a snapshot might replace the last copy of messages that can go back into the stream.
+   * Under compaction they cannot, since the tombstones of their values may have been in the gap.
    */
   static boolean withholdsSnapshot(Replica leader, Progress follower) {
     return needsSnapshot(leader, follower)
@@ -208,7 +252,7 @@ final class HoleRepair {
     Assignment assignment = replica.assignment();
     return hasHole(replica)
         && replica.log().startOffset() == replica.log().base().offset()
-        && (assignment == null || (hasNoRetention(replica) && !assignment.policy().compacts()));
+        && (assignment == null || !(assignment.policy().compacts() || isAtItsSizeLimit(replica)));
   }
 
   /** Whether the retention by size would delete at once whatever was put before this log. */
@@ -223,6 +267,13 @@ final class HoleRepair {
     return assignment != null
         && assignment.policy().retentionMillis() < 0
         && assignment.policy().retentionBytes() < 0;
+  }
+
+  /** Messages with earlier timestamps are not brought back. 0 if the stream keeps them all. */
+  private long expiryMillisOf(Replica replica) {
+    Assignment assignment = replica.assignment();
+    long retentionMillis = assignment == null ? -1 : assignment.policy().retentionMillis();
+    return retentionMillis < 0 ? 0 : Math.max(0, loop.wallMillis() - retentionMillis);
   }
 
   /** One question to each peer that might close the hole. */
@@ -244,19 +295,19 @@ final class HoleRepair {
     private int unfinished = 1;
     private boolean allHaveAnswered = true;
 
-    /** An earlier release does not say how far its log reaches. */
+    /** An earlier release does not say how far its log reaches, or what has expired. */
     private boolean allAreUpgraded = true;
 
     /** The followers that hold nothing of the hole. */
     private final List<Long> mayTakeSnapshot = new ArrayList<>();
 
-    /** Of the followers whose logs end in the hole, the one that starts first. */
-    private int stranded = -1;
+    /** What the followers have whose logs end in the hole. */
+    private final List<Span> stranded = new ArrayList<>();
 
-    private Range strandedRange = new Range(Long.MAX_VALUE, 0, 0);
+    private long lowestStrandedOffset = Long.MAX_VALUE;
 
-    /** Where the messages of {@link #source} end, if that is in the hole. */
-    private long gapOffset = Long.MAX_VALUE;
+    /** Whether the copy is from those followers. */
+    private boolean leavesGaps;
 
     private long copyBeganNanos;
 
@@ -318,12 +369,24 @@ final class HoleRepair {
           needsSnapshot
               && takesMessagesFromBeforeAGap(replica)
               && links.wireVersionWith(peer) >= Question.BASE_WIRE_VERSION;
+      long expiryMillis = tellsBase ? expiryMillisOf(replica) : 0;
+      if (needsSnapshot
+          && expiryMillisOf(replica) > 0
+          && links.wireVersionWith(peer) < Question.EXPIRY_WIRE_VERSION) {
+        allAreUpgraded = false;
+        expiryMillis = 0;
+      }
       links
           .rpc()
           .call(
               peer,
               Service.LOG_RANGE,
-              new Question(replica.partitionId(), term, tellsBase ? base.index() : 0, base.term())
+              new Question(
+                      replica.partitionId(),
+                      term,
+                      tellsBase ? base.index() : 0,
+                      base.term(),
+                      expiryMillis)
                   .encode(),
               REPLY_WITHIN_NANOS,
               HoleRepair::decode,
@@ -372,9 +435,9 @@ final class HoleRepair {
         if (!takesMessagesFromBeforeAGap(replica)
             || followersOn(peer).anyMatch(this::mayCatchUpByEntries)) {
           allHaveAnswered = false; // It may have more than it knows to be committed.
-        } else if (holdsSome && range.isBetterThan(strandedRange)) {
-          stranded = peer;
-          strandedRange = range;
+        } else if (holdsSome) {
+          stranded.add(new Span(peer, range.logStartOffset, range.endOffset));
+          lowestStrandedOffset = Math.min(lowestStrandedOffset, range.firstOffset());
         }
       } else if (range.firstOffset() < lowestOffset) {
         lowestOffset = range.firstOffset();
@@ -397,16 +460,18 @@ final class HoleRepair {
         end(surveying, PAUSE_NANOS);
         return;
       }
-      lowestOffset = Math.min(lowestOffset, strandedRange.firstOffset());
-      if (stranded >= 0 && source < 0) {
-        chooseStrandedFollower();
+      lowestOffset = Math.min(lowestOffset, lowestStrandedOffset);
+      if (!stranded.isEmpty() && source < 0) {
+        chooseStrandedFollowers();
       }
       if (replica.raft().isAccepting()) {
         if (allHaveAnswered || isAtItsSizeLimit(replica)) {
           replica.setLowestHeldOffset(lowestOffset);
         }
+        // A follower sets nothing aside that lies before the start in its snapshot.
         if (allHaveAnswered
             && allAreUpgraded
+            && neededSnapshots.isEmpty()
             && lowestOffset > replica.state().startOffset()
             && replica.raft().isEstablished()
             && !replica.raft().isStalled()) {
@@ -419,7 +484,7 @@ final class HoleRepair {
       } else {
         closable.remove(replica);
       }
-      if (stranded >= 0 && source < 0) {
+      if (!stranded.isEmpty() && source < 0) {
         blocked.add(replica);
       } else {
         blocked.remove(replica);
@@ -436,17 +501,17 @@ final class HoleRepair {
     }
 
     /** An absent peer may have what would be left out, and 0.2.0 cannot read retained data. */
-    private void chooseStrandedFollower() {
+    private void chooseStrandedFollowers() {
       if (allHaveAnswered && allAreUpgraded && replica.isOn(Feature.COMPACTION)) {
-        source = stranded;
-        copyFromOffset = strandedRange.logStartOffset;
-        gapOffset = strandedRange.endOffset;
+        stranded.sort(Comparator.comparingLong(Span::fromOffset));
+        source = stranded.getFirst().source();
+        leavesGaps = true;
       } else if (loop.nanos() >= warnAtNanos) {
         warnAtNanos = loop.nanos() + WARN_EVERY_NANOS;
         LOG.warn(
-            "partition {} keeps node {} from catching up, since only that node has some of its oldest messages. Start and upgrade every node, and raise the feature level. Or set a retention to give those messages up.",
+            "partition {} keeps node {} from catching up, since only that node has some of its oldest messages. Start and upgrade every node, and raise the feature level. Or delete those messages, or set a retention that they have outlived.",
             replica.partitionId(),
-            stranded);
+            stranded.getFirst().source());
       }
     }
 
@@ -472,14 +537,13 @@ final class HoleRepair {
       }
       StoredLog log = replica.log();
       log.allow(replica.state().cleanup());
-      if (gapOffset < Long.MAX_VALUE && log.base().offset() != holeEndOffset) {
+      if (leavesGaps && log.base().offset() != holeEndOffset) {
         endCopy(false);
         return null;
       }
-      if (reply instanceof Compacted
-          || log.startOffset() < log.base().offset()
-          || gapOffset < Long.MAX_VALUE) {
-        copier.refill(replica, copyFromOffset, gapOffset, source, from -> endCopy(from >= 0));
+      if (reply instanceof Compacted || log.startOffset() < log.base().offset() || leavesGaps) {
+        var whole = new Span(source, copyFromOffset, Long.MAX_VALUE);
+        copier.refill(replica, leavesGaps ? stranded : List.of(whole), from -> endCopy(from >= 0));
         return null;
       }
       Backfill backfill =
@@ -546,14 +610,6 @@ final class HoleRepair {
             }
           });
     }
-  }
-
-  private static ByteBuffer encode(@Nullable Replica replica) {
-    if (replica == null || replica.isFenced() || replica.log().lacksRetainedData()) {
-      return ByteBuffer.allocate(0);
-    }
-    var out = ByteBuffer.allocate(3 * Long.BYTES).putLong(replica.log().startOffset());
-    return out.putLong(replica.state().startOffset()).putLong(replica.state().endOffset()).flip();
   }
 
   private static Optional<Range> decode(ByteBuffer in) {

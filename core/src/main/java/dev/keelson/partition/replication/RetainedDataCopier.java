@@ -50,6 +50,9 @@ final class RetainedDataCopier {
 
   private record Request(long partitionId, long history, long offset, boolean isForSetAside) {}
 
+  /** Offsets from before the start of a log, and the node that has their messages. */
+  record Span(int source, long fromOffset, long endOffset) {}
+
   /** One rebuild. It stays with a peer for as long as that peer brings it further. */
   private static final class Copy {
     final Replica replica;
@@ -57,19 +60,29 @@ final class RetainedDataCopier {
     final IntConsumer done;
     int source;
 
-    /** No replica has the messages from this offset up to the start of the log. */
-    long gapOffset = Long.MAX_VALUE;
+    /** What is still to be copied. No replica has the messages that lie outside these. */
+    final ArrayDeque<Span> spans;
 
     int failures;
     boolean salvages;
     int expectedBytes = PIECE_BYTES;
     long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
-    Copy(Replica replica, Rebuild rebuild, IntConsumer done) {
+    Copy(Replica replica, Rebuild rebuild, List<Span> spans, IntConsumer done) {
       this.replica = replica;
       this.rebuild = rebuild;
       this.done = done;
-      this.source = replica.leaderNode();
+      this.spans = new ArrayDeque<>(spans);
+      this.source = spans.getFirst().source;
+    }
+
+    /** Moves on to the next span if one is done, and returns the next offset that a replica has. */
+    long nextHeldOffset() {
+      while (!spans.isEmpty() && spans.getFirst().endOffset <= rebuild.nextOffset()) {
+        spans.removeFirst();
+        source = spans.isEmpty() ? source : spans.getFirst().source;
+      }
+      return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().fromOffset;
     }
   }
 
@@ -116,23 +129,22 @@ final class RetainedDataCopier {
     if (rebuild == null) {
       done.accept(-1);
     } else {
-      enqueue(new Copy(replica, rebuild, done));
+      var all = new Span(replica.leaderNode(), 0, Long.MAX_VALUE);
+      enqueue(new Copy(replica, rebuild, List.of(all), done));
     }
   }
 
   /**
-   * As {@link #copy}, for the messages from {@code offset} up to the start of the log. Those from
-   * {@code gapOffset} on are gone everywhere, and readers are to pass over them.
+   * As {@link #copy}, for messages from before the start of the log. The spans are in the order of
+   * their starts. What lies outside them is gone everywhere, and readers are to pass over it.
    */
-  void refill(Replica replica, long offset, long gapOffset, int source, IntConsumer done) {
-    Rebuild rebuild = store.refill(replica.partitionId(), offset, BatchFilter.INSTANCE);
+  void refill(Replica replica, List<Span> spans, IntConsumer done) {
+    Rebuild rebuild =
+        store.refill(replica.partitionId(), spans.getFirst().fromOffset, BatchFilter.INSTANCE);
     if (rebuild == null) {
       done.accept(-1);
     } else {
-      var copy = new Copy(replica, rebuild, done);
-      copy.source = source;
-      copy.gapOffset = gapOffset;
-      enqueue(copy);
+      enqueue(new Copy(replica, rebuild, spans, done));
     }
   }
 
@@ -169,8 +181,9 @@ final class RetainedDataCopier {
     } else if (copy.rebuild.isStale()) {
       copy.rebuild.abandon();
       copy.done.accept(-1);
-    } else if (copy.rebuild.nextOffset() >= copy.gapOffset) {
-      ByteBuffer gap = BatchFilter.INSTANCE.placeholder(replica.log().startOffset());
+    } else if (copy.rebuild.nextOffset() < copy.nextHeldOffset()) {
+      long gapEndOffset = Math.min(copy.nextHeldOffset(), replica.log().startOffset());
+      ByteBuffer gap = BatchFilter.INSTANCE.placeholder(gapEndOffset);
       underWay++;
       onReply(
           copy,

@@ -66,10 +66,15 @@ public final class LogCutter {
     this.checkpoint = checkpoint;
   }
 
-  /** No new flush of the log may begin meanwhile. One that is under way is waited for. */
-  void setAsideAfter(
+  /**
+   * A flush that is under way is waited for. If the cut is to be applied, no other may begin.
+   *
+   * @param fromOffset counts only if {@code index} is below the base
+   */
+  void setAside(
       DiskLog log,
       long index,
+      long fromOffset,
       long recoveryVersion,
       long savedOffset,
       Consumer<StoredLog.Cut> done) {
@@ -79,10 +84,10 @@ public final class LogCutter {
     LogState state = log.state();
     if (!state.seal() || !space.claim(state.unflushedBytes() + 2 * FreeSpace.BLOCK_BYTES)) {
       loop.schedule(
-          RETRY_NANOS, () -> setAsideAfter(log, index, recoveryVersion, savedOffset, done));
+          RETRY_NANOS, () -> setAside(log, index, fromOffset, recoveryVersion, savedOffset, done));
       return;
     }
-    var cut = new Cut(log, index, recoveryVersion, savedOffset);
+    var cut = new Cut(log, index, fromOffset, recoveryVersion, savedOffset);
     worker.call(
         cut::setAside,
         point -> {
@@ -129,7 +134,7 @@ public final class LogCutter {
     /** The place of the cut. In a segment, only its index is known before the disk is read. */
     private Point point;
 
-    Cut(DiskLog log, long index, long recoveryVersion, long savedOffset) {
+    Cut(DiskLog log, long index, long fromOffset, long recoveryVersion, long savedOffset) {
       LogState state = log.state();
       this.log = log;
       this.recoveryVersion = recoveryVersion;
@@ -145,7 +150,8 @@ public final class LogCutter {
         bodies.add(
             EntryBody.encode(Objects.requireNonNull(log.cached(at)), state.tail().offset(at)));
       }
-      point = new Point(0, index + 1, index < log.baseIndex() ? 0 : offset, Long.MIN_VALUE);
+      point =
+          new Point(0, index + 1, index < log.baseIndex() ? fromOffset : offset, Long.MIN_VALUE);
     }
 
     /** Runs on the disk thread, and returns the place of the cut. */
@@ -176,9 +182,10 @@ public final class LogCutter {
       if (!names.isEmpty()) {
         disk.syncFolder();
         LOG.warn(
-            "A recovery has given up this node's messages of partition {} from offset {} on. They"
+            "{} has given up this node's messages of partition {} from offset {} on. They"
                 + " are set aside as {}/stream{}-*.set-aside-{}-*, and may be the only copy. Read"
                 + " them with `keelson recover --read`, and then delete the files.",
+            recoveryVersion > 0 ? "A recovery" : "A leader whose log has a hole",
             unflushed.log(),
             at.offset(),
             disk,

@@ -19,10 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A segment file that holds messages which a recovery has given up. The store never deletes it, and
- * reads it only to repair another replica. No checkpoint describes it, so its name says all that a
- * reader needs.
+ * A segment file that holds messages which a recovery has given up, or a snapshot has replaced. The
+ * store never deletes it, and reads it only to repair another replica. No checkpoint describes it,
+ * so its name says all that a reader needs.
  *
+ * @param recoveryVersion 0 for a snapshot
  * @param fromOffset the first offset that was given up. The file may begin earlier.
  * @param cleanedOffset the file has no record that was replaced by one below this offset, or 0
  */

@@ -154,6 +154,12 @@ public final class WatchedLog implements StoredLog {
     isGivenUp = true;
   }
 
+  @Override
+  public void setAsideFrom(long offset, Runnable done) {
+    node.trace(() -> history + " sets aside its messages from " + offset);
+    log.setAsideFrom(offset, done);
+  }
+
   private final class WatchedCut implements Cut {
     private final Cut cut;
 
