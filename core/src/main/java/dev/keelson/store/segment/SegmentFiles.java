@@ -94,11 +94,15 @@ public final class SegmentFiles {
     buffer.clear();
   }
 
-  /** The first entry that matches, and then as many as keep the payloads within the limit. */
+  /**
+   * The first entry that matches, and then as many as keep the payloads within the limit. A damaged
+   * entry before it is reported, and passed over if that is possible.
+   */
   public Found read(Segment segment, Target target, int maxBytes) throws IOException {
     SegmentIndex index = index(segment);
     List<Entry> entries = new ArrayList<>();
     long firstOffset = segment.end().offset();
+    Point damage = null;
     long bytes = 0;
     long readAhead = Math.min(chunkBytes / 2, (long) strideBytes + Math.max(0, maxBytes));
     try (var scanner =
@@ -109,6 +113,13 @@ public final class SegmentFiles {
         long offset = scanner.at().offset();
         ByteBuffer body = scanner.next();
         if (body == null) {
+          damage = damage == null && scanner.isDamaged() ? scanner.at() : damage;
+          if (entries.isEmpty()
+              && scanner.isDamaged()
+              && scanner.stepOverDamage()
+              && target.isAtOrAfter(scanner.at())) {
+            continue;
+          }
           break;
         }
         Entry entry = EntryBody.decode(body);
@@ -119,7 +130,6 @@ public final class SegmentFiles {
         bytes += entry.payload().remaining();
         entries.add(entry);
       }
-      Point damage = scanner.isDamaged() ? scanner.at() : null;
       return new Found(firstOffset, entries, damage, index.isDamaged());
     }
   }

@@ -64,6 +64,23 @@ final class SegmentScanner implements Closeable {
     return body;
   }
 
+  /**
+   * Goes on after the damaged entry, if its length leads to a sound one with the next index. There
+   * is no search for such an entry, since a message could pose as one. The point then has no time.
+   */
+  boolean stepOverDamage() {
+    Point damage = at;
+    damaged = false;
+    long position = at.position() + Segment.RECORD_HEADER_BYTES + Math.max(0, peekLength());
+    at = new Point(position, damage.index() + 1, damage.offset(), Long.MAX_VALUE);
+    ByteBuffer body = readBody();
+    long offset =
+        body == null || body.limit() < EntryBody.HEADER_BYTES ? -1 : EntryBody.offset(body, 0);
+    damaged = body == null || offset < damage.offset() || !EntryBody.fits(body, at.index(), offset);
+    at = damaged ? damage : new Point(position, at.index(), offset, Long.MAX_VALUE);
+    return !damaged;
+  }
+
   /** Moves on to the entry {@code index}, unless damage is in the way. */
   void skipTo(long index) {
     boolean more = true;

@@ -349,6 +349,22 @@ class LastCopyTest {
     assertThat(cluster.readAll("scans")).startsWith(shared.toArray(String[]::new)).hasSize(21);
   }
 
+  /** The fifth lies just after the damage, and a lost message has replaced it on the others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesWhatTheDamageOnlyHides(boolean survivorHasCompacted) {
+    List<String> shared = keyedTexts(0, 20);
+    loseTheOthersAfterTheyCompact(shared, keyedTexts(4, 5), survivorHasCompacted);
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+    operator.recover(survivor);
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    operator.save("scans", keyed(50));
+
+    assertThat(cluster.readAll("scans")).startsWith(shared.toArray(String[]::new)).hasSize(21);
+  }
+
   /** They missed a recovery that kept the survivor's unsaved message in the place of theirs. */
   @Test
   void compactedDataOfAnEarlierHistoryIsNotOfferedForARepair() {
