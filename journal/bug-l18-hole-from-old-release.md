@@ -26,16 +26,30 @@ The follower may not know that its last entries were committed. The leader tells
 - While a snapshot was withheld, the status said that all was well. Now the follower counts as a missing replica, and the status is `degraded` and gives the ways out.
 - A follower that had only deleted messages was kept waiting too. So was an empty one, for as long as its leader was copying a hole.
 
-Of two followers that end in the hole and start alike, the leader now copies from the longer.
+**The rest,** by one rule: a snapshot destroys no message that no committed entry has let go, if its sender's log has a hole or a gap. The follower sets them aside first, as a recovery does (`SnapshotGuard`).
+The leader commits a new start only after every follower has had its snapshot. Where it is safe, the messages also go back into the stream:
 
-**Still open.** Such a replica still gives its messages up if the stream has a retention, or is compacted. Under a retention it is nearly always one that was away while they rightly expired. It looks the same as one whose peers went by
-a retention that has since been raised: the metadata keeps no earlier settings, a log's ages leave out the time that it was down, and timestamps are the producers'. To keep them would bring expired messages back in ordinary upgrades,
-and hold replicas behind. Under compaction, their tombstones may have been in the gap. Last entries of an earlier term cannot be told from ones that never committed, and go too. So do those that only a second such replica has.
-A leader that still runs an earlier release sends its snapshot without asking.
+- The leader copies from every follower that ends in the hole, where it chose one.
+- It does so under a retention too, unless its log is at the limit on size. In an ordinary upgrade such a follower was away while its messages rightly expired, and a log's ages leave out the time that it was down.
+  So only messages whose timestamps are within the retention come back. Timestamps are the producers', and a message that they make too old is only set aside.
+- A leader of an earlier release sends its snapshot without asking. The follower refuses it in the same cases, and waits for an upgraded leader. It can only estimate whether the limit on size is reached,
+  and goes by the settings that it knows. Where it errs, the messages are only set aside.
 
-**Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which five are expected to fail: `partitionThatKeepsAFollowerWaiting…` (see the cost), `lastCopyFromBeforeAGapIsKeptUnderALongerRetention`,
-`lastCopyFromBeforeAGapIsKeptUnderCompaction`, `lastCopyOfAnEarlierTermIsKept…` and `lastCopiesOfTwoReplicas…`. The earlier leader has no test, since the simulator has only this release's code.
+**No fix is possible** for two kinds of message, beyond setting them aside. Nothing is left of the gap between the follower's end and the leader's start.
+
+- Under compaction, the follower has a value of some key. In one world the gap had a tombstone or a newer value for that key, and in the other it had not. The disks are the same.
+  To put the value back would, in the first, serve a deleted value as the latest.
+- The follower's last entry is of an earlier term than the leader's base, and it never heard that it committed. In one world it did, and in the other a later leader replaced it.
+  To put it back would, in the second, serve a message that was never saved at the offset of one that was.
+
+**Still open.** A follower that keeps its messages stays behind until the level is raised. To let it go on when its partition needs it would turn that stall into messages that are only set aside, so the stall is kept.
+
+**Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which three are expected to fail: `partitionThatKeepsAFollowerWaiting…`,
+`lastCopyFromBeforeAGapIsKeptUnderCompaction` and `lastCopyOfAnEarlierTermIsKept…`.
 
 **Cost.** A new call, `LOG_RANGE`, at wire version 3. In an upgrade, replicas copy the few segments by which their starts differ. A reader of the missing offsets waits for the copy, and for any replica that is down.
-A follower whose snapshot is withheld does not count towards a majority, so its partition can be unavailable until the level is raised or a retention is set. Until then a read from the start is answered "try again",
+A follower whose snapshot is withheld does not count towards a majority, so its partition can be unavailable until the level is raised or the messages are deleted. Until then a read from the start is answered "try again",
 since to begin later would skip messages.
+That now holds under a retention and under an earlier leader too, where only the follower's log gives the reason. A follower of an earlier release cannot say what has expired, and waits until it is upgraded or has expired it.
+Files that are set aside stay until an operator deletes them, even if their messages had rightly expired or were copied back. They are as large as the follower's log was. Messages that come back under a retention stay for another full period.
+At wire version 5, `LOG_RANGE` may carry a time.

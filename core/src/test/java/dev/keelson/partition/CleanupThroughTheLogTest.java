@@ -23,6 +23,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.schema.Feature;
@@ -57,6 +58,7 @@ class CleanupThroughTheLogTest {
       new CommandResult.Decided(List.of(Verdict.EXPIRY_PENDING));
 
   private String padding = PADDING;
+  private Range featureLevels = new Range(1, 1);
   private final AtomicReference<Range> wireOfFour = new AtomicReference<>(new Range(1, 1));
 
   /** Nodes 1 to 3 hold the controller, and nodes 4 to 6 the partition, with node 4 as leader. */
@@ -636,6 +638,53 @@ class CleanupThroughTheLogTest {
 
     assertThat(logOn(6).endOffset()).isEqualTo(2 * KEYS);
     assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).startOffset() == 2 * KEYS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RETENTION_MS, -1", "RETENTION_MS, 3600000", "RETENTION_BYTES, 1000000000"})
+  void lastCopyOutlivesALeaderThatSendsItsSnapshotWithoutAsking(TopicSetting setting, long limit) {
+    strandSixUnderAnEarlierLeader(set(setting, limit));
+    assertThat(logOn(6).startOffset()).isZero();
+
+    wireOfFour.set(Release.WIRE_VERSIONS);
+    featureLevels = Feature.LEVELS;
+    for (SimNode node : cluster.nodes()) {
+      node.restart();
+      cluster.runFor(seconds(3));
+    }
+    assertThat(cluster.submit(new Command.SetFeatureLevel(Feature.LEVELS.max()))).isEqualTo(DONE);
+    cluster.runFor(seconds(10));
+
+    assertEveryReplicaHasTheFirstKeys();
+  }
+
+  @Test
+  void whatMayHaveExpiredUnderSuchALeaderIsSetAside() {
+    strandSixUnderAnEarlierLeader(set(RETENTION_BYTES, KEYS * 500));
+
+    assertThat(logOn(6).endOffset()).isEqualTo(2 * KEYS);
+    assertThat(setAsideOn(cluster.node(6))).contains(keyed(KEYS - 1) + padding);
+  }
+
+  private void strandSixUnderAnEarlierLeader(SettingEdit retention) {
+    cluster =
+        Simulation.setup(6)
+            .releases(
+                id ->
+                    new Release(
+                        "any", id == 4 ? wireOfFour.get() : Release.WIRE_VERSIONS, featureLevels))
+            .start();
+    create(retention);
+    writeKeys();
+    cluster.runFor(seconds(1));
+    cluster.node(6).crash();
+    writeKeys();
+    expireEverythingOnFourAndFive();
+    cluster.node(6).start();
+    for (int round = 0; round < 100; round++) {
+      cluster.node(4).replicas().sendSnapshotsWithoutAsking(cluster.partitionOf("parcels"));
+      cluster.runFor(millis(100));
+    }
   }
 
   @Test

@@ -1,29 +1,53 @@
 package dev.keelson.partition.replica;
 
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.raft.Message.InstallSnapshot;
+import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a snapshot from destroying messages that no committed entry has let go, and that the leader
  * may lack. Release 0.2.0 let each replica expire its own, so this log may be their last copy. They
  * are set aside first, whatever the leader's release and the stream's settings.
+ *
+ * <p>A leader of this release copies such messages back into the stream, where that is safe, before
+ * it sends a snapshot. An earlier one does not, so there its snapshot is refused.
  */
-final class SnapshotGuard {
+public final class SnapshotGuard {
+  /** From this version on, a leader asks what a follower has under any retention. */
+  public static final int WIRE_VERSION = 5;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotGuard.class);
+  private static final long WARN_EVERY_NANOS = Nanos.seconds(60);
+
   /** The messages from an offset on, in a log that ends with this entry. */
   private record Messages(long fromOffset, long lastIndex, long lastTerm) {}
 
-  private final StoredLog log;
-  private Messages setAside = new Messages(-1, 0, 0);
-  private boolean underWay;
+  private static final Messages NONE = new Messages(-1, 0, 0);
 
-  SnapshotGuard(StoredLog log) {
-    this.log = log;
+  private final Loop loop;
+  private final Replica replica;
+  private final StoredLog log;
+  private Messages setAside = NONE;
+  private boolean underWay;
+  private long warnAtNanos = Long.MIN_VALUE;
+
+  SnapshotGuard(Loop loop, Replica replica) {
+    this.loop = loop;
+    this.replica = replica;
+    this.log = replica.log();
   }
 
   /** A snapshot that is not admitted counts as lost on the way, and the leader sends it again. */
-  boolean admits(InstallSnapshot install) {
+  boolean admits(InstallSnapshot install, int leadersWireVersion) {
     if (underWay) {
       return false;
     } else if (!replacesTheLog(install)) {
@@ -31,23 +55,71 @@ final class SnapshotGuard {
     }
     ByteBuffer in = install.state().duplicate();
     long baseOffset = in.getLong();
-    var cleanup = PartitionState.decode(install.stateIndex(), in).cleanup();
+    var leaders = PartitionState.decode(install.stateIndex(), in);
+    CleanupOffsets cleanup = leaders.cleanup();
+    boolean hasRetainedData = in.hasRemaining();
     // Retained data that no compaction has made was copied into a hole, and has a gap.
     long wholeFromOffset =
-        in.hasRemaining() && cleanup.compactBelow() > 0 ? in.getLong() : baseOffset;
+        hasRetainedData && cleanup.compactBelow() > 0 ? in.getLong() : baseOffset;
     long fromOffset = Math.max(log.startOffset(), cleanup.max(log.allowed()).startOffset());
     var inDoubt = new Messages(fromOffset, log.lastIndex(), log.termAt(log.lastIndex()));
     if (fromOffset >= Math.min(wholeFromOffset, log.endOffset()) || isSetAside(inDoubt)) {
       return true;
     }
+    Assignment assignment = replica.assignment();
+    if (leadersWireVersion >= WIRE_VERSION || hasRetainedData || replica.isController()) {
+      setAside(inDoubt);
+    } else if (assignment != null) {
+      setAsideUnlessKept(inDoubt, assignment.policy(), leaders.endOffset());
+    }
+    return false;
+  }
+
+  /**
+   * The size of the newer messages is only estimated, from this log's. The margin keeps a follower
+   * that a limit on size has rightly left behind from waiting.
+   */
+  private void setAsideUnlessKept(Messages messages, CleanupPolicy policy, long leadersEndOffset) {
+    double bytesEach = (double) log.sizeBytes() / Math.max(1, log.endOffset() - log.startOffset());
+    double newerBytes = bytesEach * (leadersEndOffset - log.endOffset());
+    if (policy.compacts()
+        || (policy.retentionBytes() >= 0 && 2 * newerBytes >= policy.retentionBytes())) {
+      setAside(messages);
+      return;
+    }
+    underWay = true;
+    log.findByTime(
+        policy.retentionMillis() < 0
+            ? Long.MIN_VALUE
+            : loop.wallMillis() - policy.retentionMillis(),
+        messages.fromOffset,
+        first -> {
+          underWay = false;
+          if (first instanceof Read.Entries found && !found.entries().isEmpty()) {
+            warn();
+          } else {
+            setAside(messages);
+          }
+        });
+  }
+
+  private void warn() {
+    if (loop.nanos() >= warnAtNanos) {
+      warnAtNanos = loop.nanos() + WARN_EVERY_NANOS;
+      LOG.warn(
+          "partition {} does not catch up here, since its leader lacks messages that this node has. Upgrade every node, and raise the feature level. Or delete those messages, or set a retention that they have outlived.",
+          log.id());
+    }
+  }
+
+  private void setAside(Messages messages) {
     underWay = true;
     log.setAsideFrom(
-        fromOffset,
+        messages.fromOffset,
         () -> {
           underWay = false;
-          setAside = inDoubt;
+          setAside = messages;
         });
-    return false;
   }
 
   private boolean isSetAside(Messages messages) {

@@ -8,6 +8,7 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replica.SnapshotGuard;
 import dev.keelson.partition.replication.BatchCalls.Room;
 import dev.keelson.partition.replication.DamageRepair.Compacted;
 import dev.keelson.partition.replication.DamageRepair.PeerCopy;
@@ -75,7 +76,7 @@ final class HoleRepair {
   private record Question(
       long partitionId, long term, long baseIndex, long baseTerm, long expiryMillis) {
     static final int BASE_WIRE_VERSION = 4;
-    static final int EXPIRY_WIRE_VERSION = 5;
+    static final int EXPIRY_WIRE_VERSION = SnapshotGuard.WIRE_VERSION;
 
     ByteBuffer encode() {
       var out = ByteBuffer.allocate(5 * Long.BYTES).putLong(partitionId);
