@@ -50,6 +50,6 @@ The leader commits a new start only after every follower has had its snapshot. W
 **Cost.** A new call, `LOG_RANGE`, at wire version 3. In an upgrade, replicas copy the few segments by which their starts differ. A reader of the missing offsets waits for the copy, and for any replica that is down.
 A follower whose snapshot is withheld does not count towards a majority, so its partition can be unavailable until the level is raised or the messages are deleted. Until then a read from the start is answered "try again",
 since to begin later would skip messages.
-That now holds under a retention and under an earlier leader too, where only the follower's log gives the reason. A follower of an earlier release cannot say what has expired, and waits until it is upgraded or has expired it.
+That now holds under a retention and under an earlier leader too, whose own status does not show it. A follower of an earlier release cannot say what has expired, and waits until it is upgraded or has expired it.
 Files that are set aside stay until an operator deletes them, even if their messages had rightly expired or were copied back. They are as large as the follower's log was. Messages that come back under a retention stay for another full period.
 At wire version 5, `LOG_RANGE` may carry a time.

@@ -87,7 +87,8 @@ public interface ReplicaManager {
    *
    * @param replicas in order of partition
    * @param damaged how many are known to be damaged on this disk, and are not yet repaired
-   * @param stranded how many lead, and keep a follower waiting whose messages they cannot copy yet
+   * @param stranded how many lead, and keep a follower waiting whose messages they cannot copy yet,
+   *     or are such a follower of an earlier release
    */
   record Description(
       List<ReplicaStatus> replicas,

@@ -645,6 +645,7 @@ class CleanupThroughTheLogTest {
   void lastCopyOutlivesALeaderThatSendsItsSnapshotWithoutAsking(TopicSetting setting, long limit) {
     strandSixUnderAnEarlierLeader(set(setting, limit));
     assertThat(logOn(6).startOffset()).isZero();
+    assertThat(describe(6).stranded()).isEqualTo(1);
 
     wireOfFour.set(Release.WIRE_VERSIONS);
     featureLevels = Feature.LEVELS;

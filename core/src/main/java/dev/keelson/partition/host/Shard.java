@@ -273,7 +273,8 @@ final class Shard {
                 new ReplicaManager.Description(
                     described,
                     repairs.count(),
-                    repairs.stranded(),
+                    repairs.stranded()
+                        + (int) replicas.stream().filter(Replica::refusesSnapshot).count(),
                     conflicts.divergences(),
                     ReplicaReports.waiting(replicas, links))));
   }

@@ -245,6 +245,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     mayTakeSnapshot = List.copyOf(members);
   }
 
+  /** Whether this follower stays behind, since it has messages that its leader lacks. */
+  public boolean refusesSnapshot() {
+    return snapshotGuard.keepsTheLogBehind();
+  }
+
   public void assign(Assignment next) {
     listener.onActivity();
     assignment = next;

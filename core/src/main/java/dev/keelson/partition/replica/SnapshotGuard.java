@@ -38,6 +38,7 @@ public final class SnapshotGuard {
   private final StoredLog log;
   private Messages setAside = NONE;
   private boolean underWay;
+  private long refusedAtIndex = -1;
   private long warnAtNanos = Long.MIN_VALUE;
 
   SnapshotGuard(Loop loop, Replica replica) {
@@ -96,14 +97,20 @@ public final class SnapshotGuard {
         first -> {
           underWay = false;
           if (first instanceof Read.Entries found && !found.entries().isEmpty()) {
-            warn();
+            refuse();
           } else {
             setAside(messages);
           }
         });
   }
 
-  private void warn() {
+  /** Whether it has refused a snapshot, and the log has not gone on since. */
+  boolean keepsTheLogBehind() {
+    return refusedAtIndex == log.lastIndex();
+  }
+
+  private void refuse() {
+    refusedAtIndex = log.lastIndex();
     if (loop.nanos() >= warnAtNanos) {
       warnAtNanos = loop.nanos() + WARN_EVERY_NANOS;
       LOG.warn(
