@@ -127,7 +127,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     this.log = log;
     this.comparison = new LogComparison(this, links, directory);
     this.givenUp = new GivenUpEntries(this);
-    this.snapshotGuard = new SnapshotGuard(loop, this);
+    this.snapshotGuard = new SnapshotGuard(loop, log);
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
@@ -422,7 +422,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public void receive(int fromNode, RaftCodec.Envelope envelope) {
     if (envelope.message() instanceof Message.InstallSnapshot install
         && install.term() >= raft.term()
-        && !snapshotGuard.admits(install, links.wireVersionWith(fromNode))) {
+        && !snapshotGuard.admits(install, links.wireVersionWith(fromNode), assignment)) {
       return;
     }
     raft.receive(memberOf(fromNode, envelope), envelope.message());

@@ -4,12 +4,14 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.CleanupPolicy;
+import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.raft.Message.InstallSnapshot;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,21 +36,19 @@ public final class SnapshotGuard {
   private static final Messages NONE = new Messages(-1, 0, 0);
 
   private final Loop loop;
-  private final Replica replica;
   private final StoredLog log;
   private Messages setAside = NONE;
   private boolean underWay;
   private long refusedAtIndex = -1;
   private long warnAtNanos = Long.MIN_VALUE;
 
-  SnapshotGuard(Loop loop, Replica replica) {
+  SnapshotGuard(Loop loop, StoredLog log) {
     this.loop = loop;
-    this.replica = replica;
-    this.log = replica.log();
+    this.log = log;
   }
 
   /** A snapshot that is not admitted counts as lost on the way, and the leader sends it again. */
-  boolean admits(InstallSnapshot install, int leadersWireVersion) {
+  boolean admits(InstallSnapshot install, int leadersWireVersion, @Nullable Assignment assignment) {
     if (underWay) {
       return false;
     } else if (!replacesTheLog(install)) {
@@ -67,8 +67,9 @@ public final class SnapshotGuard {
     if (fromOffset >= Math.min(wholeFromOffset, log.endOffset()) || isSetAside(inDoubt)) {
       return true;
     }
-    Assignment assignment = replica.assignment();
-    if (leadersWireVersion >= WIRE_VERSION || hasRetainedData || replica.isController()) {
+    if (leadersWireVersion >= WIRE_VERSION
+        || hasRetainedData
+        || log.id() == ReplicaManager.CONTROLLER_PARTITION) {
       setAside(inDoubt);
     } else if (assignment != null) {
       setAsideUnlessKept(inDoubt, assignment.policy(), leaders.endOffset());
