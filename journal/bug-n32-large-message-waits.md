@@ -9,7 +9,8 @@ It would have lasted as long as the cuts did.
 It left out the replicas that a moving partition is leaving, and here those were the majority. And it remembered only the last replica that knew no leader, so it went to and fro between two of those.
 
 **Fix.** All the replicas are asked in turn, the leaving ones included (`ProduceRouter`, `PartitionDirectory`).
+A read over HTTP had the same stall. If the node that it asks has no answer, it now asks the replicas that gossip calls down but a route reaches (`FetchRouter`).
 
-**Test.** `HealthyMajorityTest.nodeFindsALeaderAmongTheReplicasThatAPartitionIsLeaving` and `nodeLooksBeyondTwoReplicasThatKnowNoLeader`. Without the fix neither saves anything in a minute.
+**Test.** `HealthyMajorityTest.nodeFindsALeaderAmongTheReplicasThatAPartitionIsLeaving` and `nodeLooksBeyondTwoReplicasThatKnowNoLeader`. Without the fix neither saves anything in a minute. `readReachesALeaderThatGossipCallsDown` is for reads.
 
 **Cost.** None.

@@ -307,6 +307,20 @@ class HealthyMajorityTest {
     assertThatWritesGoOn(writeThrough(cluster.node(2)));
   }
 
+  @Test
+  void readReachesALeaderThatGossipCallsDown() {
+    splitInHalves(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(5, 3, 4))));
+    addRelay();
+
+    var results = new ArrayList<ReadResult>();
+    for (int attempt = 0; attempt < 20; attempt++) {
+      cluster.read(cluster.node(2), cluster.partitionOf("scans"), 0, 1, 0, results::add);
+      cluster.runFor(millis(100));
+    }
+
+    assertThat(results).last().isInstanceOf(ReadResult.Batches.class);
+  }
+
   /** The controller stays with nodes 1, 2 and 5. */
   private void splitInHalves(NewTopic topic) {
     cluster = Simulation.setup(6).rebuildAfterNanos(millis(500)).start().withTopics(List.of(topic));

@@ -15,10 +15,14 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.MutableBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -106,8 +110,18 @@ public final class FetchRouter {
     int leader = nodeToAsk(request.partitionId, isCutOff);
     if (leader == links.self() && isCutOff) {
       done.accept(new Unavailable());
-      return;
-    } else if (leader == links.self()) {
+    } else {
+      this.<ReadResult>askInTurn(
+          request.partitionId,
+          List.of(leader),
+          (node, reply) -> fetchAt(node, request, reply),
+          result -> !(result instanceof Unavailable),
+          done);
+    }
+  }
+
+  private void fetchAt(int leader, Request request, Consumer<ReadResult> done) {
+    if (leader == links.self()) {
       fetchLocally(request, done);
       return;
     }
@@ -130,8 +144,18 @@ public final class FetchRouter {
     int leader = nodeToAsk(search.partitionId, isCutOff);
     if (leader == links.self() && isCutOff) {
       done.accept(OptionalLong.empty());
-      return;
-    } else if (leader == links.self()) {
+    } else {
+      this.<OptionalLong>askInTurn(
+          search.partitionId,
+          List.of(leader),
+          (node, reply) -> findAt(node, search, reply),
+          OptionalLong::isPresent,
+          done);
+    }
+  }
+
+  private void findAt(int leader, Search search, Consumer<OptionalLong> done) {
+    if (leader == links.self()) {
       findLocally(search, done);
       return;
     }
@@ -146,6 +170,37 @@ public final class FetchRouter {
             offset ->
                 done.accept(
                     offset == null || offset < 0 ? OptionalLong.empty() : OptionalLong.of(offset)));
+  }
+
+  /**
+   * Asks the last of {@code asked}. If that has no answer, asks the replicas that gossip calls down
+   * but a route reaches. One of them may lead, and its word of that is cut off with it.
+   */
+  private <T> void askInTurn(
+      long partitionId,
+      List<Integer> asked,
+      BiConsumer<Integer, Consumer<T>> ask,
+      Predicate<T> isAnswer,
+      Consumer<T> done) {
+    ask.accept(
+        asked.getLast(),
+        reply -> {
+          int next = isAnswer.test(reply) ? -1 : hiddenReplica(partitionId, asked);
+          if (next < 0) {
+            done.accept(reply);
+          } else {
+            var more = Stream.concat(asked.stream(), Stream.of(next)).toList();
+            askInTurn(partitionId, more, ask, isAnswer, done);
+          }
+        });
+  }
+
+  private int hiddenReplica(long partitionId, List<Integer> asked) {
+    return directory.replicasOf(partitionId).stream()
+        .filter(node -> !asked.contains(node) && !directory.isUp(node))
+        .filter(node -> node != links.self() && links.rpc().pathTo(node) != null)
+        .findFirst()
+        .orElse(-1);
   }
 
   /** The partition's leader, or this node if no leader is known or within reach. */
