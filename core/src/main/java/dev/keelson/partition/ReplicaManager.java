@@ -68,6 +68,13 @@ public interface ReplicaManager {
     void whenMetadataIsCurrent(Runnable done);
 
     /**
+     * Asks a node of any release to describe its log, and calls back on the caller's loop, with
+     * null if it has none. There is no call back if the node does not answer, if its replica knows
+     * of a leader, or if its metadata is newer than this node's.
+     */
+    void askForLog(int node, long partitionId, Consumer<@Nullable LogSummary> done);
+
+    /**
      * As {@link #whenMetadataIsCurrent}, but the controller first records that the partition may
      * delete by its settings. The record stays until a leader has {@linkplain
      * LeaderHandle#settleCleanup settled}.

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
@@ -131,7 +132,6 @@ class RestartRuleTest extends OnePartition {
 
   /** The frozen node's own term is above its ceiling, so it grants nothing. All logs are equal. */
   @Test
-  @KnownBug(id = "L2", failsWith = "a leader before the thaw")
   void frozenPeerOfAnEarlierReleaseThatHasFollowedInALaterTermHoldsUpNobody() {
     formWithEarlierReleaseOn(List.of(1, 2));
     SimNode frozen = leader;
@@ -156,7 +156,6 @@ class RestartRuleTest extends OnePartition {
 
   /** The controller is on nodes 1 to 3. Node 3 hears both of the stream's other replicas. */
   @Test
-  @KnownBug(id = "L2", failsWith = "saved without the controller")
   void replicaThatIsBehindPeersOfAnEarlierReleaseTakesPartWithoutTheController() {
     var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 3)));
     cluster = startWithEarlierReleaseOn(5, List.of(1, 2, 4, 5)).withTopics(List.of(scans));
@@ -168,6 +167,7 @@ class RestartRuleTest extends OnePartition {
     cluster.node(2).crash();
     cluster.node(3).start();
     cluster.runFor(seconds(10));
+    assertThat(cluster.node(3).core().isWaitingAfterRestart(partitionId())).isFalse();
 
     cluster.node(5).crash();
     boolean isSaved =
@@ -177,6 +177,30 @@ class RestartRuleTest extends OnePartition {
     cluster.node(2).start();
     assertThat(cluster.readAll("scans")).startsWith(PARCEL);
     assertThat(isSaved).as("saved without the controller").isTrue();
+  }
+
+  /**
+   * The controller has a leader, but can answer nothing until the suspect saves its last change.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void controllerThatNeedsAReplicaWhichIsBehindPeersOfAnEarlierReleaseGetsIt(int frozen) {
+    formWithEarlierReleaseOn(List.of(1, 2));
+    cluster.runFor(seconds(2));
+    suspect.cutPower();
+    cluster.submit(leader, new Command.CreateTopics(List.of(NewTopic.named("late"))));
+    saveParcelVia(leader);
+    cluster.node(frozen).disk().freeze();
+    cluster.runFor(seconds(3));
+    var create = new Command.CreateTopics(List.of(NewTopic.named("later")));
+    leader.core().cluster().submit(Actor.KEELSON, create, _ -> {});
+    cluster.runFor(millis(100));
+
+    suspect.start();
+
+    assertThat(cluster.runUntil(() -> suspect.metadata().topic("later") != null, seconds(2)))
+        .isTrue();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
   @ParameterizedTest
@@ -190,7 +214,6 @@ class RestartRuleTest extends OnePartition {
   }
 
   @Test
-  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED")
   void peerOfAnEarlierReleaseDoesNotHideThatTheControllerHasMoved() {
     var create = new Command.CreateTopics(List.of(NewTopic.named("late")));
     for (int lagMillis : List.of(60, 90, 120)) {
@@ -487,6 +510,57 @@ class RestartRuleTest extends OnePartition {
     assertThat(suspect.replicas().waiting().awaitedNodes()).containsExactly(2);
     suspect.host().rejoin();
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  /** The second node's answer to a handshake or to a pre-vote would not show the growth. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 400})
+  void firstNodeThatGoesBackAsksNodesOfAnEarlierReleaseToo(int lagMillis) {
+    formOfOneThatOthersJoinOnAnEarlierRelease();
+    SimNode second = cluster.addNode();
+    cluster.awaitReady();
+    cluster.runFor(seconds(3));
+    SimDisk.Backup backup = suspect.disk().backup();
+    growToThreeAndSave();
+    for (int copies = 0; copies < 5; copies++) {
+      suspect.crash();
+      suspect.restartOnCopyOf(suspect.disk().backup());
+      new Operator(cluster).awaitWhole();
+    }
+    suspect.host().isolate();
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(seconds(3));
+    suspect.cutFrom(cluster.node(3));
+    second.host().setLagNanos(millis(lagMillis));
+
+    suspect.host().rejoin();
+    cluster.runFor(seconds(10));
+
+    second.host().setLagNanos(0);
+    cluster.network().heal();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @Test
+  void firstNodeServesAfterARebootBesideASecondOfAnEarlierRelease() {
+    formOfOneThatOthersJoinOnAnEarlierRelease();
+    cluster.addNode();
+    cluster.awaitReady();
+    cluster.runFor(seconds(3));
+    cluster.nodes().forEach(SimNode::cutPower);
+
+    cluster.nodes().forEach(SimNode::start);
+
+    assertThat(cluster.runUntil(() -> leaderNow() != null, seconds(3))).isTrue();
+  }
+
+  private void formOfOneThatOthersJoinOnAnEarlierRelease() {
+    var earlier = new ArrayList<>(List.of(1, 2, 3));
+    cluster = startWithEarlierReleaseOn(1, earlier).withStream("scans", 1);
+    suspect = cluster.node(1);
+    earlier.removeFirst();
+    suspect.restart();
+    cluster.awaitReady();
   }
 
   /** In a larger cluster it shares nothing with most of them, and so would have no link. */

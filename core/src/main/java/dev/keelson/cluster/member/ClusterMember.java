@@ -29,6 +29,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.recovery.ControllerRecovery;
 import dev.keelson.cluster.recovery.HistoryKeeper;
+import dev.keelson.cluster.recovery.LogSurvey;
 import dev.keelson.cluster.recovery.RecoveryCoordinator;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
@@ -132,7 +133,8 @@ public final class ClusterMember implements Cluster {
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
     var grants = new CleanupGrants(loop, cache, client, barrier, partitions);
     replicaManager.setDirectory(
-        new PartitionDirectory(loop, this, gossip, client, barrier, grants));
+        new PartitionDirectory(
+            loop, this, gossip, client, barrier, grants, new LogSurvey(loop, peers, cache)));
     peers.duplicateIds().setRegistration(this::isRegisteredHere);
     peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery

@@ -1,10 +1,13 @@
 package dev.keelson.partition.replica;
 
 import dev.keelson.partition.replica.LogReport.End;
+import dev.keelson.raft.Host;
 import dev.keelson.raft.Message;
 import dev.keelson.raft.Message.AppendEntries;
 import dev.keelson.raft.Message.PreVoteResponse;
 import dev.keelson.raft.Message.RequestPreVote;
+import dev.keelson.raft.Message.StaleTerm;
+import dev.keelson.raft.Raft;
 import dev.keelson.store.StoredLog;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,10 +24,23 @@ import org.jspecify.annotations.Nullable;
  *   <li>It refuses, in a term no later than that of a leader which this replica has heard. Then the
  *       same holds of that leader (thesis 3.6.1).
  * </ul>
+ *
+ * None of those names the peer's voters, and a peer with a frozen disk may show nothing. So a peer
+ * that has no leader is also asked for its log as a recovery would ask: see {@link
+ * LogReport#listed}. One that has a leader does not answer that. But a leader that is elected while
+ * this replica stays silent has all that was ever committed, whoever its voters are.
  */
 final class InferredReports {
   private final StoredLog log;
   private @Nullable End ofLeader;
+  private long leader = Raft.NOBODY;
+
+  /** The first term that has been won since this replica began to listen. */
+  private long termWonSince = Long.MAX_VALUE;
+
+  /** A term beyond which each member had not yet campaigned when it was first heard. */
+  private final Map<Long, Long> firstTerms = new TreeMap<>();
+
   private final Map<Long, Long> voterTerms = new TreeMap<>();
 
   /** The end that each member named when it last asked for a pre-vote. */
@@ -41,9 +57,6 @@ final class InferredReports {
    * A peer with a frozen disk cannot campaign, so it must be able to grant. The question is for the
    * term just after its own, and claims the best log heard of. A peer that does campaign is told of
    * this log alone, since a grant would end its campaign.
-   *
-   * <p>A frozen peer that has followed a leader in a term above its ceiling can grant nothing, so
-   * with no leader the replica waits for the thaw. See journal/bug-l2-old-disk-votes.md.
    */
   RequestPreVote question(long member) {
     End claim =
@@ -67,7 +80,13 @@ final class InferredReports {
       }
       case AppendEntries append -> {
         end = new End(append.term(), append.commit());
-        ofLeader = ofLeader == null ? end : max(ofLeader, end);
+        if (ofLeader == null || ofLeader.isBefore(end)) {
+          ofLeader = end;
+          leader = member;
+        }
+        if (term > firstTerms.getOrDefault(member, term)) {
+          termWonSince = Math.min(termWonSince, term);
+        }
       }
       case PreVoteResponse vote -> {
         term = vote.voterTerm();
@@ -81,9 +100,32 @@ final class InferredReports {
           end = ofLeader;
         }
       }
-      default -> {}
+      default -> {
+        return null;
+      }
     }
+    firstTerms.putIfAbsent(member, term);
     return end == null ? null : LogReport.inferred(log.id(), member, recoveryVersion, term, end);
+  }
+
+  /** Null until the member has answered a question. */
+  @Nullable Long termOf(long member) {
+    return voterTerms.get(member);
+  }
+
+  /** Whether a log with this end is known to have all that this replica can have forgotten. */
+  boolean followsLaterElection(End end) {
+    return end.term() >= termWonSince;
+  }
+
+  /**
+   * Has the last leader stand again, as it does for any follower that has restarted. Either it wins
+   * without this replica, or the peers are left with no leader, and describe their logs.
+   */
+  void askForElection(Host host) {
+    if (ofLeader != null) {
+      host.send(leader, new StaleTerm(ofLeader.term() + 1, false));
+    }
   }
 
   private static End max(End one, End other) {

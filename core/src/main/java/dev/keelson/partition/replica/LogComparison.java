@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaManager.Versions;
@@ -48,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 public final class LogComparison {
   private static final long FIRST_RETRY_NANOS = Nanos.millis(100);
   private static final long LAST_RETRY_NANOS = Nanos.seconds(1);
+  private static final long CONTROLLER_PATIENCE_NANOS = Nanos.millis(250);
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final Replica replica;
   private final LoopLinks links;
@@ -56,7 +59,7 @@ public final class LogComparison {
   private final InferredReports inferred;
   private boolean inDoubt = true;
   private @Nullable End floor;
-  private boolean hasAskedController;
+  private long askedControllerAtNanos = NEVER;
   private boolean assignmentIsCurrent;
   private long askAtNanos = Long.MIN_VALUE;
   private long retryNanos = FIRST_RETRY_NANOS;
@@ -89,15 +92,48 @@ public final class LogComparison {
     if (isInDoubt() && replica.nanos() >= askAtNanos && canReport()) {
       askAtNanos = replica.nanos() + retryNanos;
       retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
-      IntStream.concat(assignedAndBystanders(), nodesOf(best().membership().members()))
-          .distinct()
-          .forEach(node -> send(links, node, ownReport(true, versions())));
+      List<Integer> nodes =
+          IntStream.concat(assignedAndBystanders(), nodesOf(best().membership().members()))
+              .distinct()
+              .boxed()
+              .toList();
+      nodes.forEach(node -> send(links, node, ownReport(true, versions())));
       // A pre-vote has a leader start again with its sender, which would hinder catching up.
       if (replica.raft().leader() == Raft.NOBODY) {
-        membersOnEarlierReleases()
-            .forEach(member -> replica.send(member, inferred.question(member)));
+        askEarlierReleases(nodes);
       }
     }
+  }
+
+  /** See {@link InferredReports}. */
+  private void askEarlierReleases(List<Integer> nodes) {
+    membersOnEarlierReleases().forEach(member -> replica.send(member, inferred.question(member)));
+    // A peer that cannot vote yet may still hear that its own disk has gone back.
+    nodes.stream()
+        .filter(node -> runsEarlierRelease(node) && links.ceilingOf(node) >= 0)
+        .forEach(
+            node -> directory.askForLog(node, replica.partitionId(), log -> onListed(node, log)));
+    if (floor == null
+        && needsController()
+        && replica.nanos() - CONTROLLER_PATIENCE_NANOS >= askedControllerAtNanos
+        && unreported().isEmpty()) {
+      inferred.askForElection(replica);
+    }
+  }
+
+  /** The peer's metadata is no newer than this node's, so it knows of no later assignment. */
+  private void onListed(int node, @Nullable LogSummary log) {
+    Versions versions = directory.versionsOf(replica.partitionId());
+    if (replica.isDeleted() || !isInDoubt() || !canReport() || versions == null) {
+      return;
+    }
+    Long term = log == null ? null : inferred.termOf(log.member());
+    if (log != null && term != null && log.generation() >= versions.recovery()) {
+      reports.put(node, LogReport.listed(log, versions, term));
+    } else if (log == null && isControllersOnlyReplica()) {
+      reports.put(node, LogReport.ofNoLog(replica.partitionId(), versions));
+    }
+    review();
   }
 
   private LongStream membersOnEarlierReleases() {
@@ -116,7 +152,11 @@ public final class LogComparison {
     if (isInDoubt() && canReport()) {
       LogReport report = inferred.from(from, message, assignment().recovery().version());
       if (report != null && runsEarlierRelease(nodeOf(from))) {
-        reports.put(nodeOf(from), report);
+        // A report that names the voters is kept, unless the log has since lost its end.
+        LogReport last = reportOf(from);
+        if (last == null || last.isInferred() || report.end().isBefore(last.end())) {
+          reports.put(nodeOf(from), report);
+        }
         review();
       }
     }
@@ -205,8 +245,8 @@ public final class LogComparison {
       endDoubt();
       return;
     }
-    if (needsController() && !hasAskedController) {
-      hasAskedController = true;
+    if (needsController() && askedControllerAtNanos == NEVER) {
+      askedControllerAtNanos = replica.nanos();
       directory.whenMetadataIsCurrent(() -> assignmentIsCurrent = true);
     }
     if (links.restartWait().hasWaitedForReachablePeers()
@@ -257,12 +297,14 @@ public final class LogComparison {
 
   /**
    * An only voter can take on others with no witness, and the better log of a peer of an earlier
-   * release may have voters that its report cannot name. Only the controller knows of them all.
+   * release may have voters that its report cannot name. The controller knows of them all.
    */
   private boolean needsController() {
+    LogReport best = best();
     return !assignmentIsCurrent
-        && !replica.isController()
-        && (isOnlyVoter() || best().isInferred());
+        && (best.isInferred()
+            ? !inferred.followsLaterElection(best.end())
+            : isOnlyVoter() && !replica.isController());
   }
 
   /** It has no controller to ask whether it has been given others. */
@@ -282,8 +324,7 @@ public final class LogComparison {
     IntStream bystanders =
         Stream.of(directory.activeNodes(), links.up(), reports.keySet())
             .flatMap(Collection::stream)
-            .mapToInt(node -> node)
-            .filter(node -> !runsEarlierRelease(node));
+            .mapToInt(node -> node);
     return IntStream.concat(assigned, bystanders);
   }
 
@@ -365,8 +406,13 @@ public final class LogComparison {
         .toList();
   }
 
+  /** Of two with the same end, one that names the voters says more. */
   private LogReport best() {
-    return ofVoters().stream().reduce((a, b) -> a.end().isBefore(b.end()) ? b : a).orElseThrow();
+    return ofVoters().stream()
+        .reduce(
+            (a, b) ->
+                a.end().isBefore(b.end()) || (a.end().equals(b.end()) && a.isInferred()) ? b : a)
+        .orElseThrow();
   }
 
   private End endAt(long index) {

@@ -2,6 +2,7 @@ package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.replica.RaftCodec.natural;
 
+import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Raft;
@@ -55,6 +56,23 @@ public record LogReport(
       long partitionId, long member, long recoveryVersion, long term, End end) {
     return new LogReport(
         partitionId, false, true, member, recoveryVersion, UNKNOWN, term, end, Membership.NONE);
+  }
+
+  /**
+   * Made of what a peer of an earlier release tells a recovery. That may not say which assignment
+   * its voters follow, so they count as newer than any.
+   */
+  static LogReport listed(LogSummary log, Versions versions, long term) {
+    return new LogReport(
+        log.partitionId(),
+        false,
+        true,
+        log.member(),
+        versions.recovery(),
+        versions.assignment(),
+        term,
+        new End(log.lastTerm(), log.lastIndex()),
+        log.membership().at(0, Long.MAX_VALUE));
   }
 
   boolean isInferred() {
