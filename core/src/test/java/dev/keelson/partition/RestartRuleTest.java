@@ -443,9 +443,8 @@ class RestartRuleTest extends OnePartition {
     saveParcelVia(leader);
   }
 
-  /** The two that are left see just what they would if node 4 had been down all the while. */
+  /** Node 5 has never met the clone. Only the metadata tells the original of it. */
   @Test
-  @KnownBug(id = "L2", failsWith = "LOGS_MATCH|LEADER_HAS_ALL_COMMITTED")
   void originalDoesNotMisleadAPartitionThatWasCreatedWhileItsCloneRan() {
     cluster = Simulation.ofNodes(5);
     leader = cluster.node(1);
@@ -471,6 +470,27 @@ class RestartRuleTest extends OnePartition {
     stale.start();
 
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  /** The record of its own reboot is no clone's, however often the process starts again. */
+  @Test
+  void nodeThatWasOnlyDownWhileAPartitionWasCreatedWaitsForNobody() {
+    cluster = Simulation.ofNodes(5);
+    suspect = cluster.node(4);
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(3));
+    suspect.restart();
+    cluster.runFor(seconds(3));
+    suspect.crash();
+    cluster.withTopics(
+        List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 4, 5)))));
+    saveParcelVia(cluster.node(1));
+    cluster.node(1).crash();
+
+    suspect.start();
+
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
   /** It sees just what a cluster of one sees after a reboot, and that must serve. */

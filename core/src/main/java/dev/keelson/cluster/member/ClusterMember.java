@@ -83,6 +83,7 @@ public final class ClusterMember implements Cluster {
   private final ControllerClient client;
   private final MetadataBarrier barrier;
   private final Registration registration;
+  private final StartRecord startRecord;
   private final Recoveries recoveries;
   private final AuditLog audit;
   private final LoadSurvey survey;
@@ -116,6 +117,7 @@ public final class ClusterMember implements Cluster {
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
     barrier = new MetadataBarrier(loop, client);
     new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
+    startRecord = new StartRecord(peers, cache, client);
     reconciler =
         new ReplicaReconciler(
             peers.self(),
@@ -126,7 +128,9 @@ public final class ClusterMember implements Cluster {
             cache,
             client,
             relink::ask);
-    registration = new Registration(loop, peers, settings, cache, gossip.leaders());
+    registration =
+        new Registration(loop, peers, settings, cache, gossip.leaders(), this::recordStart);
+    cache.onChange(_ -> recordStart());
     var forwarder = new RegistrationForwarder(loop, cache, client, peers::onNewMemberRegistered);
     peers
         .bootstrapRpc()
@@ -332,6 +336,7 @@ public final class ClusterMember implements Cluster {
   private void check() {
     gossip.health().check(replicaManager.disk().fitness(), replicaManager.keepsMovesWaiting());
     registration.check();
+    recordStart();
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {
       down = downNow;
@@ -339,6 +344,12 @@ public final class ClusterMember implements Cluster {
     }
     if (controller != null && !controller.isOver()) {
       controller.check();
+    }
+  }
+
+  private void recordStart() {
+    if (registration.wasAnswered()) {
+      startRecord.writeIfNeeded();
     }
   }
 

@@ -56,6 +56,7 @@ final class Registration {
   private final ClusterSettings settings;
   private final MetadataCache cache;
   private final LeaderGossip leaders;
+  private final Runnable onAnswered;
   private final Backoff pauses;
   private Loop.Timer nextAttempt = () -> {};
   private @Nullable Address controller;
@@ -71,7 +72,13 @@ final class Registration {
   private int attempts;
 
   Registration(
-      Loop loop, Peers peers, ClusterSettings settings, MetadataCache cache, LeaderGossip leaders) {
+      Loop loop,
+      Peers peers,
+      ClusterSettings settings,
+      MetadataCache cache,
+      LeaderGossip leaders,
+      Runnable onAnswered) {
+    this.onAnswered = onAnswered;
     this.loop = loop;
     this.peers = peers;
     this.settings = settings;
@@ -182,7 +189,7 @@ final class Registration {
   private void answered(int attempt, Node claim, @Nullable ControllerReply reply) {
     if (reply instanceof ControllerReply.Decided decided) {
       firstAnsweredVersion = Math.min(firstAnsweredVersion, decided.version());
-      peers.restartWait().trustSlotsAbove(decided.version());
+      onAnswered.run();
       awaitedVersion = Math.max(awaitedVersion, decided.version());
       awaitUntilNanos = loop.nanos() + AWAIT_METADATA_NANOS;
       inTouchAtNanos = loop.nanos();

@@ -44,6 +44,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     /** See {@link #hasNotedAllRuns}. */
     void onRunNoted();
 
+    /** See {@link RestartWait#onStartRecorded}. The shards must know before they get a new slot. */
+    void onCloneFound();
+
     /** Any link to the node must be closed, since it is of a rival history. */
     void onRival(int node);
   }
@@ -80,7 +83,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     this.table = table;
     this.listener = listener;
     rollbackDetector = new RollbackDetector(settings.node(), loop, store);
-    restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
+    restartWait = new RestartWait(loop, store, settings.restartWaitNanos(), listener::onCloneFound);
     fence = new RecoveryFence(settings.node(), store, loop.nanos(), settings.restartWaitNanos());
     lineage = new Lineage(listener::onRival);
     ceiling = new TermCeiling(store, listener::onCeilingRaised);

@@ -60,6 +60,7 @@ public final class RestartWait {
   private final Loop loop;
   private final Store store;
   private final long limitNanos;
+  private final Runnable onCloneFound;
   private final long startedAtNanos;
   private final Map<Long, Long> trusted = new TreeMap<>();
   private final Map<Long, Long> trustedAtStart;
@@ -70,7 +71,8 @@ public final class RestartWait {
   private boolean unsaved;
   private boolean saving;
 
-  RestartWait(Loop loop, Store store, long limitNanos) {
+  RestartWait(Loop loop, Store store, long limitNanos, Runnable onCloneFound) {
+    this.onCloneFound = onCloneFound;
     this.loop = loop;
     this.store = store;
     this.limitNanos = limitNanos;
@@ -115,6 +117,26 @@ public final class RestartWait {
     }
   }
 
+  public boolean trustsNewSlots() {
+    return trustedAbove != Long.MAX_VALUE;
+  }
+
+  /**
+   * A process of this incarnation has recorded a start, after this version of the metadata. If this
+   * node trusted new slots by then, that was a clone, which may have used any of them. A site with
+   * a limit on the wait has none, and its nodes may trust slots without a record.
+   */
+  public void onStartRecorded(long afterVersion) {
+    if (afterVersion >= trustedAbove && limitNanos == NO_LIMIT) {
+      LOG.warn(
+          "Another process has run on a clone of this node's volume. Each replica that is new here"
+              + " takes part once it has compared its log with its partition's other voters.");
+      trustedAbove = Long.MAX_VALUE;
+      write(); // Ahead of the logs of those replicas.
+      onCloneFound.run();
+    }
+  }
+
   /** Every later version of the metadata was made after this process had started. */
   public void trustSlotsAbove(long version) {
     if (version < trustedAbove) {
@@ -153,11 +175,15 @@ public final class RestartWait {
   /** Nothing waits for this write: if it is lost, the next start only compares logs again. */
   private void save() {
     if (unsaved && !saving) {
-      var out = new Encoder().bits(store.continuity()).bits(trustedAbove);
-      out.list(trusted.entrySet(), each -> out.number(each.getKey()).number(each.getValue()));
-      unsaved = false;
-      saving = true;
-      store.putNote(NOTE, out.end().toArray(), () -> saving = false);
+      write();
     }
+  }
+
+  private void write() {
+    var out = new Encoder().bits(store.continuity()).bits(trustedAbove);
+    out.list(trusted.entrySet(), each -> out.number(each.getKey()).number(each.getValue()));
+    unsaved = false;
+    saving = true;
+    store.putNote(NOTE, out.end().toArray(), () -> saving = false);
   }
 }

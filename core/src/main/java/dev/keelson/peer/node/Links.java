@@ -361,6 +361,11 @@ public final class Links implements Peers {
     }
 
     @Override
+    public void onCloneFound() {
+      publish(false);
+    }
+
+    @Override
     public void onRival(int node) {
       manager.close(node);
     }
