@@ -12,6 +12,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.raft.Raft;
@@ -470,6 +471,24 @@ class RestartRuleTest extends OnePartition {
     stale.start();
 
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  /** Its registration may pass through a release that does not record it. */
+  @Test
+  void nodeWhoseStartHasNoRecordWritesOneItself() {
+    String key = RecordedStart.keyOf(suspect.id());
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(3));
+    RecordedStart own = requireNonNull(RecordedStart.decode(cluster.metadata().value(key)));
+    var other =
+        new RecordedStart(own.incarnation(), own.continuity() + 1, cluster.metadata().version());
+
+    cluster.submit(new Command.PutValue(key, other.encode(), false));
+    cluster.runFor(seconds(1));
+
+    RecordedStart last = requireNonNull(RecordedStart.decode(cluster.metadata().value(key)));
+    assertThat(last.continuity()).isEqualTo(own.continuity());
   }
 
   /** The record of its own reboot is no clone's, however often the process starts again. */

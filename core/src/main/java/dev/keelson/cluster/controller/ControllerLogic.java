@@ -8,6 +8,7 @@ import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
@@ -90,8 +91,9 @@ final class ControllerLogic {
       case ControllerRequest.Submit submit -> {
         return decideOnce(submit);
       }
-      case ControllerRequest.Register(var nodes) -> {
-        List<Verdict> verdicts = nodes.stream().map(this::register).toList();
+      case ControllerRequest.Register(var nodes, var starts) -> {
+        List<Verdict> verdicts =
+            nodes.stream().map(node -> register(node, starts.get(node.id()))).toList();
         return new ControllerReply.Decided(delta.versionSoFar(), verdicts);
       }
       case ControllerRequest.Merge(var snapshot) -> {
@@ -432,6 +434,7 @@ final class ControllerLogic {
     } else if (growthBytes > 0 && !topicFits(settings, growthBytes)) {
       return Verdict.TOO_LARGE;
     }
+    PausedCleanup.onEdits(delta, topic, alter.edits());
     return done(
         new Change.TopicPut(new Topic(topic.name(), topic.id(), topic.partitionIds(), settings)));
   }
@@ -583,7 +586,7 @@ final class ControllerLogic {
     return done(change);
   }
 
-  private Verdict register(Node node) {
+  private Verdict register(Node node, @Nullable Long continuity) {
     if (!featureLevels.admit(node)) {
       return Verdict.LEVEL_UNSUPPORTED;
     }
@@ -602,6 +605,12 @@ final class ControllerLogic {
     }
     if (!node.withState(state).equals(known)) {
       delta.add(new Change.NodePut(node.withState(state)));
+    }
+    String key = RecordedStart.keyOf(node.id());
+    RecordedStart last = RecordedStart.decode(delta.value(key));
+    if (continuity != null && (last == null || !last.isOf(node.incarnation(), continuity))) {
+      var start = new RecordedStart(node.incarnation(), continuity, delta.committed().version());
+      delta.add(new Change.ValuePut(key, start.encode()));
     }
     return Verdict.DONE;
   }

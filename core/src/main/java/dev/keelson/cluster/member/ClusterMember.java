@@ -128,17 +128,23 @@ public final class ClusterMember implements Cluster {
             cache,
             client,
             relink::ask);
-    registration =
-        new Registration(loop, peers, settings, cache, gossip.leaders(), this::recordStart);
-    cache.onChange(_ -> recordStart());
+    registration = new Registration(loop, peers, settings, cache, gossip.leaders());
     var forwarder = new RegistrationForwarder(loop, cache, client, peers::onNewMemberRegistered);
     peers
         .bootstrapRpc()
-        .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
+        .respond(
+            RegistrationForwarder::decode, (_, claim, reply) -> forwarder.handle(claim, reply));
     var grants = new CleanupGrants(loop, cache, client, barrier, partitions);
     replicaManager.setDirectory(
         new PartitionDirectory(
-            loop, this, gossip, client, barrier, grants, new LogSurvey(loop, peers, cache)));
+            loop,
+            this,
+            gossip,
+            client,
+            barrier,
+            grants,
+            reconciler,
+            new LogSurvey(loop, peers, cache)));
     peers.duplicateIds().setRegistration(this::isRegisteredHere);
     peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
@@ -336,7 +342,9 @@ public final class ClusterMember implements Cluster {
   private void check() {
     gossip.health().check(replicaManager.disk().fitness(), replicaManager.keepsMovesWaiting());
     registration.check();
-    recordStart();
+    if (registration.wasAnswered()) {
+      startRecord.writeIfMissing();
+    }
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {
       down = downNow;
@@ -344,12 +352,6 @@ public final class ClusterMember implements Cluster {
     }
     if (controller != null && !controller.isOver()) {
       controller.check();
-    }
-  }
-
-  private void recordStart() {
-    if (registration.wasAnswered()) {
-      startRecord.writeIfNeeded();
     }
   }
 

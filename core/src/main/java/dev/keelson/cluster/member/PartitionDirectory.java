@@ -32,6 +32,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   private final MetadataBarrier barrier;
   private final CleanupGrants grants;
   private final LogSurvey logs;
+  private final ReplicaReconciler reconciler;
   private final Set<ControllerRequest.SettledMove> unreported = new LinkedHashSet<>();
 
   PartitionDirectory(
@@ -41,6 +42,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
       ControllerClient client,
       MetadataBarrier barrier,
       CleanupGrants grants,
+      ReplicaReconciler reconciler,
       LogSurvey logs) {
     this.gossip = gossip;
     this.loop = loop;
@@ -49,6 +51,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     this.barrier = barrier;
     this.grants = grants;
     this.logs = logs;
+    this.reconciler = reconciler;
   }
 
   @Override
@@ -67,7 +70,8 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   @Override
   public void whenCleanupIsGranted(long partitionId, Runnable done) {
     Loop caller = loop.loops().current();
-    loop.execute(() -> grants.await(partitionId, () -> caller.execute(done)));
+    loop.execute(
+        () -> grants.await(partitionId, () -> reconciler.whenAssigned(() -> caller.execute(done))));
   }
 
   @Override
@@ -78,7 +82,9 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   @Override
   public List<Integer> replicasOf(long partitionId) {
     Placement placement = cluster.metadata().placement(partitionId);
-    return placement == null ? List.of() : placement.replicas();
+    return placement == null
+        ? List.of()
+        : placement.allSlots().stream().map(ReplicaSlot::node).toList();
   }
 
   @Override
@@ -118,7 +124,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     if (cluster.isUp(leader.node()) && placement.slotOf(leader.node()) != null) {
       return leader.node();
     }
-    for (ReplicaSlot slot : placement.slots()) {
+    for (ReplicaSlot slot : placement.allSlots()) {
       if (cluster.isUp(slot.node())) {
         // The caller has already tried this node's own replica, so name the announced leader
         // instead. That leader may be alive, and merely unreachable from here.

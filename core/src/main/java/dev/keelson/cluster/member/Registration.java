@@ -56,7 +56,6 @@ final class Registration {
   private final ClusterSettings settings;
   private final MetadataCache cache;
   private final LeaderGossip leaders;
-  private final Runnable onAnswered;
   private final Backoff pauses;
   private Loop.Timer nextAttempt = () -> {};
   private @Nullable Address controller;
@@ -72,13 +71,7 @@ final class Registration {
   private int attempts;
 
   Registration(
-      Loop loop,
-      Peers peers,
-      ClusterSettings settings,
-      MetadataCache cache,
-      LeaderGossip leaders,
-      Runnable onAnswered) {
-    this.onAnswered = onAnswered;
+      Loop loop, Peers peers, ClusterSettings settings, MetadataCache cache, LeaderGossip leaders) {
     this.loop = loop;
     this.peers = peers;
     this.settings = settings;
@@ -175,6 +168,10 @@ final class Registration {
       var request = new Encoder();
       Node claim = self(settings.release(), State.ACTIVE);
       ChangeFormat.write(request, claim);
+      if (!peers.restartWait().trustsNewSlots()) {
+        request.ignorable(
+            1, peers.restartWait().continuity(), null, request::bits); // See StartRecord.
+      }
       List<Address> hosts = addressesToTry();
       peers
           .bootstrapRpc()
@@ -189,7 +186,6 @@ final class Registration {
   private void answered(int attempt, Node claim, @Nullable ControllerReply reply) {
     if (reply instanceof ControllerReply.Decided decided) {
       firstAnsweredVersion = Math.min(firstAnsweredVersion, decided.version());
-      onAnswered.run();
       awaitedVersion = Math.max(awaitedVersion, decided.version());
       awaitUntilNanos = loop.nanos() + AWAIT_METADATA_NANOS;
       inTouchAtNanos = loop.nanos();

@@ -44,7 +44,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     /** See {@link #hasNotedAllRuns}. */
     void onRunNoted();
 
-    /** See {@link RestartWait#onStartRecorded}. The shards must know before they get a new slot. */
+    /** See {@link RestartWait#onOtherStart}. The shards must know before they get a new slot. */
     void onCloneFound();
 
     /** Any link to the node must be closed, since it is of a rival history. */

@@ -117,16 +117,21 @@ public final class RestartWait {
     }
   }
 
+  /** See {@link Store#continuity}. */
+  public long continuity() {
+    return store.continuity();
+  }
+
   public boolean trustsNewSlots() {
     return trustedAbove != Long.MAX_VALUE;
   }
 
   /**
-   * A process of this incarnation has recorded a start, after this version of the metadata. If this
-   * node trusted new slots by then, that was a clone, which may have used any of them. A site with
-   * a limit on the wait has none, and its nodes may trust slots without a record.
+   * A process of this incarnation and another continuity has started, after this version of the
+   * metadata. If this node trusted new slots by then, that was a clone, which may have used any of
+   * them. With a limit on the wait a node may trust slots with no record, so it cannot tell.
    */
-  public void onStartRecorded(long afterVersion) {
+  public void onOtherStart(long afterVersion) {
     if (afterVersion >= trustedAbove && limitNanos == NO_LIMIT) {
       LOG.warn(
           "Another process has run on a clone of this node's volume. Each replica that is new here"
