@@ -26,4 +26,5 @@ To wait for every missing node was tried. It ends the first case, and stops ever
 It does not even end the second, in which the partition no longer has a replica on the missing nodes. Every partition would have to wait for every node that the cluster has ever lost.
 
 To wait only after a long stop would move the line and not remove it: a recovery takes seconds, and two crashed nodes must serve however long they were down.
+Nor can their messages be kept afterwards, in place of the recovery. The survivor may have saved others with a node that they have never heard of. Even if it has not, its readers have passed those offsets, or have read other entries there.
 So the operator must keep given-up nodes stopped until they can reach the survivor, or start them with empty folders.

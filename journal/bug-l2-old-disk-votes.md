@@ -34,12 +34,11 @@ A replica in doubt also waits for a frozen node that has the best durable log. T
 a grant, the peer's own pre-vote, a leader's probe, or a refusal in a term whose leader has been heard. `RestartRuleTest.peerOfAnEarlierReleaseHasItsLogComparedToo`.
 The first start after an upgrade now waits for those answers. They name no voters, so if such a peer has the best log, every node of the assignment must answer.
 That assignment may be from before a move, and over a slow link the peer's answer outran the metadata. So the replica then asks the controller first, as an only voter does.
-`peerOfAnEarlierReleaseDoesNotHideThatThePartitionHasMoved`. The cost: in an upgrade, a restarted replica that is behind such a peer waits for the controller, which is [an open bug](#two-stalls-in-an-upgrade).
+`peerOfAnEarlierReleaseDoesNotHideThatThePartitionHasMoved`.
 
 A tester of that fix found that one frozen disk on such a peer stopped every partition, once the third node had restarted. A frozen node cannot campaign, and it refused each question: the term was above its ceiling, or the asker's log was behind its own.
 Now each peer is asked for the term just after its own, and to a peer that has not campaigned the question claims the best end that any candidate has named. A grant shows that the peer's log is no better than that. `frozenPeerOfAnEarlierReleaseDoesNotHoldUpTheOtherTwo`.
-A grant does not say which question it answers, so it counts for the best claim yet. So the replica still waits for the thaw if the frozen peer has the very best log, or if the candidate loses the end that it had named.
-It also waits if the frozen peer's own term is above its ceiling, which is [an open bug](#two-stalls-in-an-upgrade).
+A grant does not say which question it answers, so it counts for the best claim yet. The replica still waits for the thaw if the frozen peer has the very best log.
 
 **The controller's only replica** has no controller to ask whether it has been given others, and used to ask nobody. Seed 9013996 led alone while it had a link to a node that knew better.
 It now waits a second for callers, and then for the report of each node that it lists or that has called. Their metadata shows that the controller has grown.
@@ -58,33 +57,49 @@ At first the mark held only the note's position, and a start that did not find t
 waited without limit for an absent peer. With the run itself in the memo that start is clean, and the simulator no longer excuses such a wait. `nodeThatIsKilledBeforeItHasSavedThatAPeerRestartedWaitsForNobody`.
 The cost: the memo holds 100 runs. If more peers than that restart during one stall, the node's reports wait for its disk.
 
-## Still open
-
-`RestartRuleTest` has an expected failure for each. The four that can lose data need every peer that remembers better to be out of reach. In the first two, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
-
-- **A virtual machine goes back with its memory.** Node 3 is cut off, and node 2 stands still at some moment. In one run node 1 then dies, and node 2 goes on from that moment. In the other, node 2 first goes on, saves a message with node 1,
-  and is put back to that moment as node 1 dies. Node 3 returns. Only node 1 saw the difference. To wait for it in the second run is to wait in the first, where one node of three has died.
-- **The first node goes back to before any other had joined, and hears nobody.** In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either, or was drained or replaced at the time.
-
-For two narrower ways a fix may exist, and has not been tried.
-
-- **A partition is created while a clone runs.** It needs no comparison, so a voter that was away all that time has not met the clone, and elects the original. Every node that did meet the clone must be out of reach.
-  The controller could record the run of each node that starts in doubt, before that node trusts new slots. The original would then find a stranger's run in the same metadata that gives it the partition. That needs a new format.
-- **In an upgrade, the controller itself has moved.** A replica of the controller that goes back to before the move has no controller to ask, and a peer of an earlier release cannot name the new voters.
-  If that peer's answer arrives before its metadata, the replica votes without the new voter's report.
-
 **A relative, found by a search of seeds** (9106284 and 9108014 at 8af307fb). A first node that rebooted while it was still the controller's only replica waited for good for a node of a larger cluster to which it had no link.
 It now opens links to the nodes that it asks. `RestartRuleTest.firstNodeThatRebootsBeforeTheControllerHasOthersCallsAllThatItKnows` shows it, and both seeds pass with this change alone.
 
-### Two stalls in an upgrade
+## What pre-votes could not show
 
-A tester of the fix for peers of an earlier release found both, on real processes, and that fix caused both. Neither loses anything. The loss that the fix prevents is worse, so it stays.
+Two losses and two stalls were left in an upgrade from 0.2.0, all because a pre-vote says too little. A tester found the stalls, on real processes.
 
-- **A frozen peer has followed in a term above its ceiling.** Node 1, of the earlier release, freezes. Node 2 restarts, node 3 is elected in a term above node 1's ceiling, and node 1 follows it. Node 3 is then killed and upgraded.
-  The term just after node 1's own is above its ceiling too, so it can neither grant nor campaign, and there is no leader to hear. Node 3 stays in doubt until the thaw, even with equal logs, and the status names nobody to wait for.
-  That breaks promises 9 and 10. `frozenPeerOfAnEarlierReleaseThatHasFollowedInALaterTermHoldsUpNobody`.
-  The fix in mind, not yet tried: a peer whose announced ceiling C is below a candidate's last term has voted in no later term, and saved nothing of one, so infer the end (C + 1, 0).
-  That holds only if the ceiling's note always precedes a later term's entries in the write-ahead log, which has not been shown.
-- **The controller is down.** A restarted replica that has missed one entry finds the best log on a peer of the earlier release, so it asks the controller, though it hears both other replicas and they have a leader.
-  If one of those then dies, the partition stops until the controller is back. That breaks promise 12. The status names the right nodes. `replicaThatIsBehindPeersOfAnEarlierReleaseTakesPartWithoutTheController`.
-  The tester's proposal was to keep the rule, since without it such a peer can hide a move. No fix has been tried. One to try: take the voters from the log of the leader that the replica hears.
+| | how it showed | test, in `RestartRuleTest` |
+|---|---|---|
+| The controller itself had moved. | Its replica had no controller to ask, and voted without the new voter's report. | `peerOfAnEarlierReleaseDoesNotHideThatTheControllerHasMoved` |
+| The first node had gone back. | It did not ask nodes of that release, and led alone before their metadata came. | `firstNodeThatGoesBackAsksNodesOfAnEarlierReleaseToo` |
+| A frozen peer had followed in a term above its ceiling. | It could neither grant nor campaign, so everything waited for the thaw, even with equal logs. | `frozenPeerOfAnEarlierReleaseThatHasFollowedInALaterTermHoldsUpNobody` |
+| The controller was down. | A replica that had missed one entry took no part, though it heard both of its peers. | `replicaThatIsBehindPeersOfAnEarlierReleaseTakesPartWithoutTheController` |
+
+**Fix.** Every release answers the question with which a recovery is planned, and that changes nothing. The answer has the version of the node's metadata, and the end and the voters of each log that has no leader.
+`LogSurvey` asks it, and the replica takes the answer for a report once its own metadata is as new.
+
+A log that has a leader is not in that answer. If it is the best, the replica asks the controller, as before, and now does so for the controller's own partition too. With no answer in a quarter of a second, it has the leader stand again,
+with the message that any restarted follower sends. If somebody then wins, that was without this replica, so the winner has all that was ever committed, whoever its voters are. If nobody does, the peers have no leader, and describe their logs.
+`controllerThatNeedsAReplicaWhichIsBehindPeersOfAnEarlierReleaseGetsIt` shows why the controller's answer alone would not do: it may be waiting for this very replica's disk.
+
+To infer a frozen peer's end from its ceiling would be wrong. A shard can save an entry of a later term before the control loop has written the note that raises the ceiling.
+
+Of 600 random runs with two releases, one frozen disk, restarts and a rollback, 43 had no leader until the thaw. Now 27 have none, all among those 43. Most of them have a rolled-back disk beside the frozen one, or a disk that froze during a start; they were not traced one by one. None lost anything.
+
+**Cost.** In such an upgrade, a node whose replicas are in doubt has each earlier peer list its logs, at most 20 times a second. While the controller is slow or down, a partition may have one more election. No format has changed.
+
+## A partition that is created while a clone runs
+
+A slot that is given to a running node has no past, so its replica compares no logs. A voter that was away all that time had therefore not met the clone. The original then started clean, took the slot for a new one too, and the two elected an empty log.
+
+**Fix.** A node whose start was not clean trusts new slots only once the metadata has a record of that start, under `started/`. The original finds the record no later than it finds the slot, and then puts each slot that is new to it in doubt.
+The registration asks for the record, in an ignorable field. If an earlier release drops that field, the node writes the value itself. To have every node write its own was simpler, but each then opens a link to the controller, and `MassStartTest` failed.
+`originalDoesNotMisleadAPartitionThatWasCreatedWhileItsCloneRan`, `nodeThatWasOnlyDownWhileAPartitionWasCreatedWaitsForNobody`, `nodeWhoseStartHasNoRecordWritesOneItself`.
+
+**Cost.** The registration after a reboot now needs a write by the controller, and the metadata has about 40 bytes for each node that has rebooted. A clone that runs an earlier release leaves no record, and a node with a `--restart-wait` does not heed one.
+
+## Still open
+
+`RestartRuleTest` has an expected failure for each of two cases. Both need every peer that remembers better to be out of reach. In each, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
+
+- **A virtual machine goes back with its memory.** Node 3 is cut off, and node 2 stands still at some moment. In one run node 1 then dies, and node 2 goes on from that moment. In the other, node 2 first goes on, saves a message with node 1,
+  and is put back to that moment as node 1 dies. Node 3 returns. Only node 1 saw the difference. To wait for it in the second run is to wait in the first, where one node of three has died.
+  To put a node in doubt after every pause or restart would not end it, since its clocks can go back with its memory. It then sees only that a link has gone, so every election would need every voter. A clone that gets the memory too is the same case.
+- **The first node goes back to before any other had joined, and hears nobody.** In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either, or was drained or replaced at the time.
+  Only an operator can tell the two runs apart, so a fix would have every cluster of one wait for its operator after every reboot.

@@ -107,7 +107,6 @@ These are known only by reading.
 - An uncommitted move of a partition that was just created vouches for its whole delta in a recovery.
 - If all replicas of a stream that was just created return before the voter that knows of it, all are set aside.
 - A returning node that doubts its last change between a retention and compaction offers "no limit" as its own change.
-- A first node that was rolled back does not ask other nodes that run an earlier release.
 - Copies of large batches whose sources all hang may starve healthy copies of memory. Over a link of under 100 KB/s such a batch is never copied.
 - One partition with slow rounds delays the others of a fetch session by up to a second.
 - A crash while files are set aside may leave one segment under two names, which `recover --read` would print twice.

@@ -33,6 +33,8 @@ They also checked 837,000 end offsets, 284,000 groups' offsets and settings, and
 - **B6 is broken on purpose, and so is G10b as it used to read.** If one machine reboots while a second is away, a healthy majority takes no writes until that one returns or is given up. That is [the cost of L2's fix](bug-l2-old-disk-votes.md).
 - **G10b's 2 s was exceeded in seven runs,** with gaps of up to 4.3 s, each just after a start, on a machine whose load was often three times its cores.
   By the nodes' logs, the longest was the cost of L2's fix: a rebooted node waited for one that was restarting. In the next two, nodes that had just started stood still for 0.2 to 0.6 s again and again, so a lack of CPU is likely and not proved.
+  The simulator shows no avoidable wait. In 140 runs of seven orders of kills, reboots and starts, writes went on within 0.6 s of the last start, or within 1.1 s if a third node stayed away, since a node gives its peers a second to call.
+  With four such standstills added it took up to 2.0 s.
 - A librdkafka producer was told of a false gap once, early in an upgrade, by a node that still ran f0c347c. That is the old [W9](bug-w9-librdkafka-dies.md).
 
 Eight earlier runs at 88ad6d97, with 174 faults and 3.2 million acknowledgments, and the cases beside them, found N12, [N22](bug-n22-large-batches-in-copies.md), N30 and again [N10](bug-n10-clock-jump-ends-sessions.md). Two things from then were not traced, and were not seen or tried again:
