@@ -3,6 +3,8 @@ package dev.keelson.http.network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.AuditRecord.Result;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
@@ -202,6 +204,32 @@ public final class Exchange {
     return audit.actor(user(), !may(new Permission.OnCluster(AclOperation.ALTER)));
   }
 
+  /** The record that says that this request's change is about to be made. */
+  public AuditRecord startRecord() {
+    return Objects.requireNonNull(audit).record(user(), loop.wallMillis(), Result.STARTED);
+  }
+
+  /** Makes a change that needs no command, once its record would outlive this node. */
+  public void recordFirst(Runnable change) {
+    AuditRecord record = startRecord();
+    Consumer<Boolean> then =
+        isRecorded -> attempt(isRecorded ? change : () -> fail(Problem.notRecorded()));
+    Objects.requireNonNull(audit)
+        .log()
+        .reportFirst(record.actor(), record.action(), record.items(), then);
+  }
+
+  /** Answers for a change that could have no record until it was made. */
+  public void replyOnceRecorded(Response response) {
+    Objects.requireNonNull(audit).skipSuccess();
+    audit
+        .log()
+        .reportAtOnce(
+            audit.record(user(), loop.wallMillis(), Result.DONE),
+            isRecorded ->
+                attempt(isRecorded ? () -> reply(response) : () -> fail(Problem.doneUnrecorded())));
+  }
+
   /** Says that the request only tries a change out, so that its success is not audited. */
   public void changesNothing() {
     if (audit != null) {
@@ -248,13 +276,15 @@ public final class Exchange {
   }
 
   /**
-   * Renders the answer on a worker thread, or answers 503 if too many renders are waiting, so use
-   * this only for requests that change nothing. {@code render} must use nothing that the loop
-   * changes.
+   * Renders the answer on a worker thread. If too many renders are waiting the answer is 503, but
+   * not for a change, of which that would say that it was not made. {@code render} must use nothing
+   * that the loop changes.
    */
   public void replyFromWorker(Supplier<Response> render) {
     loop.loops().control().requireCurrent();
-    if (workers.beginRender()) {
+    if (isChange()) {
+      offLoop(render, this::reply);
+    } else if (workers.beginRender()) {
       offLoop(render, workers::endRender, this::reply);
     } else {
       reply(Problem.unavailable("Too many answers are waiting to be written.").response());
