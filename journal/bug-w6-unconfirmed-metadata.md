@@ -15,3 +15,17 @@ ListGroups is refused while a coordinator is down or has just changed.
 
 **Cost.** A round trip to the controller for each list, and at most 50 a second from one node. With no controller there is no list and no 404, and a Kafka client that asks for all topics has its connection closed,
 so it cannot follow a change of leader until the controller is back. Kafka's answer has no way to mark a list as partial. `GET /v1/nodes` gained the field `complete`, and a stream's description `mayBeStale`. A topic's settings cannot be read over Kafka's protocol without the controller.
+
+## A relative: a password or a right that the node has missed
+
+Found by: a tester of the clients.
+
+**How it showed.** A secured node that was cut off told a user who had been added 10 s before that her password was wrong, and gave 403 for a right that had been granted. Clients do not retry those.
+
+**Fix.** A secured node has the controller confirm its metadata every second (`ControllerContact`). While that is over 3 s old, or the node has just stood still for so long, no refusal is final:
+HTTP says 503, and a Kafka client loses its connection, at the sign-in or in place of an answer that would deny it a right. Whoever is known to have the right is served as before, so the administrator can still recover.
+To be cut off would not do as the sign, since a node in a minority that still leads something takes clients. A grant that is under 3 s old can still be missed, as the guide says.
+
+**Test.** `MissedGrantTest`.
+
+**Cost.** One question a second from each secured node to the controller. With no controller, a wrong password gets 503 too, and a consumer that names one forbidden topic loses its connection at each fetch. Such HTTP attempts are not audited.

@@ -49,13 +49,15 @@ public record PasswordAuthorizer(Accounts accounts, Passwords passwords) impleme
   private Decision decide(Passwords.Finding finding, Permission needed) {
     return switch (finding) {
       case Passwords.Right(var identity) when !mayDecide(identity.user(), needed) -> new Busy();
+      case Passwords.Right(var identity) when holds(identity, needed) ->
+          new Admitted(
+              identity.user(),
+              more -> holds(identity, more),
+              () -> holds(identity, needed),
+              accounts::mayLackGrants);
       case Passwords.Right(var identity) ->
-          holds(identity, needed)
-              ? new Admitted(
-                  identity.user(), more -> holds(identity, more), () -> holds(identity, needed))
-              : new Forbidden(identity.user());
-      case Passwords.Wrong() ->
-          accounts.areKnown() && !accounts.areConfirmed() ? new Busy() : new Unidentified();
+          accounts.mayLackGrants() ? new Busy() : new Forbidden(identity.user());
+      case Passwords.Wrong() -> accounts.mayLackGrants() ? new Busy() : new Unidentified();
       case Passwords.NotNow() -> new Busy();
     };
   }

@@ -106,7 +106,7 @@ public final class KafkaListener implements ApiRegistry {
     partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
     this.metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
-    this.dispatcher = new Dispatcher(loop, cluster);
+    this.dispatcher = new Dispatcher(loop, cluster, AuditedApi::isDenial);
     var versions = new ApiVersionsApi(dispatcher::signatures, routing::isThisNode);
     dispatcher.register(versions);
     this.connections =

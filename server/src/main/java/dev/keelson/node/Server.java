@@ -103,7 +103,8 @@ public final class Server {
         new MemoryAdvice(settings.memory(), loop.nanos(), store.appendedPosition(), LOG::warn);
     loop.every(
         MemoryAdvice.PERIOD_NANOS, () -> advice.review(loop.nanos(), store.appendedPosition()));
-    var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
+    var accounts =
+        secrets == null ? null : new Accounts(loop, core.cluster(), secrets.administrator());
     var listeners =
         new Listeners(
             loop, store, core, settings, heap, settings.consumerSessionMillis(), accounts, faults);

@@ -2,6 +2,7 @@ package dev.keelson.security;
 
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.loop.Loop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,9 +40,11 @@ public final class Accounts {
 
   private final Cluster cluster;
   private final Administrator administrator;
+  private final ControllerContact contact;
   private volatile Decoded decoded = new Decoded(-1, new Rules(List.of()), Map.of());
 
-  public Accounts(Cluster cluster, Administrator administrator) {
+  public Accounts(Loop control, Cluster cluster, Administrator administrator) {
+    this.contact = new ControllerContact(control, cluster);
     this.cluster = cluster;
     this.administrator = administrator;
   }
@@ -60,6 +63,14 @@ public final class Accounts {
    */
   public boolean areConfirmed() {
     return cluster.isSyncedWithController() && areKnown();
+  }
+
+  /**
+   * Whether a user, a password or a right may have been granted some seconds ago, unknown to this
+   * node. Clients take a refusal as final, so they must then be told to try again instead.
+   */
+  public boolean mayLackGrants() {
+    return areKnown() && (!cluster.isSyncedWithController() || contact.isLost());
   }
 
   /** Whether this node is still waiting to be told of a cluster, or to found one. */

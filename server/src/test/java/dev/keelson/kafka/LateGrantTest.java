@@ -152,7 +152,7 @@ class LateGrantTest {
             Runnable::run,
             Runnable::run,
             List.of());
-    var accounts = new Accounts(core.cluster(), new Administrator("", List.of()));
+    var accounts = new Accounts(node.loop(), core.cluster(), new Administrator("", List.of()));
     SaslAuthorizer.install(listener, core.cluster(), accounts);
     listener.authorizeWith(KafkaAuthorizer.OPEN);
     var channel = new EmbeddedChannel();

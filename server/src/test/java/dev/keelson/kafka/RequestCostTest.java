@@ -175,7 +175,9 @@ class RequestCostTest {
           core.cluster(),
           listener.metadataWaiters());
       SaslAuthorizer.install(
-          listener, core.cluster(), new Accounts(core.cluster(), new Administrator("", List.of())));
+          listener,
+          core.cluster(),
+          new Accounts(loop, core.cluster(), new Administrator("", List.of())));
       listener.authorizeWith(this);
       loop.setCycleCost(this::endCycle);
 

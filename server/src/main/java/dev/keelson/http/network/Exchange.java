@@ -156,7 +156,9 @@ public final class Exchange {
   /** Throws the {@link Problem} that refuses the request, unless its user has the permission. */
   public void require(Permission permission) {
     if (!may(permission)) {
-      throw Problem.forbidden(user(), permission);
+      throw admitted.mayLackGrants().getAsBoolean()
+          ? Problem.cannotSignIn()
+          : Problem.forbidden(user(), permission);
     }
     required.add(permission);
   }

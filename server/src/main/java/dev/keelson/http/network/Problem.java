@@ -86,8 +86,8 @@ public final class Problem extends RuntimeException {
 
   static Problem cannotSignIn() {
     return unavailable(
-        "This node cannot check a password now: it has yet to reach the controller (see its log), or"
-            + " too many are signing in. Try again, or ask another.");
+        "This node cannot check a password or a right now: it cannot reach the controller (see its"
+            + " log), or too many are signing in. Check the password and try again, or ask another.");
   }
 
   static Problem forbidden(String user, Permission needed) {

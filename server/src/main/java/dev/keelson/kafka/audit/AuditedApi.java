@@ -67,6 +67,11 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
     }
   }
 
+  /** Whether any API's response says that the client lacks a right. */
+  public static boolean isDenial(ApiMessage response) {
+    return MessageFields.hasError(response, error -> resultOf(error) == Result.DENIED);
+  }
+
   private static Result resultOf(Errors error) {
     if (error.name().endsWith("_AUTHORIZATION_FAILED")) {
       return Result.DENIED;

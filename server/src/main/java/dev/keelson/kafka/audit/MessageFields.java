@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.Message;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,10 @@ final class MessageFields {
           return failures.size() < MAX_FOUND;
         });
     return List.copyOf(failures);
+  }
+
+  static boolean hasError(Message response, Predicate<Errors> isSought) {
+    return !walk(response, List.of(), (_, error) -> error == null || !isSought.test(error));
   }
 
   /** The first few names in a response that come with no error. */

@@ -38,6 +38,13 @@ public final class Call extends Pipeline.Entry {
   private String clientId = "";
   private boolean answered;
   private boolean metadataConfirmed;
+
+  /**
+   * Whether a right was refused by a node that may have missed its grant. Clients give up on such
+   * an error, so they lose their connection instead, and ask again.
+   */
+  private boolean isRefusalInDoubt;
+
   private @Nullable Runnable onInterrupt;
   private @Nullable Runnable onRequestBehind;
 
@@ -176,8 +183,9 @@ public final class Call extends Pipeline.Entry {
 
   /** The one place where requests are authorized. */
   public boolean may(AclOperation operation, ResourceType type, String name) {
-    boolean allowed =
-        connection.shared.dispatcher.authorizer().allows(client(), operation, type, name);
+    KafkaAuthorizer authorizer = connection.shared.dispatcher.authorizer();
+    boolean allowed = authorizer.allows(client(), operation, type, name);
+    isRefusalInDoubt |= !allowed && authorizer.mayLackGrants();
     if (allowed && audit != null) {
       audit.usedRights.add(new Right(operation, type, name));
     }
@@ -348,7 +356,11 @@ public final class Call extends Pipeline.Entry {
       if (audit != null) {
         audit.auditor.answered(response, audit.isRecorded);
       }
-      finishWith(connection.canRespond() ? tryEncode(response, version) : null);
+      if (isRefusalInDoubt && connection.shared.dispatcher.isDenial.test(response)) {
+        disconnect();
+      } else {
+        finishWith(connection.canRespond() ? tryEncode(response, version) : null);
+      }
     }
   }
 
@@ -427,7 +439,12 @@ public final class Call extends Pipeline.Entry {
 
   /** Answers with a whole frame, from its length on, and takes ownership of it. */
   public void reply(ByteBuf frame) {
-    finishWith(frame);
+    if (isRefusalInDoubt) {
+      frame.release();
+      disconnect();
+    } else {
+      finishWith(frame);
+    }
   }
 
   /** Ends a call to which the client expects no answer. */

@@ -10,9 +10,11 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes requests, and hands each to its API. Once the APIs are registered, any loop may call. */
@@ -76,7 +78,11 @@ public final class Dispatcher {
   private KafkaAuthorizer authorizer = KafkaAuthorizer.OPEN;
   private final AtomicLong failures = new AtomicLong();
 
-  public Dispatcher(Loop control, Cluster cluster) {
+  /** Tells whether a response says that the client lacks a right. */
+  final Predicate<ApiMessage> isDenial;
+
+  public Dispatcher(Loop control, Cluster cluster, Predicate<ApiMessage> isDenial) {
+    this.isDenial = isDenial;
     this.cluster = cluster;
     fieldLimits = new FieldLimits(cluster, this::authorizer);
     heavyRequests = new HeavyRequests(control);

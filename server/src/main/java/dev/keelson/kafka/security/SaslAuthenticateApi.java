@@ -2,6 +2,7 @@ package dev.keelson.kafka.security;
 
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.security.Accounts;
 import dev.keelson.security.Identity;
 import dev.keelson.security.ScramExchange;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -12,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries SCRAM's two round trips. A connection gets one attempt. */
-final class SaslAuthenticateApi implements Api<SaslAuthenticateRequestData> {
+record SaslAuthenticateApi(Accounts accounts) implements Api<SaslAuthenticateRequestData> {
   private static final Logger log = LoggerFactory.getLogger(SaslAuthenticateApi.class);
 
   @Override
@@ -29,7 +30,10 @@ final class SaslAuthenticateApi implements Api<SaslAuthenticateRequestData> {
       return;
     }
     byte[] answer = exchange.answer(request.authBytes());
-    if (answer == null) {
+    if (answer == null && accounts.mayLackGrants()) {
+      call.disconnect(); // A client gives up on a refusal, but tries another node after this.
+      return;
+    } else if (answer == null) {
       // The user's name is not logged, since it is sometimes a password typed in the wrong place.
       log.info("Refused a sign-in from {}", call.client().host());
       call.replyAndClose(

@@ -24,7 +24,7 @@ public record SaslAuthorizer(Accounts accounts) implements KafkaAuthorizer {
   public static void install(ApiRegistry registry, Cluster cluster, Accounts accounts) {
     registry.authorizeWith(new SaslAuthorizer(accounts));
     registry.register(new SaslHandshakeApi(accounts));
-    registry.register(new SaslAuthenticateApi());
+    registry.register(new SaslAuthenticateApi(accounts));
     registry.register(new DescribeAclsApi(accounts));
     registry.register(new CreateAclsApi(cluster));
     registry.register(new DeleteAclsApi(cluster, accounts));
@@ -63,6 +63,11 @@ public record SaslAuthorizer(Accounts accounts) implements KafkaAuthorizer {
     return session.stage() instanceof SaslSession.SignedIn(var identity)
         && accounts.isCurrent(identity)
         && accounts.areConfirmed();
+  }
+
+  @Override
+  public boolean mayLackGrants() {
+    return accounts.mayLackGrants();
   }
 
   @Override

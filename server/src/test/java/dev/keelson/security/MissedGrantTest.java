@@ -1,0 +1,198 @@
+package dev.keelson.security;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.http.PasswordAuthorizer;
+import dev.keelson.http.SimHttp;
+import dev.keelson.kafka.KafkaListener;
+import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.KafkaAuthorizer;
+import dev.keelson.kafka.replicas.DataFolder;
+import dev.keelson.kafka.security.SaslAuthorizer;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node that is cut off still leads a stream of one replica, and so still takes clients. */
+class MissedGrantTest {
+  private static final String READ = "/v1/streams/lone/messages?from=0&wait=0";
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimHttp http = new SimHttp(cluster);
+  private final SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+  private final SimNode node = cluster.node(controller.id() % 3 + 1);
+  private final Accounts accounts =
+      new Accounts(node.loop(), node.core().cluster(), Administrator.of("admin", "secret"));
+
+  @BeforeEach
+  void addStreamAndUser() {
+    var here = List.of(List.of(node.id()));
+    cluster.withTopics(List.of(new NewTopic("lone", 1, 1, TopicSettings.DEFAULT, here)));
+    addUser("ann");
+    cluster.runFor(seconds(5));
+  }
+
+  @Test
+  void refusalsAreFinalOnlyWhileTheControllerIsHeard() {
+    assertThat(get(READ, "bob")).isEqualTo(401);
+    assertThat(get(READ, "ann")).isEqualTo(403);
+
+    cutOff();
+    addUser("bob");
+
+    assertThat(get(READ, "bob")).isEqualTo(503);
+    assertThat(get(READ, "ann")).isEqualTo(503);
+    assertThat(get("/v1/node", "admin")).isEqualTo(200);
+
+    cluster.network().heal();
+    cluster.runFor(seconds(10));
+
+    assertThat(get(READ, "bob")).isEqualTo(403);
+    assertThat(get(READ, "eve")).isEqualTo(401);
+  }
+
+  @Test
+  void nodeThatWakesFromAPauseRefusesNobodyUntilItHasCaughtUp() {
+    node.pause();
+    addUser("bob");
+    cluster.runFor(seconds(10));
+    node.resume();
+
+    assertThat(get(READ, "bob")).isIn(403, 503);
+  }
+
+  @Test
+  void signInThatFailsLosesItsConnectionAndIsNotRefused() {
+    KafkaListener listener = listener();
+    SaslAuthorizer.install(listener, node.core().cluster(), accounts);
+    var handshake = new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-256");
+    var claim = new SaslAuthenticateRequestData().setAuthBytes("nonsense".getBytes(UTF_8));
+    assertThat(answersTo(listener, 1, handshake, claim)).isEqualTo(2);
+
+    cutOff();
+
+    assertThat(answersTo(listener, 1, handshake, claim)).isEqualTo(1);
+  }
+
+  @Test
+  void soDoesARequestThatWouldBeDenied() {
+    KafkaListener listener = listenerThatAllowsOnlyLone();
+    var topic = new FetchRequestData.FetchTopic().setTopic("scans");
+    topic.setPartitions(List.of(new FetchRequestData.FetchPartition()));
+    var fetch = new FetchRequestData().setTopics(List.of(topic));
+    assertThat(answersTo(listener, 11, metadata("scans"), fetch)).isEqualTo(2);
+
+    cutOff();
+
+    assertThat(answersTo(listener, 11, metadata("scans"))).isZero();
+    assertThat(answersTo(listener, 11, fetch)).isZero();
+    assertThat(answersTo(listener, 11, metadata("lone"))).isOne();
+  }
+
+  private static MetadataRequestData metadata(String topic) {
+    return new MetadataRequestData()
+        .setIncludeTopicAuthorizedOperations(true)
+        .setTopics(List.of(new MetadataRequestTopic().setName(topic)));
+  }
+
+  private void cutOff() {
+    cluster.cutOff(List.of(node));
+    cluster.runFor(seconds(4));
+  }
+
+  private void addUser(String name) {
+    var password = Credential.ofPassword(ScramMechanism.SCRAM_SHA_256, "secret");
+    cluster.submit(controller, StoredAccounts.put(name, password));
+  }
+
+  private int get(String path, String user) {
+    var authorizer =
+        new PasswordAuthorizer(accounts, new Passwords(accounts, Runnable::run, node.loop()));
+    String claim = Base64.getEncoder().encodeToString((user + ":secret").getBytes(UTF_8));
+    return http.connect(node, authorizer).get(path, "Authorization: Basic " + claim).status();
+  }
+
+  private KafkaListener listenerThatAllowsOnlyLone() {
+    KafkaListener listener = listener();
+    listener.authorizeWith(
+        new KafkaAuthorizer() {
+          @Override
+          public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
+            return true;
+          }
+
+          @Override
+          public boolean allows(
+              ClientContext client, AclOperation operation, ResourceType type, String name) {
+            return name.equals("lone") && operation == AclOperation.DESCRIBE;
+          }
+
+          @Override
+          public boolean mayLackGrants() {
+            return new SaslAuthorizer(accounts).mayLackGrants();
+          }
+        });
+    return listener;
+  }
+
+  private KafkaListener listener() {
+    return new KafkaListener(
+        node.loop(),
+        node.core().partitions(),
+        node.core().cluster(),
+        BrokerSettings.DEFAULT,
+        new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
+        48 << 20,
+        HeapAccount.unlimited(),
+        Runnable::run,
+        Runnable::run,
+        List.of());
+  }
+
+  /** Sends the requests in turn on a new connection, and counts those that are answered. */
+  private int answersTo(KafkaListener listener, int version, ApiMessage... requests) {
+    var channel = new EmbeddedChannel();
+    node.loop().execute(() -> listener.serve(channel));
+    int answers = 0;
+    for (ApiMessage request : requests) {
+      var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 1);
+      ByteBuffer body =
+          RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+      var frame = Unpooled.buffer().writeInt(body.remaining()).writeBytes(body);
+      node.loop().execute(() -> channel.writeInbound(frame));
+      cluster.runFor(millis(500));
+      if (channel.releaseOutbound()) {
+        answers++;
+      } else {
+        assertThat(channel.isOpen()).as("a connection that gets no answer is closed").isFalse();
+      }
+    }
+    return answers;
+  }
+}
