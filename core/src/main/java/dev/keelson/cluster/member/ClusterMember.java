@@ -29,6 +29,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.recovery.ControllerRecovery;
 import dev.keelson.cluster.recovery.HistoryKeeper;
+import dev.keelson.cluster.recovery.LogSurvey;
 import dev.keelson.cluster.recovery.RecoveryCoordinator;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
@@ -82,6 +83,7 @@ public final class ClusterMember implements Cluster {
   private final ControllerClient client;
   private final MetadataBarrier barrier;
   private final Registration registration;
+  private final StartRecord startRecord;
   private final Recoveries recoveries;
   private final AuditLog audit;
   private final LoadSurvey survey;
@@ -115,6 +117,7 @@ public final class ClusterMember implements Cluster {
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
     barrier = new MetadataBarrier(loop, client);
     new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
+    startRecord = new StartRecord(peers, cache, client);
     reconciler =
         new ReplicaReconciler(
             peers.self(),
@@ -129,10 +132,19 @@ public final class ClusterMember implements Cluster {
     var forwarder = new RegistrationForwarder(loop, cache, client, peers::onNewMemberRegistered);
     peers
         .bootstrapRpc()
-        .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
+        .respond(
+            RegistrationForwarder::decode, (_, claim, reply) -> forwarder.handle(claim, reply));
     var grants = new CleanupGrants(loop, cache, client, barrier, partitions);
     replicaManager.setDirectory(
-        new PartitionDirectory(loop, this, gossip, client, barrier, grants, reconciler));
+        new PartitionDirectory(
+            loop,
+            this,
+            gossip,
+            client,
+            barrier,
+            grants,
+            reconciler,
+            new LogSurvey(loop, peers, cache)));
     peers.duplicateIds().setRegistration(this::isRegisteredHere);
     peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
@@ -330,6 +342,9 @@ public final class ClusterMember implements Cluster {
   private void check() {
     gossip.health().check(replicaManager.disk().fitness(), replicaManager.keepsMovesWaiting());
     registration.check();
+    if (registration.wasAnswered()) {
+      startRecord.writeIfMissing();
+    }
     List<Integer> downNow = gossip.health().downFor(0);
     if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {
       down = downNow;
