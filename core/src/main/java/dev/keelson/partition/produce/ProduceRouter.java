@@ -199,10 +199,10 @@ final class ProduceRouter implements PendingProduce.Owner {
     sentBack.add(publish);
     hint = leader;
     if (leader < 0 && forwarded > 0) {
-      knewNoLeader.remove((Integer) forwardedTo);
+      knewNoLeader.removeIf(node -> node == forwardedTo);
       knewNoLeader.add(forwardedTo);
     } else {
-      knewNoLeader.remove((Integer) leader);
+      knewNoLeader.removeIf(node -> node == leader);
     }
     waitsForTick |= publish.attempts() >= PROMPT_ATTEMPTS;
     routableAtNanos = loop.nanos();
