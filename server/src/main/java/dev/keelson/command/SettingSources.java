@@ -32,7 +32,7 @@ public final class SettingSources implements IDefaultValueProvider {
           manage max-message-size monitor overrule
           new-password-file no-wait nodes out partition partitions password-file patience percent
           plot prefix producer-id producers publish-rate racks rate read read-rate replay-at
-          replicas request-percent request-timeout reread reset restored resume-cleanup
+          replace-admin replicas request-percent request-timeout reread reset restored resume-cleanup
           retention retention-size seconds seed serve server set sha-512 shard since size size-max
           size-sigma skew source stall-at start-at stream streams threads title to topic-setting
           total under user version warmup watch window write yes

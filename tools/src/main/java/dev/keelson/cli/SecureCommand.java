@@ -1,5 +1,7 @@
 package dev.keelson.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.keelson.command.CommandFailure;
 import dev.keelson.security.StoredAccounts;
 import dev.keelson.security.setup.Keyring;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -31,8 +34,13 @@ final class SecureCommand implements Callable<Integer> {
   @Option(
       names = "--admin",
       paramLabel = "NAME",
-      description = "The administrator (default: ${DEFAULT-VALUE}).")
-  String administrator = "admin";
+      description = "The administrator (default: admin).")
+  @Nullable String administrator;
+
+  @Option(
+      names = "--replace-admin",
+      description = "Replace the folder's administrator, and forget that user's password.")
+  boolean replacesAdministrator;
 
   @Parameters(
       paramLabel = "HOST",
@@ -45,15 +53,30 @@ final class SecureCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    if (!StoredAccounts.isUserName(administrator)) {
+    String name = requireNonNullElse(administrator, "admin");
+    if (!StoredAccounts.isUserName(name)) {
       throw new CommandFailure(StoredAccounts.USER_NAME_RULE);
     }
     List<List<String>> hostsByNode = nodes.stream().map(SecureCommand::hosts).toList();
     PrintWriter out = spec.commandLine().getOut();
     var keyring = new Keyring(folder);
     if (!keyring.exists()) {
-      keyring.create(administrator);
-      out.printf("Made a certificate authority, and the user %s.%n%n", administrator);
+      if (replacesAdministrator) {
+        throw new CommandFailure(folder + " has no secrets. Give the cluster's folder with --out.");
+      }
+      keyring.create(name);
+      out.printf("Made a certificate authority, and the user %s.%n%n", name);
+    } else if (administrator != null && !name.equals(keyring.administrator())) {
+      if (!replacesAdministrator) {
+        throw new CommandFailure(
+            "the administrator is %s. To make it %s, add --replace-admin."
+                .formatted(keyring.administrator(), name));
+      }
+      keyring.appoint(name);
+      out.printf("The administrator is %s once every node has restarted.%n%n", name);
+    } else if (replacesAdministrator) {
+      // A password that the cluster holds for the old name would go on counting.
+      throw new CommandFailure("give a new name with --admin.");
     }
     out.println("Copy each folder to its node, and start that with --security FOLDER:");
     for (List<String> hosts : hostsByNode) {

@@ -8,10 +8,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -46,6 +51,141 @@ class BackupIT {
     assertIsCopied(folder);
   }
 
+  @Test
+  void messageThatFitsOnlyWhenCompressedIsCopied(@TempDir Path folder) throws Exception {
+    main.create("photos", 1, 3, Map.of());
+    try (var producer =
+        main.producer(Map.of("max.request.size", 9_000_000, "compression.type", "gzip"))) {
+      producer.send(new ProducerRecord<>("photos", "key", "x".repeat(2_000_000))).get();
+    }
+
+    assertIsCopied(folder);
+  }
+
+  @Test
+  void streamNamedLikeAReplicaIsCopied(@TempDir Path folder) throws Exception {
+    fill("scans.replica", "a=1");
+
+    try (Program mirror = start(folder, backupSettings())) {
+      awaitCopy(mirror, backup, "scans.replica", "a");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "N34", failsWith = "the copy's name")
+  void streamNamedLikeHeartbeatsKeepsItsName(@TempDir Path folder) throws Exception {
+    fill("truck-heartbeats", "a=1");
+
+    try (Program mirror = start(folder, backupSettings())) {
+      Callable<List<String>> copies =
+          () ->
+              backup.admin.listTopics().names().get().stream()
+                  .filter(name -> name.contains("truck"))
+                  .toList();
+      TopicsOf.await(() -> !copies.call().isEmpty(), mirror::toString);
+      assertThat(copies.call()).as("the copy's name").containsExactly("truck-heartbeats");
+    }
+  }
+
+  @Test
+  void streamThatIsMadeAgainIsCopiedFromItsStart(@TempDir Path folder) throws Exception {
+    fill("ledger", "old=1");
+    try (Program mirror = start(folder, backupSettings())) {
+      awaitPosition(mirror, backup, "mm2-offsets.main.internal");
+    }
+    main.admin.deleteTopics(List.of("ledger")).all().get();
+    fill("ledger", "first=1", "last=1");
+
+    backup.publish("mm2-offsets.main.internal", inGuide("operations", "echo '(.*Mirror.*)'"));
+
+    try (Program mirror = start(folder, backupSettings())) {
+      awaitCopy(mirror, backup, "ledger", "last");
+    }
+    assertThat(backup.table("ledger")).containsOnlyKeys("old", "first", "last");
+  }
+
+  @Test
+  void restoreAfterARehearsalBringsEverythingBack(@TempDir Path folder) throws Exception {
+    backup.create("ledger", 1, 3, Map.of());
+    backup.publish("ledger", List.of("first=1"));
+    String settings =
+        settings("migrating")
+            .replace("KAFKA_HOST:9092", backupNodes.bootstrapServers())
+            .replace("KEELSON_HOST:9092", mainNodes.bootstrapServers());
+    try (Program mirror = start(folder, settings)) {
+      awaitPosition(mirror, main, "mm2-offsets.kafka.internal");
+    }
+    main.admin.deleteTopics(List.of("ledger")).all().get();
+    backup.publish("ledger", List.of("last=1"));
+
+    var existing = main.admin.listTopics().names().get();
+    var memory = inGuide("migrating", "stream delete (.*)").stream().filter(existing::contains);
+    main.admin.deleteTopics(memory.toList()).all().get();
+
+    try (Program mirror = start(folder, settings)) {
+      awaitCopy(mirror, main, "ledger", "last");
+    }
+    assertThat(main.table("ledger")).containsOnlyKeys("first", "last");
+  }
+
+  @Test
+  void groupThatIsBehindTheFirstCopiedMessageSkipsNothing(@TempDir Path folder) throws Exception {
+    fill("ledger", "read=1", "gone=1", "unread=1");
+    var ledger = new TopicPartition("ledger", 0);
+    var offsets = Map.of(ledger, new OffsetAndMetadata(1));
+    main.admin.alterConsumerGroupOffsets("late", offsets).all().get();
+    main.admin.deleteRecords(Map.of(ledger, RecordsToDelete.beforeOffset(2))).all().get();
+    try (Program mirror = start(folder, backupSettings())) {
+      awaitCopy(mirror, backup, "ledger", "unread");
+    }
+
+    var reset = inGuide("migrating", "`auto.offset.reset=(.*?)`").stream().findFirst();
+    try (var member =
+        backup.consumer(Map.of("group.id", "late", "auto.offset.reset", reset.orElse("latest")))) {
+      member.assign(List.of(ledger));
+      assertThat(member.position(ledger)).isZero();
+    }
+  }
+
+  private void fill(String stream, String... records) throws Exception {
+    main.create(stream, 1, 3, Map.of());
+    main.publish(stream, List.of(records));
+  }
+
+  private static void awaitCopy(Program mirror, TopicsOf target, String stream, String key)
+      throws Exception {
+    TopicsOf.await(() -> target.table(stream).containsKey(key), mirror::toString);
+  }
+
+  private static void awaitPosition(Program mirror, TopicsOf target, String positions)
+      throws Exception {
+    TopicsOf.await(
+        () -> target.table(positions).keySet().stream().anyMatch(key -> key.contains("ledger")),
+        mirror::toString);
+  }
+
+  /** The first group of each match. */
+  private static List<String> inGuide(String guide, String regex) throws Exception {
+    String text = Files.readString(Path.of("docs", guide + ".md"));
+    return Pattern.compile(regex).matcher(text).results().map(found -> found.group(1)).toList();
+  }
+
+  /** Positions are saved each second, where the guides leave that at a minute. */
+  private static String settings(String guide) throws Exception {
+    return inGuide(guide, "(?s)(clusters = .*?)```").getFirst() + "offset.flush.interval.ms=1000\n";
+  }
+
+  private String backupSettings() throws Exception {
+    return settings("operations")
+        .replace("MAIN_HOST:9092", mainNodes.bootstrapServers())
+        .replace("BACKUP_HOST:9092", backupNodes.bootstrapServers());
+  }
+
+  private static Program start(Path folder, String settings) throws Exception {
+    Path file = Files.writeString(folder.resolve("mirror.properties"), settings);
+    return KafkaProcesses.start("org.apache.kafka.connect.mirror.MirrorMaker", file);
+  }
+
   private void publish(ProducerRecord<String, String> record) throws Exception {
     try (var producer = main.producer(Map.of("max.request.size", 9_000_000))) {
       producer.send(record).get();
@@ -53,16 +193,7 @@ class BackupIT {
   }
 
   private void assertIsCopied(Path folder) throws Exception {
-    String guide = Files.readString(Path.of("docs/operations.md"));
-    int start = guide.indexOf("clusters = main, backup");
-    String text =
-        guide
-            .substring(start, guide.indexOf("```", start))
-            .replace("MAIN_HOST:9092", mainNodes.bootstrapServers())
-            .replace("BACKUP_HOST:9092", backupNodes.bootstrapServers());
-    Path settings = Files.writeString(folder.resolve("backup.properties"), text);
-    try (Program mirror =
-        KafkaProcesses.start("org.apache.kafka.connect.mirror.MirrorMaker", settings)) {
+    try (Program mirror = start(folder, backupSettings())) {
       Supplier<Boolean> hasFailed = () -> mirror.toString().contains("Task is being killed");
       TopicsOf.await(
           () -> hasFailed.get() || backup.readAll("photos").size() == 1, mirror::toString);

@@ -20,6 +20,7 @@ import java.util.List;
 /** The operator's folder of secrets for one cluster. Only its owner can read the secret files. */
 public final class Keyring {
   private static final String AUTHORITY_KEY = "ca.key";
+  private static final String NODES = "nodes";
   private static final int PASSWORD_BYTES = 18;
 
   private final Path folder;
@@ -61,6 +62,21 @@ public final class Keyring {
   /** Makes the authority and the administrator. */
   public void create(String administrator) throws IOException, GeneralSecurityException {
     Files.createDirectories(folder);
+    appoint(administrator);
+    Authority authority = Authority.create();
+    writeSecret(folder.resolve(AUTHORITY_KEY), Pem.of(authority.key()));
+    Files.writeString(authorityFile(), Pem.of(authority.certificate()));
+  }
+
+  public String administrator() throws IOException {
+    return Files.readAllLines(folder.resolve(NodeSecrets.ADMINISTRATOR)).getFirst();
+  }
+
+  /**
+   * Makes the administrator, with a new password. An earlier one is replaced in every node's folder
+   * too, so that no later copy of one brings that user back.
+   */
+  public void appoint(String administrator) throws IOException {
     String password = newPassword();
     writeSecret(passwordFile(), password + "\n");
     writeSecret(
@@ -75,9 +91,11 @@ public final class Keyring {
         .kafkaSettings()
         .forEach((name, value) -> kafka.append(name).append('=').append(value).append('\n'));
     writeSecret(kafkaSettings(), kafka.toString());
-    Authority authority = Authority.create();
-    writeSecret(folder.resolve(AUTHORITY_KEY), Pem.of(authority.key()));
-    Files.writeString(authorityFile(), Pem.of(authority.certificate()));
+    try (var nodes = Files.list(Files.createDirectories(folder.resolve(NODES)))) {
+      for (Path node : nodes.filter(Files::isDirectory).toList()) {
+        copyAdministratorTo(node);
+      }
+    }
   }
 
   /** Makes or renews the folder for a node that clients reach by these names, and returns it. */
@@ -85,14 +103,18 @@ public final class Keyring {
     var names = new LinkedHashSet<>(hosts);
     names.addAll(List.of("localhost", "127.0.0.1", NodeTrust.MARK));
     Authority.Issued issued = authority().issue(List.copyOf(names));
-    Path node = Files.createDirectories(folder.resolve("nodes").resolve(hosts.getFirst()));
+    Path node = Files.createDirectories(folder.resolve(NODES).resolve(hosts.getFirst()));
     Files.writeString(node.resolve(NodeSecrets.AUTHORITY), Files.readString(authorityFile()));
     Files.writeString(node.resolve(NodeSecrets.CERTIFICATE), Pem.of(issued.certificate()));
     writeSecret(node.resolve(NodeSecrets.KEY), Pem.of(issued.key()));
+    copyAdministratorTo(node);
+    return node;
+  }
+
+  private void copyAdministratorTo(Path node) throws IOException {
     writeSecret(
         node.resolve(NodeSecrets.ADMINISTRATOR),
         Files.readString(folder.resolve(NodeSecrets.ADMINISTRATOR)));
-    return node;
   }
 
   public Authority authority() throws IOException, GeneralSecurityException {
