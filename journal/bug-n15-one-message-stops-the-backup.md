@@ -7,8 +7,10 @@
 **Cause.** The guide left MirrorMaker's producer at its default limit, which is below a stream's. And a compacted stream keeps such old messages, while its copy refuses them as new ones.
 
 **Fix.** Both guides' settings raise the producer's limit.
+Another tester of the clients found that a message of 2 MB, which fitted its stream only because it was compressed, stopped the task too. So they also have MirrorMaker compress (`messageThatFitsOnlyWhenCompressedIsCopied`).
 
 **Still open.** The message with no key. Kafka's clients expect a compacted topic to refuse it, and Kafka itself deletes the old ones, which Keelson promises not to do. MirrorMaker can be told to skip what is refused, but the backup would then silently lack messages.
+By reading, the task also stops at a message that unpacks to over 9 MB, or is over its stream's limit once MirrorMaker has compressed it.
 
 **Test.** `BackupIT.largeMessageIsCopied`. `messageWithNoKeyFromBeforeCompactionIsCopied` is expected to fail.
 

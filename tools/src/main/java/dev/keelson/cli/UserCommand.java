@@ -40,10 +40,14 @@ final class UserCommand {
     }
 
     /** A generated password is printed on its own, so that a script can capture it. */
-    void report(Output output, String user, String password) {
+    void printIfMadeUp(Output output, String user, String password) {
       if (file == null) {
         output.print(about(user).put("password", password), password);
-      } else {
+      }
+    }
+
+    void confirm(Output output, String user) {
+      if (file != null) {
         output.print(about(user), "Set the password of " + user + ".");
       }
     }
@@ -80,7 +84,8 @@ final class UserCommand {
       String chosen = password.choose();
       admin.grant(grants.rulesFor(user));
       admin.setPassword(user, List.of(mechanism), chosen);
-      password.report(admin, user, chosen);
+      password.printIfMadeUp(admin, user, chosen);
+      password.confirm(admin, user);
     }
   }
 
@@ -92,16 +97,19 @@ final class UserCommand {
       @Mixin NewPassword password,
       @Mixin UserAdmin admin) {
     try (admin) {
+      List<ScramMechanism> mechanisms = existing(admin, user);
       String chosen = password.choose();
+      // The change may be made though its answer never comes, and nobody else knows the password.
+      password.printIfMadeUp(admin, user, chosen);
       try {
-        admin.setPassword(user, existing(admin, user), chosen);
+        admin.setPassword(user, mechanisms, chosen);
       } catch (CommandFailure failure) {
-        if (UserAdmin.isPending(failure)) {
-          password.report(admin, user, chosen); // It is set, and nobody else knows it.
-        }
-        throw failure;
+        throw UserAdmin.isPending(failure)
+            ? failure
+            : new CommandFailure(
+                failure.getMessage() + " The new password may have been set: keep both.", failure);
       }
-      password.report(admin, user, chosen);
+      password.confirm(admin, user);
     }
   }
 

@@ -1,0 +1,16 @@
+# N34: Streams with some names are not backed up, or are renamed
+
+**Found by** a tester of the clients and a tester of the operator's tools, each on real processes.
+
+**How it showed.** `scans.replica` and `.x` were never copied, and `truck-heartbeats` became `main.truck-heartbeats`.
+
+**Cause.** MirrorMaker's default list of exclusions, and two rules in its naming policy.
+
+**Fix.** Both guides' settings replace that list.
+
+**Still open.** The policy's rules: it renames what ends in `heartbeats`, and takes what begins with `.` for one of its own topics. No setting turns those off. It would take a policy class of our own on MirrorMaker's class path,
+which is a new product, and no change to a node can help. The guides name both. The renamed copy is complete.
+
+**Test.** `BackupIT.streamNamedLikeAReplicaIsCopied`. `streamNamedLikeHeartbeatsKeepsItsName` is expected to fail.
+
+**Cost.** None.
