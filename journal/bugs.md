@@ -101,7 +101,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F2 | [A full follower is flooded with its backlog](bug-f2-full-follower-flooded.md) | fixed |
 | F3 | [A full follower never frees what has been deleted](bug-f3-full-follower-frees-nothing.md) | fixed |
 | F4 | [With full disks no consumer can join a group](bug-f4-full-disks-stop-groups.md) | fixed |
-| F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | **in part** |
+| F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | fixed |
 | F6 | [Snapshots ignore credit](bug-f6-snapshots-ignore-credit.md) | fixed |
 | F7 | [A node never catches up on a large compacted stream](bug-f7-copy-needs-room.md) | fixed |
 | F8 | [A leader whose disk hangs only on reads keeps leading](bug-f8-hung-reads.md) | fixed |
@@ -121,7 +121,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F22 | [Group requests do not go round a cut link](bug-f22-groups-round-a-cut.md) | fixed |
 | F23 | [A node passes its memory limit under ordinary faults](bug-f23-compilers-memory.md) | fixed |
 | N1 | [An offset goes sooner than its commit asked](bug-n1-offsets-expire-early.md) | fixed |
-| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | **in part** |
+| N2 | [Changes are made whose audit records are lost](bug-n2-audit-records-lost.md) | fixed |
 | N3 | [A repair stops a node whose disk is full](bug-n3-repair-on-a-full-disk.md) | fixed |
 | N4 | [Work piles up for a stuck shard](bug-n4-stuck-shards-mailbox.md) | fixed |
 | N5 | [One partition keeps the others from being compacted](bug-n5-one-log-holds-the-cleaner.md) | fixed |
@@ -150,5 +150,5 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N28 | [A node that starts on its own disk says that it is empty](bug-n28-starting-node-called-empty.md) | fixed |
 | N29 | [`recover` gives up nodes without a warning if it asks an old node](bug-n29-no-warning-against-an-old-node.md) | fixed |
 | N30 | [Messages of 8 MB take a node past the memory that is promised](bug-n30-large-messages-pass-the-memory.md) | **open** |
-| N31 | [A group is deleted, and the answer is that there was none](bug-n31-deleted-group-is-not-found.md) | **open** |
+| N31 | [A group is deleted, and the answer is that there was none](bug-n31-deleted-group-is-not-found.md) | fixed |
 | N32 | [A publish finds no leader though a healthy majority has one](bug-n32-large-message-waits.md) | fixed |

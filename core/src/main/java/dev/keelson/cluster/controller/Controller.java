@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -173,9 +174,10 @@ public final class Controller {
         && (mayCreate || !addsPartitions(waiting.element().request()))) {
       Waiting next = waiting.remove();
       if (!next.checked()
-          && next.request() instanceof ControllerRequest.Register(var nodes)
+          && next.request() instanceof ControllerRequest.Register(var nodes, var starts)
           && nodes.stream().anyMatch(node -> IdClaims.isTakeover(node, delta))) {
-        idClaims.check(nodes, delta, verdicts -> registerChecked(nodes, verdicts, next.reply()));
+        idClaims.check(
+            nodes, delta, verdicts -> registerChecked(nodes, starts, verdicts, next.reply()));
       } else if (lacksAuditRoom(next.request(), delta)
           || (throttled && addsPartitions(next.request()))) {
         next.reply().accept(new ControllerReply.NotNow());
@@ -229,7 +231,10 @@ public final class Controller {
   }
 
   private void registerChecked(
-      List<Node> nodes, List<Verdict> verdicts, Consumer<ControllerReply> reply) {
+      List<Node> nodes,
+      Map<Integer, Long> starts,
+      List<Verdict> verdicts,
+      Consumer<ControllerReply> reply) {
     List<Node> accepted =
         IntStream.range(0, nodes.size())
             .filter(index -> verdicts.get(index) == Verdict.DONE)
@@ -241,7 +246,7 @@ public final class Controller {
                 answer instanceof ControllerReply.Decided(long version, var ofAccepted)
                     ? new ControllerReply.Decided(version, merge(verdicts, ofAccepted))
                     : answer);
-    waiting.add(new Waiting(new ControllerRequest.Register(accepted), withVerdicts, true));
+    waiting.add(new Waiting(new ControllerRequest.Register(accepted, starts), withVerdicts, true));
     step.ask();
   }
 

@@ -67,10 +67,17 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
     }
   }
 
+  /** Whether any API's response says that the client lacks a right. */
+  public static boolean isDenial(ApiMessage response) {
+    return MessageFields.hasError(response, error -> resultOf(error) == Result.DENIED);
+  }
+
   private static Result resultOf(Errors error) {
     if (error.name().endsWith("_AUTHORIZATION_FAILED")) {
       return Result.DENIED;
     }
-    return error == Errors.REQUEST_TIMED_OUT ? Result.UNKNOWN : Result.REFUSED;
+    // A leader that has lost its place may have deleted messages before it did.
+    boolean isUnknown = error == Errors.REQUEST_TIMED_OUT || error == Errors.NOT_LEADER_OR_FOLLOWER;
+    return isUnknown ? Result.UNKNOWN : Result.REFUSED;
   }
 }

@@ -1,0 +1,61 @@
+package dev.keelson.cluster.member;
+
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Requester;
+import dev.keelson.cluster.controller.ControllerClient;
+import dev.keelson.cluster.controller.RecordedStart;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.peer.identity.RestartWait;
+import dev.keelson.peer.node.Peers;
+
+/**
+ * A slot that is given to a running node has no past, so its replica compares no logs, and its
+ * other voters need never meet this process. But the process may be a clone, and the original would
+ * then take the same slot for a new one. So after a start that was not clean, a node trusts new
+ * slots only once the metadata has a {@link RecordedStart}. The original finds that record no later
+ * than it finds the slot.
+ */
+final class StartRecord {
+  private final Peers peers;
+  private final RestartWait wait;
+  private final MetadataCache cache;
+  private final ControllerClient client;
+  private final String key;
+  private boolean inFlight;
+
+  /** Must listen to the metadata before any replica is assigned by it. */
+  StartRecord(Peers peers, MetadataCache cache, ControllerClient client) {
+    this.peers = peers;
+    this.cache = cache;
+    this.client = client;
+    wait = peers.restartWait();
+    key = RecordedStart.keyOf(peers.self());
+    cache.onChange(_ -> read());
+  }
+
+  private void read() {
+    RecordedStart start = RecordedStart.decode(cache.metadata().value(key));
+    if (start == null || start.incarnation() != peers.incarnation()) {
+      return;
+    }
+    if (start.continuity() == wait.continuity()) {
+      wait.trustSlotsAbove(cache.version());
+    } else {
+      wait.onOtherStart(start.afterVersion());
+    }
+  }
+
+  /**
+   * Only once the registration has been answered. That makes the record, unless it passed through
+   * an earlier release, or the start was clean and a clone has been found since.
+   */
+  void writeIfMissing() {
+    if (!inFlight && !wait.trustsNewSlots()) {
+      inFlight = true;
+      var start = new RecordedStart(peers.incarnation(), wait.continuity(), cache.version());
+      var put = new Command.PutValue(key, start.encode(), false);
+      client.submit(Actor.KEELSON, Requester.NONE, put, _ -> inFlight = false);
+    }
+  }
+}
