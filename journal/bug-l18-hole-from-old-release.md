@@ -42,6 +42,8 @@ The leader commits a new start only after every follower has had its snapshot. W
 - The follower's last entry is of an earlier term than the leader's base, and it never heard that it committed. In one world it did, and in the other a later leader replaced it.
   To put it back would, in the second, serve a message that was never saved at the offset of one that was.
 
+Only an upgraded follower sets anything aside. Nor does it if a leader of an earlier build of 0.3.0 has committed the new start first, since that looks like any other deletion.
+
 **Still open.** A follower that keeps its messages stays behind until the level is raised. To let it go on when its partition needs it would turn that stall into messages that are only set aside, so the stall is kept.
 
 **Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which three are expected to fail: `partitionThatKeepsAFollowerWaiting…`,
