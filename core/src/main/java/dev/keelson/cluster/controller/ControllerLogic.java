@@ -91,8 +91,9 @@ final class ControllerLogic {
       case ControllerRequest.Submit submit -> {
         return decideOnce(submit);
       }
-      case ControllerRequest.Register(var nodes) -> {
-        List<Verdict> verdicts = nodes.stream().map(this::register).toList();
+      case ControllerRequest.Register(var nodes, var starts) -> {
+        List<Verdict> verdicts =
+            nodes.stream().map(node -> register(node, starts.get(node.id()))).toList();
         return new ControllerReply.Decided(delta.versionSoFar(), verdicts);
       }
       case ControllerRequest.Merge(var snapshot) -> {
@@ -585,7 +586,7 @@ final class ControllerLogic {
     return done(change);
   }
 
-  private Verdict register(Node node) {
+  private Verdict register(Node node, @Nullable Long continuity) {
     if (!featureLevels.admit(node)) {
       return Verdict.LEVEL_UNSUPPORTED;
     }
@@ -604,6 +605,12 @@ final class ControllerLogic {
     }
     if (!node.withState(state).equals(known)) {
       delta.add(new Change.NodePut(node.withState(state)));
+    }
+    String key = RecordedStart.keyOf(node.id());
+    RecordedStart last = RecordedStart.decode(delta.value(key));
+    if (continuity != null && (last == null || !last.isOf(node.incarnation(), continuity))) {
+      var start = new RecordedStart(node.incarnation(), continuity, delta.committed().version());
+      delta.add(new Change.ValuePut(key, start.encode()));
     }
     return Verdict.DONE;
   }

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a node asks of the controller. */
@@ -42,8 +43,16 @@ public sealed interface ControllerRequest {
   /** At this version of the metadata the client was still waiting, and its request was allowed. */
   record Basis(long requester, long version) {}
 
-  /** Answered with a verdict for each node. */
-  record Register(List<Node> nodes) implements ControllerRequest {}
+  /**
+   * Answered with a verdict for each node.
+   *
+   * @param starts the continuity of each node that wants a {@link RecordedStart}
+   */
+  record Register(List<Node> nodes, Map<Integer, Long> starts) implements ControllerRequest {
+    public Register(List<Node> nodes) {
+      this(nodes, Map.of());
+    }
+  }
 
   record Settled(List<SettledMove> moves) implements ControllerRequest {}
 
@@ -124,8 +133,16 @@ public sealed interface ControllerRequest {
         actor.write(out);
         out.ignorable(1, basis, null, given -> out.bits(given.requester).number(given.version));
       }
-      case Register(var nodes) ->
-          out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
+      case Register(var nodes, var starts) ->
+          out.constant(Kind.REGISTER)
+              .list(nodes, node -> ChangeFormat.write(out, node))
+              .ignorable(
+                  1,
+                  starts,
+                  Map.<Integer, Long>of(),
+                  all ->
+                      out.list(
+                          all.entrySet(), each -> out.number(each.getKey()).bits(each.getValue())));
       case Settled(var moves) ->
           out.constant(Kind.SETTLED)
               .list(moves, move -> out.number(move.partitionId).number(move.version).end());
@@ -164,7 +181,10 @@ public sealed interface ControllerRequest {
                   readCommand(in),
                   Actor.read(in),
                   in.tagged(1, () -> new Basis(in.bits(), in.number())));
-          case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
+          case REGISTER ->
+              new Register(
+                  in.list(() -> ChangeFormat.readNode(in)),
+                  in.tagged(1, () -> readStarts(in), Map.of()));
           case SETTLED ->
               new Settled(in.list(() -> in.end(new SettledMove(in.number(), in.number()))));
           case PREPARED -> new Prepared(in.integer(), in.integer(), in.number());
@@ -238,6 +258,13 @@ public sealed interface ControllerRequest {
 
   private static List<List<Integer>> readNodeLists(Decoder in) {
     return in.list(() -> in.list(in::integer));
+  }
+
+  private static Map<Integer, Long> readStarts(Decoder in) {
+    var starts = new TreeMap<Integer, Long>();
+    in.list(() -> Map.entry(in.integer(), in.bits()))
+        .forEach(each -> starts.put(each.getKey(), each.getValue()));
+    return starts;
   }
 
   private static Command readCommand(Decoder in) {

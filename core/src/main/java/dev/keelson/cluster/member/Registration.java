@@ -168,6 +168,10 @@ final class Registration {
       var request = new Encoder();
       Node claim = self(settings.release(), State.ACTIVE);
       ChangeFormat.write(request, claim);
+      if (!peers.restartWait().trustsNewSlots()) {
+        request.ignorable(
+            1, peers.restartWait().continuity(), null, request::bits); // See StartRecord.
+      }
       List<Address> hosts = addressesToTry();
       peers
           .bootstrapRpc()
@@ -182,7 +186,6 @@ final class Registration {
   private void answered(int attempt, Node claim, @Nullable ControllerReply reply) {
     if (reply instanceof ControllerReply.Decided decided) {
       firstAnsweredVersion = Math.min(firstAnsweredVersion, decided.version());
-      peers.restartWait().trustSlotsAbove(decided.version());
       awaitedVersion = Math.max(awaitedVersion, decided.version());
       awaitUntilNanos = loop.nanos() + AWAIT_METADATA_NANOS;
       inTouchAtNanos = loop.nanos();

@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards to the controller the registrations that other nodes send to this one, which is a seed
@@ -31,7 +33,11 @@ final class RegistrationForwarder {
 
   private static final long LONGEST_GAP_NANOS = Nanos.millis(500);
 
-  private record Pending(Node node, boolean isNew, Consumer<ByteBuffer> reply) {}
+  /** {@code continuity} is given if the node wants its start {@linkplain StartRecord recorded}. */
+  record Claim(Node node, @Nullable Long continuity) {}
+
+  private record Pending(
+      Node node, @Nullable Long continuity, boolean isNew, Consumer<ByteBuffer> reply) {}
 
   private final Loop loop;
   private final MetadataCache cache;
@@ -48,17 +54,20 @@ final class RegistrationForwarder {
     this.client = client;
   }
 
-  static Node decode(ByteBuffer request) {
+  static Claim decode(ByteBuffer request) {
     var in = new Decoder(request);
-    return in.end(ChangeFormat.readNode(in));
+    return in.end(new Claim(ChangeFormat.readNode(in), in.tagged(1, in::bits)));
   }
 
-  void handle(Node node, Consumer<ByteBuffer> reply) {
+  void handle(Claim claim, Consumer<ByteBuffer> reply) {
+    Node node = claim.node();
     if (waiting.size() == MAX_WAITING) {
       reply.accept(new ControllerReply.NotNow().encode());
       return;
     }
-    waiting.put(node.id(), new Pending(node, cache.metadata().node(node.id()) == null, reply));
+    waiting.put(
+        node.id(),
+        new Pending(node, claim.continuity(), cache.metadata().node(node.id()) == null, reply));
     if (!busy) {
       forward();
     }
@@ -71,7 +80,14 @@ final class RegistrationForwarder {
     }
     busy = !batch.isEmpty();
     if (busy) {
-      var request = new ControllerRequest.Register(batch.stream().map(Pending::node).toList());
+      var starts = new TreeMap<Integer, Long>();
+      for (Pending pending : batch) {
+        if (pending.continuity() != null) {
+          starts.put(pending.node().id(), pending.continuity());
+        }
+      }
+      var request =
+          new ControllerRequest.Register(batch.stream().map(Pending::node).toList(), starts);
       client.send(request, result -> answer(batch, result));
     }
   }
