@@ -152,3 +152,8 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N30 | [Messages of 8 MB take a node past the memory that is promised](bug-n30-large-messages-pass-the-memory.md) | **open** |
 | N31 | [A group is deleted, and the answer is that there was none](bug-n31-deleted-group-is-not-found.md) | fixed |
 | N32 | [A publish finds no leader though a healthy majority has one](bug-n32-large-message-waits.md) | fixed |
+| N33 | [A backup or a restore silently leaves out a stream's first messages](bug-n33-mirrormaker-keeps-its-place.md) | fixed by a step in the guides |
+| N34 | [Streams with some names are not backed up, or are renamed](bug-n34-mirrormaker-and-names.md) | **in part** |
+| N35 | [A group that was behind skips messages after a move or a switch to the backup](bug-n35-mirrored-group-skips.md) | fixed by a step in the guides |
+| N36 | [A renewal of certificates brings the former administrator back](bug-n36-former-administrator-returns.md) | fixed |
+| N38 | [A password is changed to one that is never printed](bug-n38-password-is-never-printed.md) | fixed |
