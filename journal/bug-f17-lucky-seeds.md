@@ -107,4 +107,13 @@ That scenario went wrong in 7 runs of 120, and now in none of 300 (`RareLossTest
 ### The limits of `SickNodeTest`
 
 A node with a severe fault must again have given up its partitions in 2.5 s, where the test had allowed 5.
+An hour of equal stalls, lag or starvation must again move no leader. Only an hour of equal loss may still move a third of them.
+The test of equal noise gives all nodes two shards, and that hides a bug: with unequal shards, starving all nodes 350-fold moved leaders in 2 runs of 6.
+That is open, and no fix was tried (`starvationThatAllNodesShareMovesNoLeaderThoughTheirShardsDiffer`, expected to fail).
 The longest wait at the onset of a loss of 20% or more stays at 2 s, which is what is promised. At 30% on three nodes it was 1.09 s.
+
+### How often `SickNodeTest` fails
+
+Its 14 cases of loss that are most at risk, mostly on three nodes, failed at 8 of 30 seeds, and now fail at 2. Both are a loss of 2% on all three nodes.
+The other cases were run on five to seven seeds, but for two of those that take an hour, and one failed: a loss of 2% on all of six nodes, which does so at 1 seed of 25, before and after.
+By the table above, a miss of 5% adds about 1 run in 30. **So about one change in eight can still make the test fail,** where it was really one in three. The one in eight that this page gave before was too low.

@@ -6,6 +6,7 @@ import static dev.keelson.loop.Nanos.toMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.core.Core;
@@ -492,6 +493,21 @@ class SickNodeTest {
     assertThat(span.leaderChanges(load.partitions)).isZero();
   }
 
+  /** Each seed gives the nodes other numbers of shards. */
+  @Test
+  @KnownBug(id = "F17", failsWith = "leader changes among starved nodes")
+  void starvationThatAllNodesShareMovesNoLeaderThoughTheirShardsDiffer() {
+    for (int seed = 1; seed <= 60; seed++) {
+      OpenLoad load = warmLoad(Simulation.setup(3).seed(seed), 3, 10);
+
+      load.cluster.nodes().forEach(node -> Noise.TIMES_SLOWER.begin(node, 350));
+
+      assertThat(load.runFor(seconds(120)).leaderChanges(load.partitions))
+          .as("leader changes among starved nodes")
+          .isZero();
+    }
+  }
+
   /** A new process has measured no noise yet, which is not to say that there is none. */
   @ParameterizedTest
   @CsvSource({"STALL_MS, 50", "STALL_MS, 80", "LAG_MS, 15"})
@@ -525,7 +541,9 @@ class SickNodeTest {
     load.cluster.nodes().forEach(fault::begin);
     OpenLoad.Span hour = load.runFor(seconds(3_600));
 
-    assertThat(hour.leaderChanges(load.partitions)).isLessThanOrEqualTo(load.partitions.size() / 3);
+    // A shared loss can make one node sick: see RareLossTest.lossThatAllShareNeverMakesOneSick.
+    int allowed = fault == Fault.MILD_LOSS ? load.partitions.size() / 3 : 0;
+    assertThat(hour.leaderChanges(load.partitions)).isLessThanOrEqualTo(allowed);
   }
 
   @Test
