@@ -31,6 +31,9 @@ import java.util.stream.IntStream;
  * reads the log to the end, then decides all waiting requests together, commits the result as one
  * delta, answers, and starts again. Only one delta is in flight at a time, so every decision rests
  * on committed metadata.
+ *
+ * <p>A command is answered one delta later, which may be empty. A commit index is not kept on disk
+ * at once, so only a following delta proves to a recovery that the command had committed.
  */
 public final class Controller {
   /** Every node in the cluster handles every delta, so under load they are made few and large. */
@@ -60,6 +63,10 @@ public final class Controller {
   private final AuditArchiver archiver;
   private final PartitionIds partitionIds = new PartitionIds();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+
+  /** The answers to the commands of the last delta. */
+  private final List<Answer> awaitingNextDelta = new ArrayList<>();
+
   private boolean busy;
 
   public Controller(
@@ -114,6 +121,8 @@ public final class Controller {
 
   private void step() {
     if (leadership.isOver()) {
+      awaitingNextDelta.forEach(answer -> answer.to().accept(new ControllerReply.Interrupted()));
+      awaitingNextDelta.clear();
       while (!waiting.isEmpty()) {
         waiting.remove().reply().accept(new ControllerReply.NotNow());
       }
@@ -167,6 +176,7 @@ public final class Controller {
           }
         });
     var answers = new ArrayList<Answer>();
+    var toCommands = new ArrayList<Answer>();
     boolean throttled = creations.isClosed();
     while (!waiting.isEmpty()
         && !delta.isLarge()
@@ -184,7 +194,8 @@ public final class Controller {
           && !(next.checked() && rollCall.allows(submit.command()))) {
         awaitNodes(next, submit.command());
       } else {
-        answers.add(new Answer(logic.decide(next.request()), next.reply()));
+        (next.request() instanceof ControllerRequest.Submit ? toCommands : answers)
+            .add(new Answer(logic.decide(next.request()), next.reply()));
       }
     }
     mover.contribute(delta);
@@ -193,15 +204,31 @@ public final class Controller {
     if (!delta.changes().isEmpty() || !waiting.isEmpty()) {
       partitionIds.claim(delta);
     }
-    if (!delta.changes().isEmpty()) {
-      log.append(delta.changes(), saved -> answer(answers, saved, delta));
-    } else if (!answers.isEmpty()) {
+    // A retry may find its receipt in the last delta of an earlier controller.
+    boolean isAwaited = !awaitingNextDelta.isEmpty() || (!toCommands.isEmpty() && endsInCommand());
+    answers.addAll(awaitingNextDelta);
+    awaitingNextDelta.clear();
+    if (!delta.changes().isEmpty() || isAwaited) {
+      log.append(
+          delta.changes(),
+          saved -> {
+            (saved && endsInCommand() ? awaitingNextDelta : answers).addAll(toCommands);
+            answer(answers, saved, delta);
+          });
+    } else if (!answers.isEmpty() || !toCommands.isEmpty()) {
+      answers.addAll(toCommands);
       // Even an answer that changes nothing needs confirmed leadership. A deposed controller must
       // not say "no such topic" of a topic that its successor has created.
       leadership.readIndex(leads -> answer(answers, leads, delta));
     } else {
       busy = false;
     }
+  }
+
+  private boolean endsInCommand() {
+    return cache.metadata().newestReceipts().stream()
+        .limit(1)
+        .anyMatch(receipt -> receipt.version() == cache.version());
   }
 
   private void awaitNodes(Waiting request, Command command) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * What a node's log of the controller adds to a copy of the metadata.
  *
  * <p>Every decision rests on committed metadata, so a delta that another follows has committed.
- * Only the last is in doubt: it may have been answered, or the absent voters may have committed
+ * Only the last is in doubt: it may have taken effect, or the absent voters may have committed
  * another in its place. Unless something vouches for it, it is applied only as far as that does no
  * harm in either case.
  */
@@ -116,7 +116,7 @@ final class ControllerTail {
           && !changes.stream().allMatch(this::isHarmless)) {
         changes = settingsThatKeepMore(changes);
       }
-      if (!changes.isEmpty()) {
+      if (!changes.isEmpty() || last.changes().isEmpty()) {
         metadata.apply(last.version(), changes);
       }
     }

@@ -572,7 +572,6 @@ class HistoryTest {
   }
 
   @Test
-  @KnownBug(id = "N25", failsWith = "the retention that was answered")
   void aRetentionThatWasShortenedJustBeforeMostDisksWereLostStaysSo() {
     ofNodes(3);
     create("scans", List.of(1, 2, 3));
@@ -587,7 +586,6 @@ class HistoryTest {
 
   /** Its nodes return with their disks, but the two other voters never do. */
   @Test
-  @KnownBug(id = "N25", failsWith = "the stream that was answered")
   void aStreamThatWasJustCreatedOnAbsentNodesComesBackWithThem() {
     ofNodes(6);
     SimNode survivor =
