@@ -106,9 +106,8 @@ final class SimSocket implements Network.Connection {
       return 0;
     }
     long leftNanos = Math.max(0, next.arrivalNanos() - network.scheduler.nanos());
-    return Math.max(
-        0,
-        next.frame.length - leftNanos / Math.max(process.host.nanosPerByte, remote.nanosPerByte));
+    long nanosPerByte = Math.max(1, Math.max(process.host.nanosPerByte, remote.nanosPerByte));
+    return Math.max(0, next.frame.length - leftNanos / nanosPerByte);
   }
 
   @Override
