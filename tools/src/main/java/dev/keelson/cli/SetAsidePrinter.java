@@ -19,8 +19,11 @@ import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +48,16 @@ final class SetAsidePrinter {
             .thenComparingLong(SetAsideFile::recoveryVersion)
             .thenComparingLong(SetAsideFile::fromOffset)
             .thenComparingLong(SetAsideFile::serial);
+    var printed = new HashSet<>();
     for (Path path : paths.stream().sorted(Comparator.comparing(this::fileAt, order)).toList()) {
       if (fileAt(path).log() == Cluster.CONTROLLER_PARTITION) {
         api.err()
             .println("keelson: " + path + " is the controller's old log, and has no messages.");
+        continue;
+      }
+      // A node that crashes while it sets a segment aside may give it a second name.
+      Object file = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+      if (file != null && !printed.add(List.of(file, fileAt(path).fromOffset()))) {
         continue;
       }
       try (var channel = FileChannel.open(path)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,14 @@ class RecoverIT {
     }
     String kept = piped("tail scans --from start", "").output();
     assertThat(kept + Ran.program(new byte[0], command).output())
+        .isEqualTo("parcel 1\nparcel 2\nparcel 3\n");
+    Path first =
+        Path.of(
+            command.stream().skip(3).filter(n -> !n.contains("stream0-")).findAny().orElseThrow());
+    Path twin = first.resolveSibling(first.getFileName() + "-cleaned-1");
+    command.add(Files.createLink(twin, first).toString());
+    assertThat(kept + Ran.program(new byte[0], command).output())
+        .as("with a segment under two names")
         .isEqualTo("parcel 1\nparcel 2\nparcel 3\n");
     command.add("--json");
     assertThat(Ran.program(new byte[0], command).output())
