@@ -88,6 +88,11 @@ final class AddressFinder implements MovedNodes {
   }
 
   @Override
+  public void callSeeds() {
+    lookAt(peers.seeds());
+  }
+
+  @Override
   public void seek(Set<Integer> nodes, List<Address> addresses, Runnable done) {
     peers.keep(Service.RECOVERY, nodes);
     lookAt(addresses);

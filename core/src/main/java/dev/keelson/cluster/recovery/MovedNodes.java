@@ -9,6 +9,9 @@ public interface MovedNodes {
   /** The addresses that this node and its callers have, in place of their registered ones. */
   List<Address> newAddresses();
 
+  /** Calls the seeds, so that {@link #newAddresses} soon has those of the seeds that have moved. */
+  void callSeeds();
+
   /**
    * Looks for these nodes, and runs {@code done} once all are linked, or after some seconds. Only
    * one search may run at a time.

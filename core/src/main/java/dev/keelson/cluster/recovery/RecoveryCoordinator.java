@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,9 @@ public final class RecoveryCoordinator implements Recoveries {
 
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(5);
   private static final int ORDERS_PER_COMMAND = 500;
+
+  /** The first search finds a seed that has moved, and the second all nodes that have called it. */
+  private static final int MAX_SEARCHES = 2;
 
   /** The ordinal is sent. */
   enum Kind {
@@ -141,7 +145,10 @@ public final class RecoveryCoordinator implements Recoveries {
       return;
     }
     planning = true;
+    movedNodes.callSeeds();
     askEveryNode(
+        MAX_SEARCHES,
+        List.of(),
         answers -> {
           planning = false;
           Metadata metadata = cluster.metadata();
@@ -190,7 +197,7 @@ public final class RecoveryCoordinator implements Recoveries {
   }
 
   /** A node that has only moved must not be taken for lost, so it is looked for first. */
-  private void askEveryNode(Consumer<List<NodeLogs>> done) {
+  private void askEveryNode(int searchesLeft, List<Address> tried, Consumer<List<NodeLogs>> done) {
     Collection<Integer> nodes = everyNode();
     askForLogs(
         nodes,
@@ -199,11 +206,16 @@ public final class RecoveryCoordinator implements Recoveries {
           var silent = new TreeSet<>(nodes);
           answers.forEach(answer -> silent.remove(answer.node()));
           List<Address> addresses =
-              answers.stream().flatMap(each -> each.newAddresses().stream()).distinct().toList();
-          if (silent.isEmpty() || addresses.isEmpty()) {
+              Stream.concat(
+                      movedNodes.newAddresses().stream(),
+                      answers.stream().flatMap(each -> each.newAddresses().stream()))
+                  .distinct()
+                  .toList();
+          if (silent.isEmpty() || searchesLeft == 0 || tried.containsAll(addresses)) {
             done.accept(answers);
           } else {
-            movedNodes.seek(silent, addresses, () -> askForLogs(everyNode(), false, done));
+            movedNodes.seek(
+                silent, addresses, () -> askEveryNode(searchesLeft - 1, addresses, done));
           }
         });
   }

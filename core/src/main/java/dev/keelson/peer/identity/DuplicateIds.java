@@ -174,6 +174,7 @@ public final class DuplicateIds {
         PROBE_TIMEOUT_NANOS,
         answer -> {
           if (answer != null && isInSameCluster.test(answer) && answer.node() != settings.node()) {
+            calledBy(answer);
             follow(answer);
             onMember.accept(answer.node());
           }
@@ -186,7 +187,7 @@ public final class DuplicateIds {
     }
   }
 
-  /** The address that a node gave when it last called. It is only a hint, for {@link #lookAt}. */
+  /** The address that a node gave when it last called or answered. It is only a hint. */
   public @Nullable Address lastCalledFrom(int node) {
     return calledFrom.get(node);
   }

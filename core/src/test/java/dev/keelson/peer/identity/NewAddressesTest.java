@@ -3,7 +3,6 @@ package dev.keelson.peer.identity;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.sim.SimNode;
@@ -12,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node starts at a new address, with its disk. */
 class NewAddressesTest {
@@ -58,13 +58,13 @@ class NewAddressesTest {
     assertThat(new Operator(cluster).plan(cluster.node(6)).unreachable()).containsExactly(4);
   }
 
-  @Test
-  @KnownBug(id = "N27", failsWith = "running nodes that the plan gives up")
-  void aNodeThatHasNotMovedFindsAllThatHave() {
-    Simulation cluster = movedWithCopiedFolders(12, 1, 11);
+  @ParameterizedTest
+  @ValueSource(ints = {12, 5, 30})
+  void aNodeThatHasNotMovedFindsAllThatHave(int nodes) {
+    Simulation cluster = movedWithCopiedFolders(nodes, 1, nodes - 1);
     var operator = new Operator(cluster);
 
-    RecoveryPlan plan = operator.plan(cluster.node(12));
+    RecoveryPlan plan = operator.plan(cluster.node(nodes));
 
     assertThat(operator.plan(cluster.node(1)).unreachable()).as("at a seed").isEmpty();
     assertThat(plan.unreachable()).as("running nodes that the plan gives up").isEmpty();
