@@ -160,7 +160,11 @@ public final class ControllerClient {
     }
   }
 
+  /** A version with no content, such as the one that follows a command, overtakes nothing. */
   private void noteVersion() {
+    if (cache.metadata().contentVersion() < cache.version()) {
+      return;
+    }
     pastVersions.add(new PastVersion(notedVersion, loop.nanos()));
     notedVersion = cache.version();
     if (pastVersions.size() > MAX_REMEMBERED_VERSIONS) {

@@ -282,13 +282,14 @@ final class HistoryMerge {
 
   /**
    * A node that took part in the recovery has only the replicas that this history gave it. If it
-   * once had another, it has forgotten that one's votes, and must be a new member.
+   * once had another, it has forgotten that one's votes, and must be a new member. Only the node
+   * can tell whether it has kept the log of a partition that this history never had.
    */
   private ReplicaSlot usable(ReplicaSlot slot, @Nullable Placement our) {
-    if (!fork.present().contains(slot.node())) {
+    if (our == null || !fork.present().contains(slot.node())) {
       return slot;
     }
-    ReplicaSlot held = our == null ? null : our.slotOf(slot.node());
+    ReplicaSlot held = our.slotOf(slot.node());
     return held != null ? held : new ReplicaSlot(slot.node(), delta.version());
   }
 
@@ -306,8 +307,11 @@ final class HistoryMerge {
     }
   }
 
-  /** A new password revokes the old one. */
+  /** A new password revokes the old one. They may still have the one that ours has replaced. */
   private boolean isRevocation(String key, @Nullable ByteBuffer value) {
+    if (value != null && fork.hasReplaced(key, value)) {
+      return false;
+    }
     return AccountKeys.userOf(key) != null
         && (AccountKeys.isDenial(key) ? value != null : ours.value(key) != null);
   }

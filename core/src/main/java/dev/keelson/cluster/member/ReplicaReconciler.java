@@ -60,6 +60,12 @@ final class ReplicaReconciler {
   /** The replicas that the metadata assigns to this node, by partition id. */
   private final Map<Long, WantedReplica> wanted = new TreeMap<>();
 
+  /**
+   * The generations of the logs that this node had at its start, and that no checkpoint has named
+   * since. A crash came just after their partitions' creation.
+   */
+  private final Map<Long, Long> unknownLogs = new HashMap<>();
+
   private final List<Runnable> awaitingAssignments = new ArrayList<>();
 
   /** How many slots of those partitions each node has. */
@@ -94,6 +100,7 @@ final class ReplicaReconciler {
     this.cache = cache;
     this.coReplicasChanged = coReplicasChanged;
     reporter = new ControllerReporter(loop, client, this::nextDeletionReport);
+    store.logs().forEach(log -> unknownLogs.put(log.id(), log.generation()));
     forgotten = new ForgottenSlots(store);
     renewals = new ControllerReporter(loop, client, () -> forgotten.request(self, this::isWanted));
     checkpoint = new MetadataCheckpoint(loop, self, store, cache, this::deletionAsOfNow);
@@ -163,6 +170,7 @@ final class ReplicaReconciler {
     WantedReplica before = wanted.get(partitionId);
     return slot != null
         && slot.generation() <= wantedVersion
+        && slot.generation() != unknownLogs.getOrDefault(partitionId, -1L)
         && (before == null || before.generation() != slot.generation());
   }
 
@@ -178,6 +186,9 @@ final class ReplicaReconciler {
 
   private void refresh(long partitionId) {
     WantedReplica replica = wantedReplicaOf(partitionId);
+    if (replica == null || replica.generation() != unknownLogs.getOrDefault(partitionId, -1L)) {
+      unknownLogs.remove(partitionId);
+    }
     // The history that this node leaves may have recovered the partition later than the new one.
     long recovered =
         Math.max(recoveryOf(partitionId).version(), wantedVersion < historyId() ? historyId() : 0);
@@ -289,15 +300,27 @@ final class ReplicaReconciler {
       return; // A log that is to be kept has yet to get its new slot.
     }
     long version = savedVersion;
+    unknownLogs.keySet().removeAll(savedGenerations.keySet());
+    unknownLogs.entrySet().removeIf(log -> !mayBeWanted(log.getKey(), log.getValue()));
+    var generations = new HashMap<>(unknownLogs);
+    generations.putAll(savedGenerations);
     replicaManager.deleteUnassigned(
         version,
-        savedGenerations,
+        generations,
         this::recoveryOf,
         deleted -> {
           deleted.forEach(this::takeNewSlot);
           appliedVersion = Math.max(appliedVersion, version);
           reporter.reportSoon();
         });
+  }
+
+  /** Until the operator stops waiting, a node may return with a creation that was undone. */
+  private boolean mayBeWanted(long partitionId, long generation) {
+    Metadata metadata = cache.metadata();
+    return generation > savedVersion
+        || wanted.containsKey(partitionId)
+        || (PausedCleanup.isOn(metadata) && History.isYetToMerge(generation, metadata));
   }
 
   /** The shards call this too. */

@@ -77,6 +77,11 @@ public final class History {
       hashes.put(Hash.of(fact), Objects.requireNonNull(earlier.hashOf(fact)));
     }
 
+    /** Whether the fork's last delta, which may never have committed, replaced this very value. */
+    public boolean hasReplaced(String key, ByteBuffer value) {
+      return Objects.equals(hashOf(replacedFact(key)), History.hashOf(value));
+    }
+
     /** Records that a merge has seen the topic's ids. */
     public void note(Topic topic) {
       hashes.put(Hash.of(topicFact(topic)), History.hashOf(topic));
@@ -130,6 +135,13 @@ public final class History {
     return in.end(new Fork(version, present, stalled, hashes));
   }
 
+  /** Whether the version is of an earlier history, and beyond all that has been merged of it. */
+  public static boolean isYetToMerge(long version, Metadata metadata) {
+    long historyId = storedIds(metadata).stream().filter(id -> id <= version).reduce(0L, Math::max);
+    Fork fork = forkFrom(historyId, metadata);
+    return fork != null && !fork.isOfRival() && fork.version() < version;
+  }
+
   /** Where an overruled rival left the histories that it shares with ours. Null if not known. */
   public static @Nullable Fork forkOfRival(Metadata rival, Metadata ours) {
     for (long id : storedIds(rival).reversed()) {
@@ -176,9 +188,18 @@ public final class History {
     return contested;
   }
 
-  /** The changes that begin the history {@code id}, after {@code parent} and overruled rivals. */
+  /**
+   * The changes that begin the history {@code id}, after {@code parent} and overruled rivals.
+   *
+   * @param replaced the values that the parent's last delta has replaced, by key
+   */
   public static List<Change> begin(
-      long id, Metadata parent, List<Integer> present, List<Long> stalled, List<Long> overruled) {
+      long id,
+      Metadata parent,
+      Map<String, ByteBuffer> replaced,
+      List<Integer> present,
+      List<Long> stalled,
+      List<Long> overruled) {
     var changes = new ArrayList<Change>();
     List<Long> known = storedIds(parent);
     for (long rival : overruled) {
@@ -190,6 +211,7 @@ public final class History {
       }
     }
     Fork fork = Fork.at(parent, present, stalled);
+    replaced.forEach((key, value) -> fork.hashes.put(Hash.of(replacedFact(key)), hashOf(value)));
     boolean fits =
         parent.sizeBytes() + 16L * fork.hashes.size() + 8L * stalled.size()
             <= Room.MAX_METADATA_BYTES;
@@ -247,6 +269,10 @@ public final class History {
 
   public static String valueFact(String key) {
     return "value " + key;
+  }
+
+  private static String replacedFact(String key) {
+    return "replaced " + key;
   }
 
   public static String topicFact(Topic topic) {

@@ -83,13 +83,13 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
         replicaRecovery,
         cache.metadata(),
         new ControllerTail.Evidence(start.certainOffset, start.present, start.unknownLogs),
-        newest -> {
+        tail -> {
           boolean unchanged = cache.version() == plannedVersion;
           if (unchanged) {
-            cache.replace(audited(recovered(newest, start, order), actor, order));
+            cache.replace(audited(recovered(tail, start, order), actor, order));
             LOG.warn(
                 "Recovered the controller from version {} of the metadata, as version {}",
-                newest.version(),
+                tail.metadata().version(),
                 cache.version());
           }
           done.accept(unchanged);
@@ -105,7 +105,8 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     return metadata;
   }
 
-  private Metadata recovered(Metadata newest, Start start, RecoveryOrder order) {
+  private Metadata recovered(ControllerTail.Result tail, Start start, RecoveryOrder order) {
+    Metadata newest = tail.metadata();
     long jump = Math.max(MIN_JUMP, loop.wallMillis());
     if (newest.isOn(Feature.SAFEGUARDS)) {
       jump += loop.random().nextLong(MAX_RANDOM_JUMP);
@@ -118,7 +119,14 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
             newest.receiptsForgottenUpTo());
     metadata.apply(version, newest.asChanges());
     metadata.apply(
-        version, History.begin(version, newest, start.present, start.stalled, start.overruled));
+        version,
+        History.begin(
+            version,
+            newest,
+            tail.replacedPasswords(),
+            start.present,
+            start.stalled,
+            start.overruled));
 
     if (start.pausesCleanup) {
       metadata.apply(version, PausedCleanup.below(metadata.nextPartitionId(), metadata));

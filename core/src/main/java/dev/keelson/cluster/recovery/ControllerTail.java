@@ -20,7 +20,9 @@ import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ final class ControllerTail {
    */
   record Evidence(long certainOffset, List<Integer> present, List<Long> logs) {}
 
+  /** The metadata with the log applied, and the passwords that its last delta has replaced. */
+  record Result(Metadata metadata, Map<String, ByteBuffer> replacedPasswords) {}
+
   private final Loop loop;
   private final ReplicaRecovery replicas;
   private final Evidence evidence;
@@ -62,12 +67,12 @@ final class ControllerTail {
       ReplicaRecovery replicas,
       Metadata known,
       Evidence evidence,
-      Consumer<Metadata> done) {
+      Consumer<Result> done) {
     new ControllerTail(loop, replicas, known, evidence)
         .readFrom(ControllerLog.offsetAfter(known), done);
   }
 
-  private void readFrom(long offset, Consumer<Metadata> done) {
+  private void readFrom(long offset, Consumer<Result> done) {
     replicas.read(
         CONTROLLER_PARTITION,
         offset,
@@ -108,7 +113,8 @@ final class ControllerTail {
     }
   }
 
-  private Metadata finish() {
+  private Result finish() {
+    var replaced = new TreeMap<String, ByteBuffer>();
     if (last != null) {
       List<Change> changes = last.changes();
       if (offsetAfterLast > evidence.certainOffset()
@@ -116,11 +122,16 @@ final class ControllerTail {
           && !changes.stream().allMatch(this::isHarmless)) {
         changes = settingsThatKeepMore(changes);
       }
+      for (Change change : changes) {
+        if (change instanceof Change.ValuePut(String key, _) && key.startsWith(AccountKeys.USERS)) {
+          replaced.computeIfAbsent(key, metadata::value);
+        }
+      }
       if (!changes.isEmpty() || last.changes().isEmpty()) {
         metadata.apply(last.version(), changes);
       }
     }
-    return metadata;
+    return new Result(metadata, replaced);
   }
 
   /** A node makes a replica only once its partition's creation has committed. */
@@ -131,6 +142,7 @@ final class ControllerTail {
             .anyMatch(
                 change ->
                     change instanceof Change.Placed(var placement)
+                        && metadata.placement(placement.partitionId()) == null
                         && logs.contains(placement.partitionId()));
   }
 

@@ -96,7 +96,8 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
           replicas,
           known,
           new ControllerTail.Evidence(0, List.of(), unknownLogs()),
-          logged -> {
+          tail -> {
+            Metadata logged = tail.metadata();
             if (cache.version() != version) {
               decline.run();
             } else {

@@ -175,6 +175,7 @@ class HistoryTest {
         .containsExactly("public");
     operator.awaitWhole();
     assertThat(cluster.readAll("public")).isEmpty();
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
   }
 
   /** Two of its nodes return with nothing to merge, and the third with a history that lacks it. */
@@ -267,7 +268,6 @@ class HistoryTest {
   }
 
   @Test
-  @KnownBug(id = "N26", failsWith = "the password after the merge")
   void aPasswordThatWasChangedWithoutACommitStaysSo() {
     beforeTheCut = () -> put(EVE);
     recoverWithUncommitted(new Command.PutValue(EVE, ByteBuffer.allocate(77), false));
@@ -277,6 +277,136 @@ class HistoryTest {
     assertThat(cluster.metadata().value(EVE))
         .as("the password after the merge")
         .isEqualTo(ByteBuffer.allocate(77));
+  }
+
+  @Test
+  void butAnotherPasswordThatTookItsPlaceIsMerged() {
+    beforeTheCut = () -> put(EVE);
+    recoverFromALogWith(
+        whileCutOff(() -> new Command.PutValue(EVE, ByteBuffer.allocate(77), false)),
+        () ->
+            cluster.submit(
+                cluster.node(4), new Command.PutValue(EVE, ByteBuffer.allocate(99), false)),
+        true);
+    startTheRest();
+
+    assertThat(cluster.metadata().value(EVE)).isEqualTo(ByteBuffer.allocate(99));
+  }
+
+  /** Node 4 has a log of the partition because of its creation, which says nothing of the move. */
+  @Test
+  void aLogOfANewStreamDoesNotVouchForItsMove() {
+    ofNodes(6);
+    SimNode survivor =
+        crashAllRightAfter(
+            () -> {
+              cluster.submit(creation("scans", List.of(4, 5, 6)));
+              operator.save("scans", "parcel");
+              var move = new Command.Reassignment(cluster.partitionOf("scans"), List.of(1));
+              logWithoutACommit(new Command.Reassign(List.of(move)));
+            });
+    cluster.network().heal();
+    start(survivor.id(), 4, 5, 6);
+    assertThat(cluster.node(4).metadata().topic("scans")).isNull();
+    recover(survivor.id());
+
+    assertThat(requireNonNull(cluster.metadata().placement(cluster.partitionOf("scans"))).slots())
+        .hasSize(3);
+  }
+
+  /** Only the logs of the absent voters have the change, and the fork has another in its place. */
+  @Test
+  void aLoggedChangeOfTheForksOwnVersionIsMerged() {
+    ofNodes(6);
+    create("scans", List.of(4, 5, 6));
+    cluster.runFor(seconds(60));
+    SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    List<SimNode> rest = cluster.nodes().stream().filter(node -> !node.equals(cutOff)).toList();
+    logWithoutACommit(new Command.PutValue("harmless", ByteBuffer.allocate(1), false));
+    cutOff.crash();
+    cluster.network().heal();
+    cluster.runFor(seconds(3));
+    // A restart makes each node's next checkpoint a whole snapshot, which takes a moment.
+    rest.forEach(SimNode::restart);
+    cluster.runFor(seconds(3));
+    alter(set(RETENTION_MS, -1));
+    rest.forEach(SimNode::crash);
+    cutOff.start();
+    recover(cutOff.id());
+    startTheRest();
+
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
+  }
+
+  /** The returning voter cannot tell whether its last change, to compaction, has committed. */
+  @Test
+  void aChangeInDoubtInventsNoSettings() {
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    crash(7);
+    crashAllRightAfter(() -> logWithoutACommit(alteration(set(CLEANUP_POLICY, "compact"))));
+    cluster.network().heal();
+    start(7);
+    recover(7);
+    startTheRest();
+
+    assertThat(topic("scans").settings()).isEqualTo(TopicSettings.DEFAULT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aNewStreamWhoseReplicasReturnBeforeTheVotersKeepsItsMessages(
+      boolean theyTakePart, boolean theyRestart) {
+    recoverWithoutTheVotersOfANewStream(theyTakePart);
+    if (theyRestart) {
+      nodes(4, 5, 6).forEach(SimNode::restart);
+      cluster.runFor(seconds(5));
+    }
+    startTheRest();
+    operator.save("scans", "later");
+
+    assertThat(cluster.readAll("scans")).containsExactly("parcel", "later");
+    assertThat(cluster.nodes())
+        .allMatch(
+            node ->
+                requireNonNull(node.core().cluster().leaderOf(cluster.partitionOf("scans"))).epoch()
+                    > 0);
+  }
+
+  @Test
+  void itsMessagesAreSetAsideOnceTheOperatorStopsWaiting() {
+    recoverWithoutTheVotersOfANewStream(false);
+    operator.resumeCleanup(cluster.node(7));
+    cluster.runFor(seconds(5));
+
+    assertThat(nodes(4, 5, 6)).anyMatch(node -> setAsideOn(node).contains("parcel"));
+  }
+
+  /** No replica had the creation in a checkpoint, and node 7 never heard of it. */
+  private void recoverWithoutTheVotersOfANewStream(boolean replicasTakePart) {
+    resumesAtOnce = false;
+    ofNodes(7);
+    crash(7);
+    crashAllRightAfter(
+        () -> {
+          cluster.submit(creation("scans", List.of(4, 5, 6)));
+          operator.save("scans", "parcel");
+        });
+    start(replicasTakePart ? new int[] {4, 5, 6, 7} : new int[] {7});
+    recover(7);
+    start(4, 5, 6);
+    cluster.runFor(seconds(10));
+    assertThat(cluster.metadata().topic("scans")).isNull();
+  }
+
+  private void logWithoutACommit(Command command) {
+    SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    WatchedLog log = requireNonNull(controller.log(Cluster.CONTROLLER_PARTITION));
+    long before = log.endOffset();
+    controller.host().isolate();
+    controller.core().cluster().submit(Operator.ACTOR, command, _ -> {});
+    cluster.await("the change to be in the log", () -> log.endOffset() > before);
+    cluster.runFor(seconds(1) / 100);
   }
 
   @Test
@@ -597,9 +727,9 @@ class HistoryTest {
     startTheRestOfTheVotersEmpty(survivor);
     recover(survivor.id());
     startTheRest();
-    assertThat(nodes(4, 5, 6)).anyMatch(node -> setAsideOn(node).contains("parcel"));
 
     assertThat(cluster.metadata().topic("scans")).as("the stream that was answered").isNotNull();
+    assertThat(cluster.readAll("scans")).containsExactly("parcel");
   }
 
   /** An earlier change puts the next checkpoint off. Returns the node that was the controller. */
@@ -683,9 +813,10 @@ class HistoryTest {
     assertThat(setAsideOn(cluster.node(4))).isEqualTo(texts("salary", 2));
   }
 
-  @Test
-  void aNodeThatMissedTheDeletionOfAContestedStreamUndoesNoLaterChange() {
-    level = IDS_MAY_BE_SHARED;
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatMissedTheDeletionOfAContestedStreamUndoesNoLaterChange(boolean idsMayBeShared) {
+    level = idsMayBeShared ? IDS_MAY_BE_SHARED : level;
     Runnable changes =
         () -> {
           savePayroll();
@@ -707,6 +838,55 @@ class HistoryTest {
     assertThat(cluster.metadata().topic("scans")).isNotNull();
     assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
     assertThat(setAsideOn(cluster.node(6))).isEqualTo(texts("salary", 2));
+  }
+
+  @Test
+  void aPartitionThatWasAddedInPlaceOfAStreamComesBackWithItsMessages() {
+    Runnable addAndSave =
+        () -> {
+          UUID first = requireNonNull(cluster.node(4).metadata().topic("first")).id();
+          cluster.submit(
+              cluster.node(4),
+              new Command.AddPartitions(first, 2, List.of(List.of(4, 5, 6)), false));
+          saveInSecondPartition(cluster.node(4), "salary");
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), addAndSave, true);
+    startTheRestAndRecover();
+
+    assertThat(cluster.readAll("public")).isEmpty();
+    assertThat(cluster.leaderOf(topic("first").partitionId(1)).log(topic("first").partitionId(1)))
+        .extracting(WatchedLog::endOffset)
+        .isEqualTo(1L);
+    assertThat(setAsideOn(cluster.node(4))).isEmpty();
+  }
+
+  @Test
+  void soDoesAStreamIfMostNodesOfTheOtherWerePresent() {
+    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
+    startTheRestAndRecover();
+
+    assertThat(cluster.readAll("public")).isEmpty();
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+  }
+
+  private void startTheRestAndRecover() {
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    recover(1);
+    operator.awaitWhole();
+  }
+
+  /** A controller that knows no claims gave both streams one id. */
+  @Test
+  @KnownBug(id = "L10", failsWith = "the stream that had committed")
+  void aStreamWhoseIdsAnEarlierReleaseGaveAwayComesBackWithItsNodes() {
+    level = IDS_MAY_BE_SHARED;
+    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
+    recover(1);
+    save("public", "notice", 3);
+    startTheRest();
+
+    assertThat(cluster.metadata().topic("payroll")).as("the stream that had committed").isNotNull();
   }
 
   @Test
@@ -795,12 +975,14 @@ class HistoryTest {
   }
 
   private void recoverWithUncommitted(Command command) {
-    Supplier<Command> whileCutOff =
-        () -> {
-          cluster.leaderOf(Cluster.CONTROLLER_PARTITION).host().isolate();
-          return command;
-        };
-    recoverFromALogWith(whileCutOff, this::savePayroll, true);
+    recoverFromALogWith(whileCutOff(() -> command), this::savePayroll, true);
+  }
+
+  private Supplier<Command> whileCutOff(Supplier<Command> command) {
+    return () -> {
+      cluster.leaderOf(Cluster.CONTROLLER_PARTITION).host().isolate();
+      return command.get();
+    };
   }
 
   /** The command never commits, and the next controller does something else {@code instead}. */
