@@ -24,3 +24,7 @@ So it is with the id of a partition that was added to a stream. A node that is o
 **Cost.** If most of the controller's disks are lost, and the survivor crashed within a moment of the last change, that change may be dropped though the survivor has it, if it would delete more or move a replica.
 Partition ids, which name files and appear in logs, jump by a million with each new controller. Its first creation takes one more commit, unless it has changed something else before.
 Until the level is raised to 4, a stream whose ids were given away is only set aside, and a node that lost power as above is not protected.
+
+**Why no fix below level 4.** Until the raise, any node may run an earlier release and become the controller. It ignores a claim, and gives out the next id that it knows, which a deposed controller's last delta may have too.
+Two streams then have one id in two histories, and only one can keep it, since the id names the files and the peers' messages. `aStreamWhoseIdsAnEarlierReleaseGaveAwayComesBackWithItsNodes` shows it, and is expected to fail.
+Claims below level 4 would help only between the last node's upgrade and the raise, and were not written: the ids that they skip count as deleted there, which would make [W9](bugs.md) likelier for every stream.

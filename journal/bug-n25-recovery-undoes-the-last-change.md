@@ -37,12 +37,23 @@ A leader's grant now also waits until its node has passed the recovery on to its
 **Cost.** One more step for the operator, and disks fill until it is taken. The plan, the recovery and the status say so. A leader of an earlier release knows no pause.
 If every node answers and most voters have their logs, nothing is paused, although those may be old copies: that is how folders are moved.
 
-## Still open
+## A last change that was answered
 
-Each of these has a test in `HistoryTest` that is expected to fail.
+**How it showed.** The last delta was undone, though it had been answered, if it shortened a retention, moved a replica, or created a stream whose nodes were all absent.
+A returning node's last delta was not merged if it had the very version of the fork. No reading of the log can mend these, since the same disk also comes from a delta that never committed.
 
-**A creation whose nodes are all absent.** Nothing vouches for it, so it is dropped. A voter that returns with it brings it back. If only its replicas return, and had no checkpoint with it, they set its messages aside.
-It is not simply applied, because an absent node may return with a stream that took its name, and that one would then be set aside. `aStreamThatWasJustCreatedOnAbsentNodesComesBackWithThem` shows it.
+**Fix.** The controller answers a command only once the next delta has committed, and appends an empty one if it has nothing else. So an answered change is never the last in the logs of the majority that saved it.
+A survivor from outside that majority may still lack it, as it may lack any message: the plan then calls the loss unknown.
+A log also vouches only for its partition's creation now. It used to vouch for an uncommitted move of a partition that was just created.
 
-**A last change that would delete more, or move a replica,** is undone though it was answered. In one world it shortened a retention and was answered. In the other it never committed, and the next controller went on under the long retention.
-The survivor's disk is the same in both, so no recovery can be right in both. Only an answer that waited until the commit was known on disk would separate them. `aRetentionThatWasShortenedJustBeforeMostDisksWereLostStaysSo` shows it.
+**Test.** `aRetentionThatWasShortenedJustBeforeMostDisksWereLostStaysSo`, `aStreamThatWasJustCreatedOnAbsentNodesComesBackWithThem`, `aLoggedChangeOfTheForksOwnVersionIsMerged` and `aLogOfANewStreamDoesNotVouchForItsMove`.
+
+**Cost.** Each change of the metadata is answered one commit of the controller later, and at least 2 ms. A client that makes one change at a time gets about half as many done. Publishes are not affected.
+
+## A new stream whose replicas return first
+
+**How it showed.** The replicas crashed before a checkpoint had the stream, and the recovery lacked it too. They set their logs aside, so the stream was empty when a voter brought it back.
+
+**Fix.** While cleanup is paused, a node keeps a log that no checkpoint has named, if it was made after the fork. The merge then finds it in its slot. Such a log is set aside when the operator resumes cleanup.
+
+**Test.** `aNewStreamWhoseReplicasReturnBeforeTheVotersKeepsItsMessages` and the one after it.

@@ -18,14 +18,12 @@ Now a merge that takes settings from a node's last command keeps a receipt for i
 
 **Again, for rights.** The same tester found that the rule covered only streams. A denial that the recovery had applied was removed by the merge, and the user could read again. It now covers accounts and other values too.
 
+**Again, for a password.** A merge always took the returning nodes' password if only they seemed to have changed it, since it may revoke a leaked one. So the old password came back over a new one that had never committed.
+The fork now has a hash of each password that its last delta replaced, and that one is not taken. Any other still is (`aPasswordThatWasChangedWithoutACommitStaysSo` and the test after it).
+
 **Test.** In `HistoryTest`: `aStreamThatNeverCommittedKeepsWhatReturningNodesHaveSavedInIt` and the two after it, `aRetentionThatAMergeHasLiftedWithoutACommitStaysSo` and `aRightThatWasRevokedWithoutACommitStaysSo`.
 
 **Cost.** Such a stream stays even if it is empty, since the controller cannot know that. If most of its nodes had got past the fork, it has no leader until it is recovered or deleted. A stream that they created under the same name is set aside.
 If a merge has taken a change that the next nodes to return do not know, or only a part of one, their changes that would delete more of that stream are not repeated.
 Nor is a lost grant to a user at whom the recovery's last, uncommitted command was aimed.
 A lost deletion is not repeated for a stream that has been given any command since the recovery. Below feature level 4, a stream whose ids the absent nodes gave to another is still deleted if too few of its nodes took part in the recovery.
-
-## Still open
-
-A new password that never committed, but that a recovery beside a backup applied, gives way to the old one in the merge. A merge always takes the returning nodes' password if only they seem to have changed it, since it may revoke a leaked one,
-and the fork does not hold the one before. Their receipts could show that no command of theirs was aimed at the user. That was not tried. `aPasswordThatWasChangedWithoutACommitStaysSo` shows it.

@@ -10,11 +10,9 @@ In the simulator the plan left running nodes out in all six arrangements, also w
 **Fix.** A node's answer to a plan has the new addresses that it knows: its own, and its callers'. If some node is silent and there is such an address, the planner looks there, waits up to 8 s for its links, and asks everyone again.
 A moved node calls the seeds, so it is found if a seed answers the planner.
 
-**Test.** `NewAddressesTest.anyNodePlansARecoveryWithAllThatHaveMoved` and `theSearchForMovedNodesEndsIfOneIsDown`.
+At first a planner that had not moved did not call the seeds, and searched only once. With 11 of 12 nodes moved, the twelfth called five of them unreachable.
+Now every planner calls the seeds, and searches a second time if the first search has brought new addresses.
 
-**Cost.** After a move, a plan and its confirmation each take up to 13 s longer if a node is really down. The new field is ignorable, and absent unless a node has moved.
+**Test.** `NewAddressesTest.anyNodePlansARecoveryWithAllThatHaveMoved`, `aNodeThatHasNotMovedFindsAllThatHave` and `theSearchForMovedNodesEndsIfOneIsDown`.
 
-**Still open.** A planner that has not moved does not call the seeds, and searches only once. So it finds only the nodes that have called it, or have called a node that answered at first.
-With 11 of 12 nodes moved, the twelfth called five of them unreachable, a seed among them. A plan at a seed found all. With up to eight nodes, none of eleven arrangements showed it.
-Nothing is given up unless the operator names it in `--lost`, and the guide says to ask a seed. To search again from what was found would take up to 13 s a round, of the 45 s that the command waits, and was not tried.
-`NewAddressesTest.aNodeThatHasNotMovedFindsAllThatHave` shows it, and is expected to fail.
+**Cost.** After a move, a plan and its confirmation each take up to 26 s longer if a node is really down. The new field is ignorable, and absent unless a node has moved.

@@ -99,17 +99,19 @@ None of these loses a message or gives a wrong answer. Each would take a new fea
 | DeleteGroups once said `GROUP_ID_NOT_FOUND` for a group that had just been read. | **Not reproduced.** It came 3 s after a node was paused, which was the client's timeout. So it was probably the client's second try, after the first had deleted the group. The request has no id by which to know a repeat. [The guide](../docs/compatibility.md) now says so. |
 | kafka-python 2.0.2 cannot sign in, and fails on an empty batch. | Real, as the tester saw it. The first needs SaslHandshake 0, which would be a new feature, and the second is the client's. [The table of clients](../docs/compatibility.md#clients) now says both. |
 
+## Suspicions about recoveries and merges
+
+| suspicion | outcome |
+|---|---|
+| A returning node's logged change is not merged if it has the version of the fork. An uncommitted move of a new partition vouches for its delta. A new stream's replicas are set aside if they return before the voters. | Real, and fixed: [N25](bug-n25-recovery-undoes-the-last-change.md). |
+| A returning node that doubts a change to compaction offers "no limit". A change of one limit drops a lost change to compaction, and the other limit deletes keys. | Real, and fixed by N25's pause: `HistoryTest.aChangeInDoubtInventsNoSettings` and `norDoesAnotherLimitThatWasSetSinceLetTheOldRetentionDelete`. |
+| A crash may leave one set-aside segment under two names, which `recover --read` prints twice. | It did print such a file twice, and no longer does (`RecoverIT`). The crash itself is known only by reading. Entries that were only in memory can still be in two files, as the guide says. |
+
 ## Left by the testers of the later fixes
 
 These are known only by reading.
 
-- A returning node's logged change is not merged if it has the very version of the fork, and the recovery applied another there. The window is about one fsync.
-- An uncommitted move of a partition that was just created vouches for its whole delta in a recovery.
-- If all replicas of a stream that was just created return before the voter that knows of it, all are set aside.
-- A returning node that doubts its last change between a retention and compaction offers "no limit" as its own change.
 - A first node that was rolled back does not ask other nodes that run an earlier release.
 - Copies of large batches whose sources all hang may starve healthy copies of memory. Over a link of under 100 KB/s such a batch is never copied.
 - One partition with slow rounds delays the others of a fetch session by up to a second.
-- A crash while files are set aside may leave one segment under two names, which `recover --read` would print twice.
 - A new node that forwards to a leader of an earlier release may be slow to tell librdkafka of a gap that a recovery left.
-- After a recovery of the controller, any change of a limit on retention drops a lost change to compaction, and the retention then deletes keys.
