@@ -317,22 +317,23 @@ class HistoryTest {
   /** Only the logs of the absent voters have the change, and the fork has another in its place. */
   @Test
   void aLoggedChangeOfTheForksOwnVersionIsMerged() {
-    ofNodes(6);
-    create("scans", List.of(4, 5, 6));
-    cluster.runFor(seconds(60));
+    ofNodes(3);
+    create("scans", List.of(1, 2, 3));
+    for (int i = 0; i < 60; i++) {
+      cluster.submit(new Command.PutValue("large/" + i, ByteBuffer.allocate(16_000), false));
+    }
+    cluster.runFor(seconds(1)); // The next checkpoint is now some seconds away.
     SimNode cutOff = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     List<SimNode> rest = cluster.nodes().stream().filter(node -> !node.equals(cutOff)).toList();
+    Command lift = alteration(set(RETENTION_MS, -1));
     logWithoutACommit(new Command.PutValue("harmless", ByteBuffer.allocate(1), false));
     cutOff.crash();
-    cluster.network().heal();
-    cluster.runFor(seconds(3));
-    // A restart makes each node's next checkpoint a whole snapshot, which takes a moment.
-    rest.forEach(SimNode::restart);
-    cluster.runFor(seconds(3));
-    alter(set(RETENTION_MS, -1));
+    cluster.submit(rest.getFirst(), lift);
     rest.forEach(SimNode::crash);
+    cluster.network().heal();
     cutOff.start();
     recover(cutOff.id());
+    assertThat(cluster.metadata().value("harmless")).isNotNull();
     startTheRest();
 
     assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
@@ -493,6 +494,38 @@ class HistoryTest {
 
     assertThat(cluster.metadata().topic("scans")).isNotNull();
     assertThat(cluster.readAll("scans")).containsExactly("parcel");
+  }
+
+  /** The survivor missed the delta that follows. Other nodes' logs vouch, or none is absent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatIsTheLastInTheSurvivorsLog(boolean isVouchedFor) {
+    ofNodes(isVouchedFor ? 6 : 3);
+    SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    SimNode survivor = cluster.node(controller.id() % 3 + 1);
+    WatchedLog log = requireNonNull(survivor.log(Cluster.CONTROLLER_PARTITION));
+    Command creation =
+        creation("scans", isVouchedFor ? List.of(4, 5, 6) : List.of(controller.id()));
+    crashAllRightAfter(
+        () -> {
+          long before = log.endOffset();
+          controller.core().cluster().submit(Operator.ACTOR, creation, _ -> {});
+          cluster.await("the creation to be in the log", () -> log.endOffset() > before);
+          survivor.host().isolate();
+          cluster.await("the commit", () -> cluster.metadata().topic("scans") != null);
+          operator.save("scans", "parcel");
+          assertThat(log.endOffset()).isEqualTo(before + 1);
+        });
+    cluster.network().heal();
+    if (isVouchedFor) {
+      start(survivor.id(), 4, 5, 6);
+    } else {
+      startTheRestOfTheVotersEmpty(survivor);
+    }
+    assertThat(survivor.metadata().topic("scans")).isNull();
+    recover(survivor.id());
+
+    assertThat(cluster.metadata().topic("scans")).isNotNull();
   }
 
   @Test
