@@ -112,6 +112,5 @@ None of these loses a message or gives a wrong answer. Each would take a new fea
 These are known only by reading.
 
 - A first node that was rolled back does not ask other nodes that run an earlier release.
-- Copies of large batches whose sources all hang may starve healthy copies of memory. Over a link of under 100 KB/s such a batch is never copied.
-- One partition with slow rounds delays the others of a fetch session by up to a second.
+- Over a link of under 100 KB/s a large batch is never copied.
 - A new node that forwards to a leader of an earlier release may be slow to tell librdkafka of a gap that a recovery left.

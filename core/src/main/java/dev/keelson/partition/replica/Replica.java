@@ -115,6 +115,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private boolean fenced;
 
   private final GivenUpEntries givenUp;
+  private final SnapshotGuard snapshotGuard;
 
   public Replica(
       Loop loop, LoopLinks links, Directory directory, StoredLog log, Listener listener) {
@@ -126,6 +127,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     this.log = log;
     this.comparison = new LogComparison(this, links, directory);
     this.givenUp = new GivenUpEntries(this);
+    this.snapshotGuard = new SnapshotGuard(loop, log);
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
@@ -241,6 +243,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   public void setMayTakeSnapshot(List<Long> members) {
     mayTakeSnapshot = List.copyOf(members);
+  }
+
+  /** Whether this follower stays behind, since it has messages that its leader lacks. */
+  public boolean refusesSnapshot() {
+    return snapshotGuard.keepsTheLogBehind();
   }
 
   public void assign(Assignment next) {
@@ -413,6 +420,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /** Only for a message that it {@link #accepts}. */
   public void receive(int fromNode, RaftCodec.Envelope envelope) {
+    if (envelope.message() instanceof Message.InstallSnapshot install
+        && install.term() >= raft.term()
+        && !snapshotGuard.admits(install, links.wireVersionWith(fromNode), assignment)) {
+      return;
+    }
     raft.receive(memberOf(fromNode, envelope), envelope.message());
   }
 
