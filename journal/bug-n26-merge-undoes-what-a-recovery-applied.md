@@ -21,6 +21,9 @@ Now a merge that takes settings from a node's last command keeps a receipt for i
 **Again, for a password.** A merge always took the returning nodes' password if only they seemed to have changed it, since it may revoke a leaked one. So the old password came back over a new one that had never committed.
 The fork now has a hash of each password that its last delta replaced, and that one is not taken. Any other still is (`aPasswordThatWasChangedWithoutACommitStaysSo` and the test after it).
 
+**And the survivor's log.** A merge that changes what a stream keeps has the old logs set aside whole. If it came before the survivor had acted on the stream's recovery, the survivor's log went too, and the stream had no copy and no leader.
+The survivor now keeps the log that the plan chose (`aLoggedChangeOfTheForksOwnVersionIsMerged`).
+
 **Test.** In `HistoryTest`: `aStreamThatNeverCommittedKeepsWhatReturningNodesHaveSavedInIt` and the two after it, `aRetentionThatAMergeHasLiftedWithoutACommitStaysSo` and `aRightThatWasRevokedWithoutACommitStaysSo`.
 
 **Cost.** Such a stream stays even if it is empty, since the controller cannot know that. If most of its nodes had got past the fork, it has no leader until it is recovered or deleted. A stream that they created under the same name is set aside.

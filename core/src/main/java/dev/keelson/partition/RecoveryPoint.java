@@ -95,7 +95,9 @@ public record RecoveryPoint(
    * @param stateIndex the last entry that the replica has applied
    */
   public long keptIndex(StoredLog log, long stateIndex, boolean isSurvivor) {
-    if (!isOfTheSurvivorsHistory(log) || log.lacksRetainedData()) {
+    // A merge may raise previousVersion before the survivor has acted on the recovery.
+    boolean isSurvivorsLog = isSurvivor && generations.contains(log.generation());
+    if (!(isSurvivorsLog || isOfTheSurvivorsHistory(log)) || log.lacksRetainedData()) {
       return NOTHING;
     } else if (isSurvivor && stateIndex <= log.lastIndex()) {
       return log.lastIndex();

@@ -314,11 +314,15 @@ class HistoryTest {
         .hasSize(3);
   }
 
-  /** Only the logs of the absent voters have the change, and the fork has another in its place. */
+  /**
+   * Only the logs of the absent voters have the change, and the fork has another in its place. The
+   * merge comes before the survivor has a checkpoint with the stream's recovery.
+   */
   @Test
   void aLoggedChangeOfTheForksOwnVersionIsMerged() {
     ofNodes(3);
     create("scans", List.of(1, 2, 3));
+    save("scans", "parcel", 3);
     for (int i = 0; i < 60; i++) {
       cluster.submit(new Command.PutValue("large/" + i, ByteBuffer.allocate(16_000), false));
     }
@@ -336,6 +340,7 @@ class HistoryTest {
     assertThat(cluster.metadata().value("harmless")).isNotNull();
     startTheRest();
 
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
     assertThat(topic("scans").settings().retentionMillis()).isEqualTo(-1);
   }
 
