@@ -95,8 +95,9 @@ public record RecoveryPoint(
    * @param stateIndex the last entry that the replica has applied
    */
   public long keptIndex(StoredLog log, long stateIndex, boolean isSurvivor) {
-    // A merge may raise previousVersion before the survivor has acted on the recovery.
-    boolean isSurvivorsLog = isSurvivor && generations.contains(log.generation());
+    // A merge may raise previousVersion before the survivor has acted on the recovery. That of
+    // the controller has no last index, since it keeps no log.
+    boolean isSurvivorsLog = isSurvivor && lastIndex > 0 && generations.contains(log.generation());
     if (!(isSurvivorsLog || isOfTheSurvivorsHistory(log)) || log.lacksRetainedData()) {
       return NOTHING;
     } else if (isSurvivor && stateIndex <= log.lastIndex()) {
