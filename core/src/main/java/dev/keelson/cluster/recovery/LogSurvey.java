@@ -1,5 +1,7 @@
 package dev.keelson.cluster.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
@@ -46,7 +48,7 @@ public final class LogSurvey {
 
   private void call(int node) {
     if (called.add(node)) {
-      Map<Long, Consumer<@Nullable LogSummary>> served = waiting.remove(node);
+      Map<Long, Consumer<@Nullable LogSummary>> served = requireNonNull(waiting.remove(node));
       peers
           .rpc()
           .call(
