@@ -1,21 +1,28 @@
-# N30: Messages of 8 MB take a node past the memory that is promised (open)
+# N30: Messages of 8 MB take a node past the memory that is promised
 
 **Found by** a tester of the core, on real processes.
 
 **How it showed.** Five nodes with `--memory 384m` and 8 shards ran a mixed load under faults, with two publishers of messages up to 8 MB. They reached 653 to 671 MiB in four runs, where promise 11 allows 634.
 That is well within the 512 MiB beyond `--memory` that the launcher demands, so no node is killed for it.
 
-**Cause.** By native memory tracking at 667 MiB: 192 of heap, 227 of direct buffers, and 248 for the JVM itself. So nothing is left over when direct buffers pass their half of `--memory`, and no one budget holds them to it.
-The budgets that have metrics held 15 MiB at that moment. By reading, the rest is the store's spare chunks, the cleaner's map, Netty's pool, and peers' frames, which are in no budget.
+**Cause.** Native memory tracking showed up to 232 MiB of direct buffers, where half of `--memory` is 192. The store and the cleaner's map are 120 of that, and the budgets held 15. Most of the rest was in no budget, and was not in use:
 
-**What was tried.** One run of 150 s for each, with the same faults:
+- The JDK reads a file into a heap buffer through a direct buffer of the same size, and keeps that for the thread. So each disk thread held 8 MB for good.
+- Each thread had an arena of its own in Netty's pool, with its own chunks of 4 MB.
+- `malloc` raises its threshold whenever a large block is freed, and then keeps blocks of that size.
 
-| | MiB |
-|---|---|
-| as it is | 671 |
-| two arenas in Netty's pool | 639 |
-| that, and `malloc` mapping each block of 1 MiB or more by itself | 630 |
+**Fix.** `FileDisk` passes heap buffers in pieces of 256 KiB. The launcher allows one arena for each 320 MiB, and fixes `malloc`'s threshold at 2 MiB.
 
-The last passes by less than runs differ, bounds nothing, and has a cost in speed that was not measured, so neither was kept. A fix needs one account for all direct buffers, as the heap has, and a store that gives its spare chunks back.
+| on real processes, one run each | promised, MiB | before | after |
+|---|---|---|---|
+| the load above, for 150 s with pauses, cuts and frozen disks | 634 | 660 | 562 |
+| the same with `--memory 256m`, and another seed | 506 | | 483 |
+| four publishers of 8 MB messages and two readers, with frozen and paused replicas; three nodes of 256m | 506 | | 486 |
+| the same on five nodes | 506 | | 479 |
 
-**Test.** `MemorySharesTest.directBuffersStayWithinTheirHalfOfTheMemory` is expected to fail. It adds up the budgets, and measures no process.
+**Still open.** What is in use has a limit in each budget, but none for their sum. Floods that fill all budgets at once, with two links backed up, can still pass the promise, as [the guarantees](../docs/guarantees.md) say.
+At 256m the store and the map leave 48 MiB for direct buffers, and one message of 8 MB on each of four links, each way, is more. One account for all of them would need a store that gives memory back, and was not built.
+
+**Test.** `LargeMessagesIT` measures a real node. `MemorySharesTest.directBuffersStayWithinTheirHalfOfTheMemory` adds up the budgets, and is expected to fail.
+
+**Cost.** A read of 8 MB takes 32 system calls. Threads share an arena's lock when their own caches miss, and a buffer of over 2 MiB takes page faults each time. None of that was measured.

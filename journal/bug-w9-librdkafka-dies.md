@@ -55,3 +55,13 @@ as does one with fewer than eight retries whose stream was made again. A produce
 In the other, batch 0 goes to the far side of a split each time. Any answer but "try again" either fails the batch or kills the first client, or makes the second skip or renumber batch 0.
 And "try again" for ever stops the first. So the count decides there, and a race that repeats nine times beats it (`norDoesItInAStreamThatWasMadeAgain`, expected to fail).
 A withdrawal and a race that repeats 33 times also look the same (`raceThatNeverEndsIsNotTakenForAWithdrawal`, likewise).
+
+These ways round it were looked at again.
+
+| way | outcome |
+|---|---|
+| Begin no producer anywhere, and fail its batch with an error after which librdkafka raises its epoch | Built, and run with the real client. Nothing is lost, but with no fault at all each producer fails a message whenever its stream is made again, which is much of the bug that this page began with. In the race it renumbers batch 0, which can then be stored twice. It was not kept. |
+| Write into the producer's ID when it was given out | That says nothing of a producer that is older than the deletion or the recovery, so the two cases remain. And the ID's 63 random bits keep producers apart: with 40, two of a partition's 200,000 would share an ID once in 50 times, and one's messages would be taken for duplicates. |
+| Keep the producers of a deleted stream | A recovery or a full table has lost them by definition. |
+
+A node that forwards to a leader of 88ad6d97 or earlier is not told that a recovery made the gap. Its client then hears of the gap after 32 resends, and not 8: that is what `batchBehindOneThatWasWithdrawnIsToldOfTheGapInTheEnd` shows. It takes 10 s, and loses nothing.

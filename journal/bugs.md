@@ -149,11 +149,13 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N27 | [A recovery gives up a node that has only moved](bug-n27-moved-node-given-up.md) | **in part** |
 | N28 | [A node that starts on its own disk says that it is empty](bug-n28-starting-node-called-empty.md) | fixed |
 | N29 | [`recover` gives up nodes without a warning if it asks an old node](bug-n29-no-warning-against-an-old-node.md) | fixed |
-| N30 | [Messages of 8 MB take a node past the memory that is promised](bug-n30-large-messages-pass-the-memory.md) | **open** |
+| N30 | [Messages of 8 MB take a node past the memory that is promised](bug-n30-large-messages-pass-the-memory.md) | **in part** |
 | N31 | [A group is deleted, and the answer is that there was none](bug-n31-deleted-group-is-not-found.md) | fixed |
 | N32 | [A publish finds no leader though a healthy majority has one](bug-n32-large-message-waits.md) | fixed |
 | N33 | [A backup or a restore silently leaves out a stream's first messages](bug-n33-mirrormaker-keeps-its-place.md) | fixed by a step in the guides |
 | N34 | [Streams with some names are not backed up, or are renamed](bug-n34-mirrormaker-and-names.md) | **in part** |
 | N35 | [A group that was behind skips messages after a move or a switch to the backup](bug-n35-mirrored-group-skips.md) | fixed by a step in the guides |
 | N36 | [A renewal of certificates brings the former administrator back](bug-n36-former-administrator-returns.md) | fixed |
+| N37 | [A batch that was given up is stored behind later ones](bug-n37-late-batch.md) | fixed |
 | N38 | [A password is changed to one that is never printed](bug-n38-password-is-never-printed.md) | fixed |
+| N39 | [A reader who follows the audit log misses the records that a merge puts back](bug-n39-follower-skips-restored-records.md) | fixed |

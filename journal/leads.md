@@ -93,10 +93,10 @@ None of these loses a message or gives a wrong answer. Each would take a new fea
 | A node with its own disk says that it is empty. | Real, and fixed: [N28](bug-n28-starting-node-called-empty.md). |
 | `keelson init` takes effect in that moment. | **Refuted**, by a test on N28's page. |
 | `recover` fails against an old node. | It does not fail, but it left out its warning. Fixed: [N29](bug-n29-no-warning-against-an-old-node.md). |
-| Two publishers of 8 MB messages break promise 11. | Real, and **open**: [N30](bug-n30-large-messages-pass-the-memory.md). |
+| Two publishers of 8 MB messages break promise 11. | Real, and fixed but for floods: [N30](bug-n30-large-messages-pass-the-memory.md). |
 | A group read nothing for 125 s. | **Not reproduced.** Some 20 faults fell in that time, four of them kills of every node, while members with sessions of 12 s came and went. Each new coordinator starts the sessions afresh, since heartbeats are not saved, which is the likely cause. With one such kill, eight groups of the same kind all read again within about 15 s of the cluster's return, and none stalled for 20 s in the next 115. |
 | librdkafka was once told `UNKNOWN_TOPIC_OR_PART` for a live topic. | **Not reproduced.** Metadata, Fetch and commits give that error only with the controller's word. librdkafka also reports it by itself for a subscribed topic that is missing from its cache. Both are by reading, and the run kept no trace that could tell. |
-| DeleteGroups once said `GROUP_ID_NOT_FOUND` for a group that had just been read. | **Not reproduced.** It came 3 s after a node was paused, which was the client's timeout. So it was probably the client's second try, after the first had deleted the group. The request has no id by which to know a repeat. [The guide](../docs/compatibility.md) now says so. |
+| DeleteGroups once said `GROUP_ID_NOT_FOUND` for a group that had just been read. | Real, and fixed: [N31](bug-n31-deleted-group-is-not-found.md). |
 | kafka-python 2.0.2 cannot sign in, and fails on an empty batch. | Real, as the tester saw it. The first needs SaslHandshake 0, which would be a new feature, and the second is the client's. [The table of clients](../docs/compatibility.md#clients) now says both. |
 
 ## Left by the testers of the later fixes
@@ -109,5 +109,4 @@ These are known only by reading.
 - A returning node that doubts its last change between a retention and compaction offers "no limit" as its own change.
 - Over a link of under 100 KB/s a large batch is never copied.
 - A crash while files are set aside may leave one segment under two names, which `recover --read` would print twice.
-- A new node that forwards to a leader of an earlier release may be slow to tell librdkafka of a gap that a recovery left.
 - After a recovery of the controller, any change of a limit on retention drops a lost change to compaction, and the retention then deletes keys.

@@ -19,6 +19,9 @@ public final class AuditRecorder {
   /** The items of one command share this, so that the metadata always fits in a snapshot. */
   private static final int MAX_COMMAND_CHARS = 800_000;
 
+  /** Follows the protocol in the copy of a record that is also in the log at an earlier place. */
+  private static final String COPY = ", copy";
+
   private final MetadataDelta delta;
   private final long nowMillis;
   private long lastId;
@@ -52,13 +55,18 @@ public final class AuditRecorder {
 
   /**
    * Puts back a record that a recovery of the controller had lost. It keeps its id and its place,
-   * unless later records may have gone to the audit topic already.
+   * unless later records may have gone to the audit topic already. Either way it is added at the
+   * end, since a reader who follows the log has passed that place.
    */
   public void restore(ByteBuffer encoded) {
     AuditRecord record = AuditRecord.decode(encoded.duplicate());
     if (delta.topic(AuditLog.TOPIC) == null) {
       lastId = Math.max(lastId, record.id());
       delta.add(new Change.ValuePut(RecentRecords.keyOf(record.id()), encoded));
+      Actor who = record.actor();
+      var marked =
+          new Actor(who.user(), who.address(), who.protocol() + COPY, who.node(), who.ordinary());
+      add(new AuditRecord(0, record.timeMillis(), marked, record.action(), record.items()));
     } else {
       add(record);
     }

@@ -994,6 +994,13 @@ class HistoryTest {
     assertThat(cluster.nodes()).allMatch(node -> node.metadata().value("user/eve") == null);
     assertThat(records).extracting(AuditRecord::action).containsExactly("DeleteValue");
     assertThat(cluster.node(7).core().cluster().audit().newest(100)).containsAll(records);
+    assertThat(cluster.node(7).core().cluster().audit().newest(100))
+        .as("for a reader who has followed the log since the recovery")
+        .anyMatch(
+            copy ->
+                copy.id() > records.getFirst().id()
+                    && copy.actor().protocol().endsWith(", copy")
+                    && copy.items().equals(records.getFirst().items()));
   }
 
   /** The metadata is then just as at the recovery, and yet the deletion is the later command. */

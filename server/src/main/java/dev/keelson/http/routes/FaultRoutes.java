@@ -96,8 +96,7 @@ public final class FaultRoutes {
   }
 
   /** {@code record} is null from an earlier release, which reports the change by itself. */
-  private record Fault(
-      boolean stall, long delayNanos, double percent, @Nullable AuditRecord record) {
+  record Fault(boolean stall, long delayNanos, double percent, @Nullable AuditRecord record) {
     static final Fault NONE = new Fault(false, 0, 0, null);
 
     boolean heals() {

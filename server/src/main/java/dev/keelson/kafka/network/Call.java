@@ -319,6 +319,38 @@ public final class Call extends Pipeline.Entry {
     return connection.isClosed();
   }
 
+  /**
+   * Whether this publish came after a silence, and so may have lain in a broken network or in a
+   * paused node until its client gave it up.
+   */
+  public boolean mayBeLate() {
+    return connection.mayBeLate;
+  }
+
+  /**
+   * Runs {@code then} if the client of a publish is still there, and otherwise closes the
+   * connection. The caller must {@link #holdLaterRequests}.
+   */
+  public void ifStillAwaited(Runnable then) {
+    Loop control = connection.shared.control;
+    Runnable look =
+        () -> {
+          boolean isThere = client().isConnected();
+          connection
+              .socket()
+              .post(
+                  () -> {
+                    if (isThere) {
+                      connection.mayBeLate = false;
+                      attempt(then);
+                    } else {
+                      connection.dispose();
+                    }
+                  });
+        };
+    control.execute(() -> connection.probe.await(control, look));
+  }
+
   /** Says where one of the call's batches has gone, so that the connection can follow. */
   public void publishedTo(long partitionId) {
     connection.publishedTo(partitionId);

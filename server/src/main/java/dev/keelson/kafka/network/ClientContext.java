@@ -77,6 +77,11 @@ public final class ClientContext {
         () -> holds(open.get(), isAllowed));
   }
 
+  /** Only for the control loop. */
+  boolean isConnected() {
+    return TcpState.of(channel).isOpen();
+  }
+
   private static boolean holds(@Nullable ClientContext client, Predicate<ClientContext> test) {
     return client != null && test.test(client);
   }

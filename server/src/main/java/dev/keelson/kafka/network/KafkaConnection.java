@@ -6,6 +6,7 @@ import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestThrottle;
 import dev.keelson.kafka.budget.ShardAffinity;
 import dev.keelson.kafka.network.Dispatcher.BadRequestException;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.socket.ClientProbe;
 import dev.keelson.socket.LoopSocket;
@@ -38,6 +39,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   private static final AttributeKey<KafkaConnection> OF_CHANNEL =
       AttributeKey.valueOf("kafkaConnection");
+
+  /** No client gives a request up sooner. */
+  private static final long LATE_AFTER_SILENCE_NANOS = Nanos.seconds(1);
 
   private enum State {
     OPEN,
@@ -83,6 +87,11 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   /** The administrative requests that have started. It belongs to the control loop. */
   int unansweredChanges;
 
+  private long heardAtNanos;
+
+  /** Whether bytes have come after a silence, and the client has not been looked for since. */
+  boolean mayBeLate;
+
   private Habit habit = Habit.NONE;
 
   private boolean starting;
@@ -103,6 +112,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     socket = new LoopSocket(channel, shared.control, shared.pollers, this);
     pipeline = new Pipeline(socket, shared.responseBudget);
     idleSinceNanos = shared.control.nanos();
+    heardAtNanos = shared.control.nanos();
     channel.attr(OF_CHANNEL).set(this);
   }
 
@@ -173,6 +183,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       return;
     }
     idleSinceNanos = NEVER;
+    long nowNanos = shared.control.nanos();
+    mayBeLate |= nowNanos - heardAtNanos > LATE_AFTER_SILENCE_NANOS;
+    heardAtNanos = nowNanos;
     // When a client hangs up, all that is left is read, wanted or not. Without room to spare that
     // would be copied again for each read.
     boolean draining = !socket.isReading();

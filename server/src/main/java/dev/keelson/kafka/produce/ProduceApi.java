@@ -160,6 +160,17 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         call.expectHangUp();
       }
       call.onInterrupt(this);
+      // Nothing else would keep such a batch from being stored behind its own retry, and later
+      // ones.
+      if (acks != 0 && call.mayBeLate() && parts.stream().anyMatch(Part::isUnnumbered)) {
+        keepRest();
+        call.ifStillAwaited(this::publishOnceKnown);
+      } else {
+        publishOnceKnown();
+      }
+    }
+
+    private void publishOnceKnown() {
       if (findPartitions()) {
         publishRest();
       } else {
@@ -316,6 +327,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
                 .setBaseOffset(-1)
                 .setErrorCode(producer.maybeSaved().code());
         partition.setRecords(null);
+      }
+
+      boolean isUnnumbered() {
+        return RecordBatches.checkFraming(bytes, Partitions.MAX_BATCH_BYTES) == null
+            && !RecordBatches.view(bytes).hasProducerId();
       }
 
       boolean findPartition() {

@@ -653,7 +653,7 @@ paths:
                         time: {type: string, format: date-time}
                         user: {type: string}
                         address: {type: string}
-                        protocol: {enum: [kafka, http, ""]}
+                        protocol: {enum: [kafka, http, "", "kafka, copy", "http, copy", ", copy"]}
                         node: {type: integer, description: The node that the client asked.}
                         action: {type: string}
                         items:

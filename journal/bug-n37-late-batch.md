@@ -1,0 +1,18 @@
+# N37: A batch that was given up is stored behind later ones
+
+Found by: a tester of the clients, on real processes.
+
+**How it showed.** MirrorMaker was cut off from one node for 32 s. It closed that connection, and wrote the batch and the next one through another node. When the cut healed, its kernel delivered the first attempt, which was stored last.
+A compacted stream in the backup then had an old value as a key's latest, and a deleted key back.
+
+**Cause.** Connect turns idempotence off, so the batch had no number by which to know it. And nothing looked whether its client was still there, as is done [for commands](bug-l16-late-commands.md).
+
+**Fix.** The guides turn idempotence on. And a batch with no producer ID that asks for an answer, and is the first after a second of silence on its connection, waits two round trips and is dropped if its client has gone.
+A paused node counts its pause as silence. With `acks=0`, and over HTTP, a client may close at once and still mean its message, so those are stored as before.
+
+**What is not promised.** Without a producer ID, order across a retry is still not promised, as in Kafka. The batch can be held up after that look, or the end of the connection can lie behind more requests than the node has room to read.
+Only numbers can tell such a batch from a new one with the same bytes.
+
+**Test.** `LateBatchTest`.
+
+**Cost.** Such a batch takes a millisecond and two round trips more, and needs the control loop. Producers with an ID pay nothing.
