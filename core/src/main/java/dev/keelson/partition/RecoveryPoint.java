@@ -95,7 +95,10 @@ public record RecoveryPoint(
    * @param stateIndex the last entry that the replica has applied
    */
   public long keptIndex(StoredLog log, long stateIndex, boolean isSurvivor) {
-    if (!isOfTheSurvivorsHistory(log) || log.lacksRetainedData()) {
+    // A merge may raise previousVersion before the survivor has acted on the recovery. That of
+    // the controller has no last index, since it keeps no log.
+    boolean isSurvivorsLog = isSurvivor && lastIndex > 0 && generations.contains(log.generation());
+    if (!(isSurvivorsLog || isOfTheSurvivorsHistory(log)) || log.lacksRetainedData()) {
       return NOTHING;
     } else if (isSurvivor && stateIndex <= log.lastIndex()) {
       return log.lastIndex();
