@@ -11,6 +11,8 @@ as `?`, and a gzipped body as gzip. `keelson publish` in the C locale stored rep
 other than chunked 501. JSON is read through a strict UTF-8 decoder, since Jackson takes overlong forms and encoded surrogates, and half of a pair is refused. The command refuses an
 argument that has U+FFFD, and points to standard input.
 
+A tester of the clients later found two relatives: a message with no stated length was stored empty, and `?key=` on a batch was dropped. Both get 400.
+
 **Test.** `ExactBytesTest`.
 
 **Cost.** Two new kinds of problem. `;` no longer separates parameters, and JSON in UTF-16 is refused. Each JSON body takes a decoder's buffer.

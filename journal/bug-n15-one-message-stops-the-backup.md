@@ -8,6 +8,7 @@
 
 **Fix.** Both guides' settings raise the producer's limit.
 Another tester of the clients found that a message of 2 MB, which fitted its stream only because it was compressed, stopped the task too. So they also have MirrorMaker compress (`messageThatFitsOnlyWhenCompressedIsCopied`).
+They no longer copy limits on messages' times, by which the copy refused old ones (`messageThatIsOlderThanItsStreamNowTakesIsCopied`).
 
 **Still open.** The message with no key. Kafka's clients expect a compacted topic to refuse it, and Kafka itself deletes the old ones, which Keelson promises not to do. MirrorMaker can be told to skip what is refused, but the backup would then silently lack messages.
 By reading, the task also stops at a message that unpacks to over 9 MB, or is over its stream's limit once MirrorMaker has compressed it.

@@ -159,3 +159,5 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N37 | [A batch that was given up is stored behind later ones](bug-n37-late-batch.md) | fixed |
 | N38 | [A password is changed to one that is never printed](bug-n38-password-is-never-printed.md) | fixed |
 | N39 | [A reader who follows the audit log misses the records that a merge puts back](bug-n39-follower-skips-restored-records.md) | fixed |
+| N40 | [A forged length of a segment runs a node out of heap](bug-n40-forged-length-allocates.md) | fixed |
+| N41 | [A very long `--rebuild-after` rebuilds at once](bug-n41-long-wait-wraps.md) | fixed |

@@ -260,7 +260,7 @@ public final class ServerCommand implements Callable<Integer> {
             advertised(peer, advertisedPeer),
             memory().maxReplicas(),
             capacity,
-            Nanos.seconds(rebuildAfterSeconds),
+            Nanos.seconds(Math.min(rebuildAfterSeconds, Integer.MAX_VALUE)),
             Release.ofThisBuild(Version.current()).limitedTo(maxFeatureLevel)),
         new BrokerSettings(autoCreateTopics, defaultPartitions),
         memory(),

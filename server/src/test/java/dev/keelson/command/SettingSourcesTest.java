@@ -8,6 +8,7 @@ import dev.keelson.peer.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,14 @@ class SettingSourcesTest {
     assertThat(settings.faults()).isNotNull();
     assertThat(settings.memory().totalBytes()).isEqualTo(2L << 30);
     assertThat(settings.seeds()).containsExactly(new Address("a", 1), new Address("b", 2));
+  }
+
+  @Test
+  void aVeryLongWaitDoesNotWrapAround() throws IOException {
+    NodeSettings settings = server(LEAST, Map.of(), "--rebuild-after=9999999999");
+
+    assertThat(Duration.ofNanos(settings.cluster().rebuildAfterNanos()).toDays())
+        .isGreaterThan(20_000);
   }
 
   @Test

@@ -55,6 +55,20 @@ class ExactBytesTest {
     assertThat(stored().values()).containsExactly("b");
   }
 
+  @Test
+  void messageOfNoStatedLengthIsNotStoredEmpty() {
+    var connection = http.connect(cluster.node(1));
+
+    assertThat(connection.send(ONE + " HTTP/1.0\r\n\r\nparcel").answer().status()).isEqualTo(400);
+    assertThat(stored().values()).isEmpty();
+  }
+
+  @Test
+  void keyInTheAddressOfABatchIsNotDropped() {
+    assertThat(call(MANY + "?key=a", "{\"messages\":[{\"value\":\"b\"}]}").status()).isEqualTo(400);
+    assertThat(stored().values()).isEmpty();
+  }
+
   /** Half of a pair, escaped and not; a byte that is never UTF-8; and a slash in two bytes. */
   @ParameterizedTest
   @ValueSource(strings = {"\\ud800", "\u00ed\u00a0\u0080", "\u00ff", "\u00c0\u00af"})

@@ -63,6 +63,15 @@ class BackupIT {
   }
 
   @Test
+  void messageThatIsOlderThanItsStreamNowTakesIsCopied(@TempDir Path folder) throws Exception {
+    main.create("photos", 1, 3, Map.of());
+    publish(new ProducerRecord<>("photos", 0, 1_000L, "key", "old"));
+    main.set("photos", Map.of("message.timestamp.before.max.ms", "3600000"));
+
+    assertIsCopied(folder);
+  }
+
+  @Test
   void streamNamedLikeAReplicaIsCopied(@TempDir Path folder) throws Exception {
     fill("scans.replica", "a=1");
 

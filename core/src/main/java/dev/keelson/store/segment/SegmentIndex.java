@@ -65,7 +65,7 @@ final class SegmentIndex {
           });
       if (damaged) {
         // The search turned back at a bad slot, and there may be damage between here and the goal.
-        ByteBuffer all = read(file, 0, slots);
+        ByteBuffer all = read(file, 0, (int) Math.min(slots, file.size() / SLOT_BYTES));
         for (int at = 0; at + SLOT_BYTES <= all.limit(); at += SLOT_BYTES) {
           Point point = parse(all.slice(at, SLOT_BYTES));
           if (point != null && point.position() > best[0].position() && early.test(point)) {

@@ -70,6 +70,12 @@ public class RecoveryFuzzTest {
                     + "64616d616765642d314c8140db0000000000000000000000"));
   }
 
+  @Test
+  void allocatesLittleForASegmentWhoseLengthIsForged() throws IOException {
+    fuzzerTestOneInput(
+        HexFormat.of().parseHex("0a3880ae73747245a1a3352e77616caeae382e5c45a1a3352e38462e772e"));
+  }
+
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
     StoreRig rig = new StoreRig(1);
     // At this stride the used folder's segments are just long enough to be read by their indexes.
@@ -94,7 +100,10 @@ public class RecoveryFuzzTest {
     }
     assertThat(THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore)
         .isLessThan(MAX_ALLOCATED_BYTES);
+    allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
     use(rig);
+    assertThat(THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore)
+        .isLessThan(MAX_ALLOCATED_BYTES);
     // Whatever the limit on counts, one that is forged just below it can grow past it. A start must
     // then take that for damage.
     while (hasImplausibleCount(rig)) {

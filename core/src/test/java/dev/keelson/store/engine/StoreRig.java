@@ -82,7 +82,9 @@ final class StoreRig {
   }
 
   void runUntil(BooleanSupplier done) {
-    assertThat(scheduler.runUntil(done, Nanos.seconds(600))).as("finished in time").isTrue();
+    assertThat(scheduler.runUntil(done, Nanos.seconds(600)))
+        .as("finished in time, with the failures %s", failures)
+        .isTrue();
   }
 
   /** Waits until all is durable, and the loops have taken that message. */

@@ -74,6 +74,10 @@ public final class PublishRoutes {
   }
 
   private void publishOne(Exchange exchange) {
+    if (exchange.request().header("Content-Length") == null
+        && exchange.request().header("Transfer-Encoding") == null) {
+      throw Problem.badRequest("Give a Content-Length. Without one, the message would be empty.");
+    }
     byte[] key = exchange.request().binaryParameter("key");
     long nowMillis = loop.wallMillis();
     BodyFormat raw = body -> List.of(new SimpleRecord(nowMillis, key, body));
@@ -81,6 +85,9 @@ public final class PublishRoutes {
   }
 
   private void publishBatch(Exchange exchange) {
+    if (exchange.request().binaryParameter("key") != null) {
+      throw Problem.badRequest("In a batch, each message has its key in the body.");
+    }
     long nowMillis = loop.wallMillis();
     BodyFormat json = body -> BatchBodyParser.parse(body, nowMillis);
     topics.find(exchange, topic -> new Publish(exchange, topic, json, true).sendFrom(0));

@@ -1,0 +1,13 @@
+# N40: A forged length of a segment runs a node out of heap
+
+**Found by** `bin/fuzz store.engine.RecoveryFuzzTest`, after 48,000 inputs.
+
+**How it showed.** A read of a folder with edited files, whose checksums had been made to match, asked for about a gigabyte. The store stopped.
+
+**Cause.** A search that meets a bad slot reads the whole index, and sized its buffer by the segment's recorded length. Damage cannot do this unless it also fits a checksum.
+
+**Fix.** The buffer is no longer than the index's file.
+
+**Test.** `RecoveryFuzzTest.allocatesLittleForASegmentWhoseLengthIsForged`. Every input now has a limit on what its reads allocate, as it had for the start.
+
+**Cost.** None.
