@@ -91,8 +91,9 @@ A slot that is given to a running node has no past, so its replica compares no l
 **Fix.** A node whose start was not clean trusts new slots only once the metadata has a record of that start, under `started/`. The original finds the record no later than it finds the slot, and then puts each slot that is new to it in doubt.
 The registration asks for the record, in an ignorable field. If an earlier release drops that field, the node writes the value itself. To have every node write its own was simpler, but each then opens a link to the controller, and `MassStartTest` failed.
 `originalDoesNotMisleadAPartitionThatWasCreatedWhileItsCloneRan`, `nodeThatWasOnlyDownWhileAPartitionWasCreatedWaitsForNobody`, `nodeWhoseStartHasNoRecordWritesOneItself`.
+At first a clone that ran beside its original, with the same address, left a record before it gave way, which `DuplicateIdTest` showed. A node now looks at its own address first.
 
-**Cost.** The registration after a reboot now needs a write by the controller, and the metadata has about 40 bytes for each node that has rebooted. A clone that runs an earlier release leaves no record, and a node with a `--restart-wait` does not heed one.
+**Cost.** The registration after a reboot now waits for that look, 0.3 s at most, and needs a write by the controller, and the metadata has about 40 bytes for each node that has rebooted. A clone that runs an earlier release leaves no record, and a node with a `--restart-wait` does not heed one.
 
 ## Still open
 

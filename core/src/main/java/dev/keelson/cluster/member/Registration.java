@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class Registration {
   private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
   private static final long WARNING_GAP_NANOS = Nanos.seconds(60);
+  private static final long OWN_ADDRESS_POLL_NANOS = Nanos.millis(5);
 
   /**
    * How long to wait for the metadata that shows the registration. If no neighbour has brought it
@@ -163,14 +164,17 @@ final class Registration {
 
   private void register() {
     registering = isNeeded();
-    if (registering) {
+    boolean wantsRecord = !peers.restartWait().trustsNewSlots(); // See StartRecord.
+    if (registering && wantsRecord && peers.duplicateIds().isCheckingOwnAddress()) {
+      // The controller cannot tell a clone that is about to give way from a node that has rebooted.
+      registerAfter(OWN_ADDRESS_POLL_NANOS);
+    } else if (registering) {
       int attempt = ++attempts;
       var request = new Encoder();
       Node claim = self(settings.release(), State.ACTIVE);
       ChangeFormat.write(request, claim);
-      if (!peers.restartWait().trustsNewSlots()) {
-        request.ignorable(
-            1, peers.restartWait().continuity(), null, request::bits); // See StartRecord.
+      if (wantsRecord) {
+        request.ignorable(1, peers.restartWait().continuity(), null, request::bits);
       }
       List<Address> hosts = addressesToTry();
       peers

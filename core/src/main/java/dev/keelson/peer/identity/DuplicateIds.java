@@ -50,6 +50,7 @@ public final class DuplicateIds {
   private final Set<Integer> probing = new HashSet<>();
   private final Map<Integer, Address> calledFrom = new HashMap<>();
   private BooleanSupplier isRegistered = () -> false;
+  private long checkingUntilNanos = Long.MIN_VALUE;
 
   DuplicateIds(
       Loop loop,
@@ -79,6 +80,11 @@ public final class DuplicateIds {
   /** Sets who knows whether the metadata has this process's incarnation and address. */
   public void setRegistration(BooleanSupplier isRegistered) {
     this.isRegistered = isRegistered;
+  }
+
+  /** Whether this process may be about to find another at its own address. */
+  public boolean isCheckingOwnAddress() {
+    return loop.nanos() < checkingUntilNanos;
   }
 
   /** Stops this process, because the one at {@code holder} has its id. */
@@ -113,6 +119,7 @@ public final class DuplicateIds {
    * a folder.
    */
   void checkOwnId(Founding founding) {
+    checkingUntilNanos = loop.nanos() + SHORT_PROBE_TIMEOUT_NANOS;
     Stream<Address> asFounder =
         founding.founders().stream()
             .filter(founder -> founder.node() == settings.node())
@@ -140,6 +147,8 @@ public final class DuplicateIds {
           if (holder != null && !holder.boot().equals(boot)) {
             boolean wasSlow = loop.nanos() - startNanos >= SHORT_PROBE_TIMEOUT_NANOS;
             loop.schedule(wasSlow ? PROBE_TIMEOUT_NANOS : 0, giveWay);
+          } else if (address.equals(settings.address())) {
+            checkingUntilNanos = Long.MIN_VALUE;
           }
         });
   }
