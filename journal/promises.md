@@ -92,7 +92,7 @@ It excuses the duplicates of a Java producer that lets batches expire, once that
 | G7 | An empty, old or damaged disk catches up with no operator, on seeds and the controller too. | as B13, and flipped bits | held | L2 |
 | G8a | Damage is never served, and is repaired from another replica. | flipped bits | held | L14 |
 | G8b | Unusable files, and messages that a recovery gives up, are set aside. | once | held |  |
-| G8c | A failed write or fsync stops the node. | errors injected into the log's calls | held |  |
+| G8c | A failed write or fsync stops the node, except that a write to a full disk [waits](bug-n43-last-byte-stops-a-node.md). | errors injected into the log's calls | held |  |
 | G9 | One slow or frozen disk costs no error, no election and no long wait. | timed | held: p99 9 ms, slow or frozen | F12 |
 | G10a | A dead or cut-off leader is replaced within half a second. | timed | held: 0.34 s at most |  |
 | G10b | A partition with a healthy, connected majority takes writes within 2 s, unless G19 makes it wait. | a publisher for each partition and node; only gaps over 10 s count | no gap over 10 s; the longest was 4.3 s | F17 |

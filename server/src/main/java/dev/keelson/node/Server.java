@@ -18,7 +18,6 @@ import dev.keelson.peer.node.Links;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.NodeSecrets;
 import dev.keelson.store.StoreSettings;
-import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskThreads;
 import dev.keelson.store.disk.FaultyDisk;
 import dev.keelson.store.disk.FileDisk;
@@ -63,7 +62,7 @@ public final class Server {
     Wire wire = secrets == null ? new Wire.Plain() : new Wire.Encrypted(secrets::tls);
     loop = newLoop();
 
-    Disk disk = FileDisk.lock(settings.data());
+    FileDisk disk = FileDisk.lock(settings.data());
     FaultyDisk faultyDisk =
         settings.faults() == null
             ? null
@@ -76,6 +75,7 @@ public final class Server {
             StoreSettings.of(settings.id(), settings.memory().storeBytes()),
             settings.cluster().release().featureLevels(),
             Server::onStoreFailure);
+    disk.waitForRoomFromNowOn();
     Preload.await(preloaded);
 
     var heap = new HeapDivision(settings.memory());

@@ -42,6 +42,9 @@ public final class FileDisk implements Disk, Closeable {
 
   private static final int PIECE_BYTES = 256 << 10;
 
+  /** A file system may refuse a write while it still reports a little room. */
+  private static final int LAST_BYTES = 4 << 20;
+
   private final Path folder;
   private final FileChannel lock;
   private final FileStore fileSystem;
@@ -50,6 +53,7 @@ public final class FileDisk implements Disk, Closeable {
   private final Libc statvfs = new Libc("statvfs", ADDRESS, ADDRESS);
   private final ExecutorService syncers =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-sync-", 0).daemon().factory());
+  private volatile RoomWait room = RoomWait.NONE;
 
   private FileDisk(Path folder, FileChannel lock) throws IOException {
     this.folder = folder;
@@ -100,14 +104,20 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  /** Until this is called a write fails if there is no room, so that a start ends and says why. */
+  public void waitForRoomFromNowOn() {
+    room = new RoomWait(() -> freeBytes() < LAST_BYTES || freeFiles() == 0);
+  }
+
   @Override
   public File openOrCreate(String name) throws IOException {
-    return new ChannelFile(FileChannel.open(folder.resolve(name), CREATE, READ, WRITE));
+    return new ChannelFile(
+        room.persist(() -> FileChannel.open(folder.resolve(name), CREATE, READ, WRITE)), room);
   }
 
   @Override
   public File open(String name) throws IOException {
-    return new ChannelFile(FileChannel.open(folder.resolve(name), READ));
+    return new ChannelFile(FileChannel.open(folder.resolve(name), READ), RoomWait.NONE);
   }
 
   @Override
@@ -201,7 +211,7 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public @Nullable File openMark() {
     try {
-      return new ChannelFile(MarkFiles.open(MarkFiles.SHARED_MEMORY, folder));
+      return new ChannelFile(MarkFiles.open(MarkFiles.SHARED_MEMORY, folder), RoomWait.NONE);
     } catch (IOException e) {
       LOG.warn(
           "This node cannot keep its log's high-water mark in {} ({}). So after every restart, as after a reboot, its replicas will wait for their partitions' other voters.",
@@ -252,7 +262,7 @@ public final class FileDisk implements Disk, Closeable {
     return folder.toString();
   }
 
-  private record ChannelFile(FileChannel channel) implements File {
+  private record ChannelFile(FileChannel channel, RoomWait room) implements File {
     @Override
     public void read(ByteBuffer into, long position) throws IOException {
       long shift = position - into.position();
@@ -267,7 +277,7 @@ public final class FileDisk implements Disk, Closeable {
     public void write(ByteBuffer from, long position) throws IOException {
       long shift = position - from.position();
       while (from.hasRemaining()) {
-        int written = channel.write(nextPiece(from), shift + from.position());
+        int written = room.persist(() -> channel.write(nextPiece(from), shift + from.position()));
         from.position(from.position() + written);
       }
     }
