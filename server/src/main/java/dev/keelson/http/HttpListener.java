@@ -42,7 +42,9 @@ import dev.keelson.status.StatusCollector;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -54,6 +56,8 @@ import org.jspecify.annotations.Nullable;
  * the control loop.
  */
 public final class HttpListener {
+  private static final int MAX_UNSENT_BYTES = 128 << 10;
+
   /** The parts of the node that the routes are built on. */
   public record Parts(
       Loop loop,
@@ -168,7 +172,22 @@ public final class HttpListener {
     connections++;
     channel.closeFuture().addListener(_ -> connections--);
     channel.config().setRecvByteBufAllocator(READ_SIZES);
+    limitUnsentBytes(channel);
     attach(channel, authorizer, onHeldBytes);
+  }
+
+  /**
+   * The next answer is made once the kernel has taken the last. Left alone it takes megabytes, so a
+   * client that reads nothing would have dozens of pages made for it. Bytes in flight do not count.
+   */
+  private static void limitUnsentBytes(Channel channel) {
+    try {
+      if (channel instanceof EpollSocketChannel socket) {
+        socket.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
+      }
+    } catch (ChannelException _) {
+      // It has closed.
+    }
   }
 
   /**

@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -47,6 +49,38 @@ class HttpOnShardsIT {
           cluster.admin().sslContext().getSocketFactory(),
           cluster.nodes().node(1).http(),
           cluster.admin().basicAuthorization());
+    }
+  }
+
+  /** A connection's requests are done in order, so a publish behind the reads shows their end. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void fewPagesAreMadeForAClientThatReadsNothing() throws Exception {
+    String stream = "/v1/streams/scans";
+    int pages = 6;
+    try (var cluster = ManyThreads.nodes(1).start();
+        var socket = new Socket();
+        var other = new Socket(cluster.node(1).http().host(), cluster.node(1).http().port())) {
+      var watcher = new Client(other, "none");
+      watcher.send("PUT " + stream, "{\"replicas\":1}");
+      watcher.answer(201);
+      watcher.send("POST " + stream + "/messages", "x".repeat(200_000));
+      watcher.answer(200);
+      socket.setReceiveBufferSize(64 << 10);
+      socket.connect(other.getRemoteSocketAddress());
+      var stalled = new Client(socket, "none");
+      for (int i = 0; i < pages; i++) {
+        stalled.send("GET " + stream + "/messages?from=0", "");
+      }
+      stalled.send("POST " + stream + "/messages", "behind the pages");
+
+      watcher.send("GET " + stream + "/messages?from=1&wait=3", "");
+      assertThat(watcher.answer(200).findValuesAsText("value")).isEmpty();
+
+      for (int i = 0; i < pages; i++) {
+        stalled.answer(200);
+      }
+      assertThat(stalled.answer(200).path("offset").asInt()).isOne();
     }
   }
 
