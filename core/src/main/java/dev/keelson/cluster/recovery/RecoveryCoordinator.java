@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -285,13 +286,19 @@ public final class RecoveryCoordinator implements Recoveries {
         result -> {
           boolean allDone =
               result instanceof CommandResult.Decided(var verdicts)
-                  && verdicts.stream().allMatch(Verdict.DONE::equals);
+                  && IntStream.range(0, verdicts.size())
+                      .allMatch(i -> verdicts.get(i) == Verdict.DONE || isDeleted(orders.get(i)));
           if (allDone && count < orders.size()) {
             submit(actor, orders.subList(count, orders.size()), done);
           } else {
             done.accept(allDone);
           }
         });
+  }
+
+  /** A deletion may have been only in the controller's log, or have waited for a controller. */
+  private boolean isDeleted(RecoveryOrder order) {
+    return cluster.metadata().isDeleted(order.partitionId());
   }
 
   static Encoder request(Kind kind) {

@@ -124,6 +124,25 @@ class RecoveryTest {
   }
 
   @Test
+  void aDeletionThatTheRecoveryLetsThroughDoesNotInterruptIt() {
+    cluster.withStream("brief").runFor(seconds(2));
+    var deletion =
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("brief")).id()));
+    moveEveryFolder();
+    survivor.request(
+        (core, reply) -> core.cluster().submit(Operator.ACTOR, deletion, reply::accept),
+        new Object(),
+        _ -> {});
+    cluster.runFor(seconds(1));
+
+    operator.recover(survivor);
+    operator.awaitWhole();
+
+    assertThat(cluster.metadata().topic("brief")).isNull();
+    assertThat(operator.plan(survivor).partitions()).isEmpty();
+  }
+
+  @Test
   void aPartitionThatHasItsMajorityIsLeftAlone() {
     assertThat(operator.plan(survivor).partitions()).isEmpty();
 
