@@ -60,6 +60,20 @@ class StaleAnswersTest {
   }
 
   @Test
+  void featureLevelIsGivenAtOnceAsLastHeardUnlessItIsToBeConfirmed() {
+    SimHttpClient client = http.connect(other);
+    assertThat(client.get("/v1/features?confirmed=true").status()).isEqualTo(200);
+    cluster.cutOff(List.of(other));
+
+    client.send(SimHttpClient.request("GET /v1/features", ""));
+    cluster.runFor(millis(10));
+
+    assertThat(client.received()).isNotEmpty();
+    assertThat(client.answer().status()).isEqualTo(200);
+    assertThat(client.get("/v1/features?confirmed=true").status()).isEqualTo(503);
+  }
+
+  @Test
   void statusNamesANodeThatKeepsDroppingOut() {
     for (int round = 0; round < 3; round++) {
       cluster.runFor(seconds(10));

@@ -7,6 +7,7 @@ import dev.keelson.cli.common.TextTable;
 import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Option;
 @Command(name = "feature", description = "Show the feature level, and raise it after an upgrade.")
 final class FeatureCommand {
   private static final String PATH = "/v1/features";
+  private static final String CONFIRMED = PATH + "?confirmed=true";
   private static final Duration POLL_PAUSE = Duration.ofMillis(500);
 
   /** One line that says where the level stands, and what the operator could do about it. */
@@ -35,13 +37,25 @@ final class FeatureCommand {
 
   @Command(name = "list", description = "Show the level, and the features that depend on it.")
   void list(@Mixin ApiOptions api) throws IOException {
-    JsonNode answer = api.client().get(PATH);
+    ApiClient client = api.client();
+    String subject = "The cluster is at ";
+    JsonNode answer;
+    try {
+      answer = client.get(CONFIRMED);
+    } catch (ApiException e) {
+      if (!e.isUnavailable()) {
+        throw e;
+      }
+      api.err().println("keelson: " + e.getMessage());
+      subject = "When the node last heard, the cluster was at ";
+      answer = client.get(PATH);
+    }
     FeatureStatus status = statusIn(answer);
     var table = new TextTable("FEATURE", "LEVEL", "STATE", "BRINGS");
     for (FeatureStatus.Entry each : status.features()) {
       table.add(each.name(), each.level(), each.on() ? "on" : "off", each.description());
     }
-    api.print(answer, "The cluster is at " + summary(status) + ".\n" + table);
+    api.print(answer, subject + summary(status) + ".\n" + table);
   }
 
   @Command(
@@ -59,7 +73,7 @@ final class FeatureCommand {
           @Nullable Integer to)
       throws Exception {
     ApiClient client = api.client();
-    JsonNode answer = client.get(PATH);
+    JsonNode answer = client.get(CONFIRMED);
     FeatureStatus before = statusIn(answer);
     int wanted = to == null ? before.availableLevel() : to;
     if (wanted == before.level()) {
@@ -84,7 +98,7 @@ final class FeatureCommand {
         api.err().println("At " + reported);
       }
       Thread.sleep(POLL_PAUSE);
-      answer = api.persist(() -> client.get(PATH));
+      answer = api.persist(() -> client.get(CONFIRMED));
     }
     api.print(answer, "The cluster is now at level " + wanted + ".");
   }
@@ -92,7 +106,7 @@ final class FeatureCommand {
   @Command(name = "cancel", description = "Call off a raise that is still waiting for some node.")
   void cancel(@Mixin ApiOptions api) throws IOException {
     ApiClient client = api.client();
-    int level = statusIn(client.get(PATH)).level();
+    int level = statusIn(client.get(CONFIRMED)).level();
     api.print(
         client.send("PUT", PATH, Map.of("level", level)),
         "The cluster is at level " + level + ", and no raise is under way.");

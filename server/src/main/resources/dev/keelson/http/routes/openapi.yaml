@@ -508,6 +508,11 @@ paths:
       operationId: getFeatures
       summary: The cluster's feature level, as this node knows it
       x-needs: DESCRIBE on the cluster
+      parameters:
+        - name: confirmed
+          in: query
+          description: Answer only once the controller has confirmed what this node knows, or else with 503.
+          schema: {type: boolean, default: false}
       responses:
         "200": &features
           description: The level, and the features that depend on it.
