@@ -161,3 +161,8 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N39 | [A reader who follows the audit log misses the records that a merge puts back](bug-n39-follower-skips-restored-records.md) | fixed |
 | N40 | [A forged length of a segment runs a node out of heap](bug-n40-forged-length-allocates.md) | fixed |
 | N41 | [A very long `--rebuild-after` rebuilds at once](bug-n41-long-wait-wraps.md) | fixed |
+| N42 | [A late publish takes a new message's number in a stream that was made again](bug-n42-late-publish-takes-a-number.md) | **in part** |
+| N43 | [A node stops when another program takes its disk's last byte](bug-n43-last-byte-stops-a-node.md) | fixed |
+| N44 | [HTTP clients that read nothing slow the others](bug-n44-pages-for-clients-that-read-nothing.md) | fixed |
+| N45 | [A recovery that has done everything says that it was interrupted](bug-n45-deletion-interrupts-a-recovery.md) | fixed |
+| N46 | [`keelson feature` states a stale level as the cluster's](bug-n46-stale-feature-level.md) | fixed |

@@ -6,6 +6,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -14,6 +15,7 @@ import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +59,73 @@ class LateRequestTest {
 
     long retention = requireNonNull(cluster.metadata().topic("scans")).settings().retentionMillis();
     assertThat(retention != 1_000).isEqualTo(wasGivenUp);
+  }
+
+  /** The device gave the first attempt up, and got its 200 elsewhere before the stream went. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void latePublishTakesNoNumberInAStreamThatWasMadeAgain(int sequence) {
+    publishLate(sequence, SimHttpClient::hangUp);
+  }
+
+  @Test
+  @KnownBug(id = "N42", failsWith = "the new message is called a duplicate")
+  void norDoesOneThatAProxyDeliversOnAnOpenConnection() {
+    publishLate(0, _ -> {});
+  }
+
+  private void publishLate(int sequence, Consumer<SimHttpClient> aRoundTripLater) {
+    var late =
+        new SimHttpClient(
+            cluster,
+            cluster.node(1).loop(),
+            http.listenerOf(cluster.node(1)),
+            HttpAuthorizer.OPEN,
+            channel -> channel.attr(ClientProbe.ROUND_TRIP_NANOS).set(millis(50)));
+    for (int i = 0; i < sequence; i++) {
+      assertThat(late.send(scan(i, "old")).answer().status()).isEqualTo(200);
+    }
+    SimHttpClient device = http.connect(cluster.node(2));
+    assertThat(device.send(scan(sequence, "old")).answer().status()).isEqualTo(200);
+    assertThat(device.call("DELETE /v1/streams/scans", "").status()).isEqualTo(204);
+    cluster.withStream("scans").runFor(seconds(1));
+    assertThat(device.send(scan(sequence + 1, "new")).answer().text("/expected")).isEqualTo("0");
+    for (int i = 0; i < sequence; i++) {
+      assertThat(device.send(scan(i, "new")).answer().status()).isEqualTo(200);
+    }
+
+    late.send(scan(sequence, "old"));
+    cluster.runFor(millis(50));
+    aRoundTripLater.accept(late);
+    cluster.runFor(seconds(1));
+
+    assertThat(device.send(scan(sequence, "new")).answer().text("/duplicate"))
+        .withFailMessage("the new message is called a duplicate")
+        .isEqualTo("false");
+    assertThat(cluster.readAll("scans")).hasSize(sequence + 1).containsOnly("new");
+  }
+
+  @Test
+  void onlyTheFirstNumberedPublishOfAConnectionWaits() {
+    var device =
+        new SimHttpClient(
+            cluster,
+            cluster.node(1).loop(),
+            http.listenerOf(cluster.node(1)),
+            HttpAuthorizer.OPEN,
+            channel -> channel.attr(ClientProbe.ROUND_TRIP_NANOS).set(millis(200)));
+    assertThat(device.send(scan(0, "a")).answer().status()).isEqualTo(200);
+    cluster.runFor(seconds(10));
+
+    device.send(scan(1, "b"));
+    cluster.runFor(millis(200));
+
+    assertThat(device.received()).contains("\"offset\":1");
+  }
+
+  private static String scan(int sequence, String text) {
+    return SimHttpClient.request(
+        "POST /v1/streams/scans/messages", text, "Producer-Id: scanner-7", "Sequence: " + sequence);
   }
 
   /** The node has read the request, but has yet to be told that the connection has ended. */

@@ -104,6 +104,16 @@ public final class Exchange {
     route.handler().accept(this);
   }
 
+  /**
+   * Runs {@code step} unless the client may have given this request up before the partition was
+   * made. Only for the connection's loop.
+   */
+  public void unlessOlderThan(long partitionId, Runnable step) {
+    connection()
+        .confirmClientSince(
+            partitionId, isThere -> attempt(isThere ? step : () -> fail(Problem.clientGone())));
+  }
+
   /** The client of a request for a change. */
   public Requester requester() {
     if (requester == null) {

@@ -131,6 +131,9 @@ public final class HttpConnection implements LoopSocket.Handler {
   private boolean awaitsTurn;
   private boolean hasSignedIn;
 
+  /** Ids rise, so the client has been seen to be there since each partition up to this was made. */
+  private long confirmedPartitionId = -1;
+
   // The state of the current request.
   private @Nullable Exchange exchange;
   private boolean keepAlive;
@@ -504,6 +507,24 @@ public final class HttpConnection implements LoopSocket.Handler {
 
   void publishTook(long nanos) {
     pacer.onAnswered(nanos);
+  }
+
+  /** Tells whether the client has been there at some time since the partition was made. */
+  void confirmClientSince(long partitionId, Consumer<Boolean> done) {
+    if (partitionId <= confirmedPartitionId) {
+      done.accept(true);
+      return;
+    }
+    Loop control = shared.control();
+    Consumer<Boolean> reply =
+        control
+            .loops()
+            .replyHere(
+                isOpen -> {
+                  confirmedPartitionId = isOpen ? partitionId : confirmedPartitionId;
+                  done.accept(isOpen);
+                });
+    control.execute(() -> probe.await(control, () -> reply.accept(tcpState().isOpen())));
   }
 
   /** Only for the control loop. */

@@ -81,7 +81,7 @@ public final class PublishRoutes {
     byte[] key = exchange.request().binaryParameter("key");
     long nowMillis = loop.wallMillis();
     BodyFormat raw = body -> List.of(new SimpleRecord(nowMillis, key, body));
-    topics.find(exchange, topic -> new Publish(exchange, topic, raw, false).sendFrom(0));
+    topics.find(exchange, topic -> new Publish(exchange, topic, raw, false).start());
   }
 
   private void publishBatch(Exchange exchange) {
@@ -90,7 +90,7 @@ public final class PublishRoutes {
     }
     long nowMillis = loop.wallMillis();
     BodyFormat json = body -> BatchBodyParser.parse(body, nowMillis);
-    topics.find(exchange, topic -> new Publish(exchange, topic, json, true).sendFrom(0));
+    topics.find(exchange, topic -> new Publish(exchange, topic, json, true).start());
   }
 
   /**
@@ -118,6 +118,18 @@ public final class PublishRoutes {
       this.form = form;
       this.batchForm = batchForm;
       this.rules = topic.settings().recordRules();
+    }
+
+    /**
+     * A device numbers from 0 again in a stream that has been made again. An attempt that it gave
+     * up before then would take the number of a new message, which would pass for a duplicate.
+     */
+    void start() {
+      if (producer.isNameless()) {
+        sendFrom(0);
+      } else {
+        exchange.unlessOlderThan(partitionId, () -> sendFrom(0));
+      }
     }
 
     /** The first {@code saved} messages are known to have been saved by an earlier request. */
