@@ -117,3 +117,8 @@ The longest wait at the onset of a loss of 20% or more stays at 2 s, which is wh
 Its 14 cases of loss that are most at risk, mostly on three nodes, failed at 8 of 30 seeds, and now fail at 2. Both are a loss of 2% on all three nodes.
 The other cases were run on five to seven seeds, but for two of those that take an hour, and one failed: a loss of 2% on all of six nodes, which does so at 1 seed of 25, before and after.
 By the table above, a miss of 5% adds about 1 run in 30. **So about one change in eight can still make the test fail,** where it was really one in three. The one in eight that this page gave before was too low.
+
+### Two tests of a slow disk hold only at some seeds
+
+At seeds 2 to 15, before and after these changes alike, `SlowDiskTest.partitionsAreHandedOffOneAtATimeWhileThereIsNoHurry` fails 12 times. Each shard hands off one at a time, and with one shard it passes.
+`slowDiskHandsOffItsPartitionsAndLaterTakesThemBack` fails 5 times: the partitions come back after 30 s, but within 45. Why was not traced. The same seeds failed after other changes, so neither is likely to fail by chance in CI.
