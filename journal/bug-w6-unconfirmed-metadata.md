@@ -22,10 +22,22 @@ Found by: a tester of the clients.
 
 **How it showed.** A secured node that was cut off told a user who had been added 10 s before that her password was wrong, and gave 403 for a right that had been granted. Clients do not retry those.
 
-**Fix.** A secured node has the controller confirm its metadata every second (`ControllerContact`). While that is over 3 s old, or the node has just stood still for so long, no refusal is final:
+**Fix.** A secured node has the controller confirm its metadata every second (`ControllerContact`). While that is over 3 s old, or the node has just stood still for a second, no refusal is final:
 HTTP says 503, and a Kafka client loses its connection, at the sign-in or in place of an answer that would deny it a right. Whoever is known to have the right is served as before, so the administrator can still recover.
 To be cut off would not do as the sign, since a node in a minority that still leads something takes clients. A grant that is under 3 s old can still be missed, as the guide says.
 
 **Test.** `MissedGrantTest`.
 
 **Cost.** One question a second from each secured node to the controller. With no controller, a wrong password gets 503 too, and a consumer that names one forbidden topic loses its connection at each fetch. Such HTTP attempts are not audited.
+
+## Another: a limit that has been raised
+
+Found by: a tester of the clients.
+
+**How it showed.** A node that woke from a pause refused a message for good, with `MESSAGE_TOO_LARGE` or 413, by a limit that had been raised meanwhile.
+
+**Fix.** A refusal by a stream's settings (size, keys, timestamps) waits for the controller's word, as "no such topic" does. If that does not come, or the settings have changed, the client is told to try again.
+
+**Test.** `MissedSettingTest`.
+
+**Cost.** Such a refusal takes a round trip to the controller. With no controller, a producer retries a message that is too large until it times out.

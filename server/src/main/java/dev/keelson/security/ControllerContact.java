@@ -11,6 +11,8 @@ import java.util.function.BooleanSupplier;
  */
 final class ControllerContact {
   private static final long PERIOD_NANOS = Nanos.seconds(1);
+  private static final long TICK_NANOS = Nanos.millis(250);
+  private static final long PAUSE_NANOS = Nanos.seconds(1);
 
   /** Leaves time for the election of a controller. */
   private static final long TRUST_NANOS = Nanos.seconds(3);
@@ -22,12 +24,13 @@ final class ControllerContact {
   private final Cluster cluster;
   private volatile Round round = new Round(() -> true, 0);
   private volatile long tickedAtNanos;
+  private long askedAtNanos;
 
   ControllerContact(Loop control, Cluster cluster) {
     this.control = control;
     this.cluster = cluster;
     tickedAtNanos = control.nanos();
-    control.every(PERIOD_NANOS, this::tick);
+    control.every(TICK_NANOS, this::tick);
   }
 
   /** Any loop may ask. */
@@ -41,15 +44,19 @@ final class ControllerContact {
   }
 
   private boolean hasStoodStill(long nowNanos) {
-    return nowNanos - tickedAtNanos > TRUST_NANOS;
+    return nowNanos - tickedAtNanos > PAUSE_NANOS;
   }
 
   /** A confirmation that was on its way when this node was paused says nothing of the pause. */
   private void tick() {
-    boolean isDue = round.isConfirmed.getAsBoolean() || hasStoodStill(control.nanos());
-    if (isDue && cluster.isSyncedWithController()) {
-      round = new Round(cluster.confirmMetadata(), tickedAtNanos + TRUST_NANOS);
+    long nowNanos = control.nanos();
+    boolean wasPaused = hasStoodStill(nowNanos);
+    boolean isDue = round.isConfirmed.getAsBoolean() && nowNanos - askedAtNanos >= PERIOD_NANOS;
+    if ((wasPaused || isDue) && cluster.isSyncedWithController()) {
+      long dueNanos = wasPaused ? 0 : nowNanos + TRUST_NANOS - PERIOD_NANOS;
+      round = new Round(cluster.confirmMetadata(), dueNanos);
+      askedAtNanos = nowNanos;
     }
-    tickedAtNanos = control.nanos();
+    tickedAtNanos = nowNanos;
   }
 }

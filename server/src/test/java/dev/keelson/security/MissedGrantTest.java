@@ -81,7 +81,7 @@ class MissedGrantTest {
   void nodeThatWakesFromAPauseRefusesNobodyUntilItHasCaughtUp() {
     node.pause();
     addUser("bob");
-    cluster.runFor(seconds(10));
+    cluster.runFor(millis(1_500));
     node.resume();
 
     assertThat(get(READ, "bob")).isIn(403, 503);

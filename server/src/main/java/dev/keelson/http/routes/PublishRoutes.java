@@ -27,6 +27,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishing for devices: one message as the body, or a batch as JSON. It runs on the connection's
@@ -43,7 +44,7 @@ public final class PublishRoutes {
     List<SimpleRecord> messagesIn(byte[] body);
   }
 
-  private record Packed(ByteBuffer batch, int messagesInBody) {}
+  private record Packed(ByteBuffer batch, int messagesInBody, @Nullable Problem refusal) {}
 
   private final Loop loop;
   private final Partitions partitions;
@@ -134,13 +135,13 @@ public final class PublishRoutes {
      */
     private Packed pack(byte[] body, int saved) {
       List<SimpleRecord> all = form.messagesIn(body);
-      return new Packed(conform(producer.batchOf(all, saved)), all.size());
+      return conform(producer.batchOf(all, saved), all.size());
     }
 
     /** Holds the batch to the stream's settings, as the Kafka listener does. */
-    private ByteBuffer conform(ByteBuffer batch) {
+    private Packed conform(ByteBuffer batch, int messagesInBody) {
       if (rules.equals(TopicSettings.DEFAULT.recordRules())) {
-        return batch;
+        return new Packed(batch, messagesInBody, null);
       }
       RecordRules.Codec codec = rules.conversionOf(RecordBatches.view(batch));
       var converted =
@@ -154,23 +155,31 @@ public final class PublishRoutes {
                 rules.admit(RecordBatches.view(converted.batch()), sound, () -> arrivedMillis);
           };
       if (refusal == null) {
-        return converted.batch();
+        return new Packed(converted.batch(), messagesInBody, null);
       }
-      throw refusal.error() == Errors.MESSAGE_TOO_LARGE
-          ? new Problem(Problem.Kind.TOO_LARGE, refusal.message())
-              .with("maxBytes", topic.settings().maxMessageBytes())
-          : Problem.badRequest(refusal.message());
+      Problem problem =
+          refusal.error() == Errors.MESSAGE_TOO_LARGE
+              ? new Problem(Problem.Kind.TOO_LARGE, refusal.message())
+                  .with("maxBytes", topic.settings().maxMessageBytes())
+              : Problem.badRequest(refusal.message());
+      return new Packed(batch, messagesInBody, problem);
     }
 
     private void send(Packed packed, int saved) {
       int bytes = packed.batch().remaining();
       int maxBytes = topic.settings().maxMessageBytes();
-      if (bytes > maxBytes) {
-        throw new Problem(
-                Problem.Kind.TOO_LARGE,
-                "Stored, this would take %d bytes, and %s takes %d at once at most."
-                    .formatted(bytes, topic.name(), maxBytes))
-            .with("maxBytes", maxBytes);
+      Problem refusal = packed.refusal();
+      if (refusal == null && bytes > maxBytes) {
+        refusal =
+            new Problem(
+                    Problem.Kind.TOO_LARGE,
+                    "Stored, this would take %d bytes, and %s takes %d at once at most."
+                        .formatted(bytes, topic.name(), maxBytes))
+                .with("maxBytes", maxBytes);
+      }
+      if (refusal != null) {
+        topics.refuseBySettings(exchange, topic, refusal);
+        return;
       }
       messages = packed.messagesInBody();
       if (congestion.get().isOpen()) {

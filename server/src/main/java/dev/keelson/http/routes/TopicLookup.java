@@ -65,6 +65,19 @@ public final class TopicLookup {
     }
   }
 
+  /** Answers with a refusal that rests on a stream's settings, once those are known to hold. */
+  void refuseBySettings(Exchange exchange, Topic topic, Problem refusal) {
+    exchange.body().drop();
+    ConfirmedMetadata.require(
+        cluster,
+        exchange,
+        () -> {
+          throw confirmed(exchange.request()).settings().equals(topic.settings())
+              ? refusal
+              : Problem.unavailable("Not stored: the stream's settings have just changed.");
+        });
+  }
+
   private static boolean namesLaterPartition(Request request, Topic topic) {
     return request.parameter("partition", 0, Integer.MAX_VALUE, 0) >= topic.partitions();
   }

@@ -137,6 +137,10 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     private int nextPart;
     private boolean ownsBatches;
     private boolean failed;
+
+    /** Whether a topic's settings have refused a part, which is final only if they are current. */
+    private boolean meetsSettings;
+
     private Runnable abandonScan = () -> {};
 
     Publication(Call call, ProduceRequestData request) {
@@ -243,7 +247,12 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     }
 
     private void countDown() {
-      if (--open == 0) {
+      if (--open != 0) {
+        return;
+      }
+      if (acks != 0 && meetsSettings && !call.isAnswered()) {
+        metadataWaiters.awaitConfirmation(call, this::reply);
+      } else {
         reply();
       }
     }
@@ -269,6 +278,9 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
     private void reply() {
       if (acks != 0) {
+        if (meetsSettings) {
+          parts.forEach(Part::reconsider);
+        }
         call.reply(response);
       } else if (failed || !parts.isEmpty()) {
         // The only way to tell a client that reads no answers.
@@ -312,6 +324,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       private long position;
       private int resends;
       private boolean mayStart;
+      private boolean isRefusedBySettings;
 
       Part(TopicProduceData named, PartitionProduceData partition) {
         this.topicName = named.name();
@@ -430,6 +443,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           case RecordScan.Sound sound -> {
             Refusal refusal = settings().recordRules().admit(batch, sound, wallMillis);
             if (refusal != null) {
+              isRefusedBySettings = true;
               refuse(refusal);
               return;
             }
@@ -471,7 +485,19 @@ public final class ProduceApi implements Api<ProduceRequestData> {
                     && (routing.hasMovedForTraffic(partitionId) || mover.tryMove(call.client()))));
       }
 
+      void reconsider() {
+        Topic now = routing.topic(topicName, topicId);
+        if (isRefusedBySettings
+            && !(call.isMetadataConfirmed() && now != null && now.settings().equals(settings()))) {
+          answer
+              .setErrorCode(Errors.NOT_ENOUGH_REPLICAS.code())
+              .setErrorMessage("Not stored: the topic's settings may have changed. Try again.");
+        }
+      }
+
       private void refuse(Refusal refusal) {
+        isRefusedBySettings |= refusal.error() == Errors.MESSAGE_TOO_LARGE;
+        meetsSettings |= isRefusedBySettings;
         failed = true;
         call.published(true);
         answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());

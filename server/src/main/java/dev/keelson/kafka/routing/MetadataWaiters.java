@@ -113,6 +113,11 @@ public final class MetadataWaiters {
         });
   }
 
+  /** Runs {@code then} once {@link Call#isMetadataConfirmed}, or after a short wait. */
+  public void awaitConfirmation(Call call, Runnable then) {
+    awaitConfirmation(call, cluster.confirmMetadata(), then);
+  }
+
   /** While the controller is away, a client is held up once, and not at each request. */
   private void awaitConfirmation(Call call, BooleanSupplier confirmed, Runnable then) {
     var outage = call.client().state(CONTROLLER_OUTAGE, _ -> new Outage());
