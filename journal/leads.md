@@ -109,6 +109,17 @@ None of these loses a message or gives a wrong answer. Each would take a new fea
 
 ## Left by the testers of the later fixes
 
-These are known only by reading.
+This is known only by reading. The others have their outcomes above, or on their bugs' pages.
 
-- Over a link of under 100 KB/s a large batch is never copied.
+- Over a link of under 100 KB/s a large batch is never copied, as [N22](bug-n22-large-batches-in-copies.md) says.
+
+## Suspicions from the tests of a0ff3c08
+
+| suspicion | outcome |
+|---|---|
+| A late HTTP publish enters a stream that was made again, and a new message passes for its duplicate. | Real, and fixed but behind a proxy: [N42](bug-n42-late-publish-takes-a-number.md). |
+| So does a late Kafka batch. | **Refuted**, by reading. Such a batch can be stored, but a Kafka producer numbers from 0 again only under a new epoch or ID, so no new message has its number. |
+| A node stops when `fallocate` takes its disk's last byte. | Real, and fixed: [N43](bug-n43-last-byte-stops-a-node.md). |
+| HTTP clients that read no answers raise the others' p99. | Real, and fixed: [N44](bug-n44-pages-for-clients-that-read-nothing.md). |
+| A recovery is "interrupted" with no further fault. | Real, and fixed: [N45](bug-n45-deletion-interrupts-a-recovery.md). |
+| `keelson feature` answers from unconfirmed metadata. | Real, and fixed: [N46](bug-n46-stale-feature-level.md). |
