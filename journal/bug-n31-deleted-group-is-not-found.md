@@ -20,6 +20,6 @@ The command line repeats only reads and numbered publishes. Three other false an
 
 A client that repeats a request by itself, after it has lost its connection, can still hear "not found" or "exists". That is true when it is said, and Kafka's requests have no id by which to know a repeat.
 
-**Test.** `RepeatedRequestTest`, `GroupApisTest.deletionThatMeetsAChangeOfCoordinatorIsNotToldThatThereWasNoGroup`, and `KafkaConnectionTest.nodeThatIsCutOffForAMomentAnswersAChangeBeforeItHangsUp`.
+**Test.** `RepeatedRequestTest`, `BusyWorkersTest`, `LateDeleteRecordsTest.deletionWhoseLeaderLosesItsPlaceIsAuditedAsUnknown`, `GroupApisTest.deletionThatMeetsAChangeOfCoordinatorIsNotToldThatThereWasNoGroup`, and `KafkaConnectionTest.nodeThatIsCutOffForAMomentAnswersAChangeBeforeItHangsUp`.
 
 **Cost.** A deletion that meets a change of coordinator can end as unknown, also if there was no such group. A node that is cut off holds an administrator's request for up to 5 s. One more byte in a refusal between nodes, which earlier releases ignore.

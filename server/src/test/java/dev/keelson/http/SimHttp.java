@@ -29,6 +29,9 @@ public final class SimHttp {
   /** One heap account for the listeners of all nodes. */
   final HeapAccount heap = HeapAccount.unlimited();
 
+  /** While this is set, what is handed to the workers is never done. */
+  boolean workersAreStuck;
+
   private final Simulation cluster;
   private final Map<Integer, HttpListener> listeners = new HashMap<>();
   private final Map<Integer, Groups> groupsByNode = new HashMap<>();
@@ -105,7 +108,11 @@ public final class SimHttp {
             BUFFER_BYTES,
             heap,
             faults.apply(node),
-            node.loop(),
+            task -> {
+              if (!workersAreStuck) {
+                node.loop().execute(task);
+              }
+            },
             List.of()));
   }
 }

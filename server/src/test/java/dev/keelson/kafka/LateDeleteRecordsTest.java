@@ -2,6 +2,7 @@ package dev.keelson.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.record.RecordBatches;
@@ -32,5 +33,23 @@ class LateDeleteRecordsTest {
 
     assertThat(leadership.endOffset()).isOne();
     assertThat(leadership.startOffset()).isZero();
+  }
+
+  @Test
+  void deletionWhoseLeaderLosesItsPlaceIsAuditedAsUnknown() {
+    var node = new TestKafkaListener();
+    var leadership = node.lead("scans");
+    leadership.append(RecordBatches.build(new SimpleRecord(0, new byte[1])), _ -> {});
+    leadership.losesPlaceInTrim = true;
+    var first = List.of(new DeleteRecordsPartition().setOffset(1));
+    var topic = new DeleteRecordsTopic().setName("scans").setPartitions(first);
+
+    node.connect().send(2, new DeleteRecordsRequestData().setTopics(List.of(topic)));
+    node.runMillis(1_000);
+
+    assertThat(leadership.startOffset()).isOne();
+    assertThat(node.cluster.reported)
+        .extracting(AuditRecord.Item::result)
+        .containsExactly(AuditRecord.Result.UNKNOWN);
   }
 }

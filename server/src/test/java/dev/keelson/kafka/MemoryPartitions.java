@@ -127,6 +127,7 @@ final class MemoryPartitions implements Partitions {
     final List<Runnable> diskReads = new ArrayList<>();
     boolean onDisk;
     boolean deposed;
+    boolean losesPlaceInTrim;
 
     /** If not null, ReadIndex rounds wait here for the test to end them. */
     @Nullable List<Consumer<Boolean>> rounds;
@@ -295,7 +296,7 @@ final class MemoryPartitions implements Partitions {
     @Override
     public void trimBefore(long offset, Consumer<Outcome> done) {
       startOffset = Math.max(startOffset, offset);
-      done.accept(new Outcome.Saved(offset));
+      done.accept(losesPlaceInTrim ? new Outcome.Unknown() : new Outcome.Saved(offset));
     }
 
     @Override
