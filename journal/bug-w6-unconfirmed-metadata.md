@@ -22,13 +22,13 @@ Found by: a tester of the clients.
 
 **How it showed.** A secured node that was cut off told a user who had been added 10 s before that her password was wrong, and gave 403 for a right that had been granted. Clients do not retry those.
 
-**Fix.** A secured node has the controller confirm its metadata every second (`ControllerContact`). While that is over 3 s old, or the node has just stood still for a second, no refusal is final:
+**Fix.** A secured node has the controller confirm its metadata every second (`ControllerContact`). While that is over 3 s old, or the node has just stood still for a second, no refusal of a password is final, nor [within a bound](#the-doubt-needs-a-bound) one of a right:
 HTTP says 503, and a Kafka client loses its connection, at the sign-in or in place of an answer that would deny it a right. Whoever is known to have the right is served as before, so the administrator can still recover.
-To be cut off would not do as the sign, since a node in a minority that still leads something takes clients. A grant that is under 3 s old can still be missed, as the guide says.
+A grant that is under 3 s old can still be missed, as the guide says.
 
 **Test.** `MissedGrantTest`.
 
-**Cost.** One question a second from each secured node to the controller. With no controller, a wrong password gets 503 too, and a consumer that names one forbidden topic loses its connection at each fetch. Such HTTP attempts are not audited.
+**Cost.** One question a second from each secured node to the controller. With no controller, a wrong password gets 503 too. Such HTTP attempts are not audited.
 
 ## Another: a limit that has been raised
 
@@ -36,8 +36,25 @@ Found by: a tester of the clients.
 
 **How it showed.** A node that woke from a pause refused a message for good, with `MESSAGE_TOO_LARGE` or 413, by a limit that had been raised meanwhile.
 
-**Fix.** A refusal by a stream's settings (size, keys, timestamps) waits for the controller's word, as "no such topic" does. If that does not come, or the settings have changed, the client is told to try again.
+**Fix.** A refusal by a stream's settings (size, keys, timestamps) waits for the controller's word, as "no such topic" does. If the settings have changed, or that word does not come and the node is out of touch (below), the client is told to try again.
 
 **Test.** `MissedSettingTest`.
 
-**Cost.** Such a refusal takes a round trip to the controller. With no controller, a producer retries a message that is too large until it times out.
+**Cost.** Such a refusal takes a round trip to the controller. With no controller it takes 2 s: each time over HTTP, and once for each Kafka connection, whose later answers wait with it.
+
+## The doubt needs a bound
+
+Found by: a tester of those two fixes, on real processes.
+
+**How it showed.** At first the doubt lasted as long as the controller was away. With three nodes of five dead, one message that was too large was retried without end, and its producer's good messages waited behind it: 5 of 240 were acknowledged.
+One forbidden message closed the connection at each retry, and good ones were stored up to four times. That broke guarantee 12, and was worse than the stale refusal.
+
+**Fix.** A refusal by a right or a setting is put off only while `Cluster.isOutOfTouch`: the node has no peer and leads nothing, or was so or stood still in the last 3 s, which gives gossip time to bring what it has missed.
+A node that goes on saving messages thus soon refuses the bad ones again. A publish whose right is in doubt gets a retriable error for that partition, and keeps its connection.
+A wrong password stays in doubt for the whole outage, since nothing waits behind it.
+
+**Test.** `MissedSettingTest.missingControllerDoesNotKeepAProducerRetrying` and `norADevice`, `MissedGrantTest.publishKeepsItsConnection` and `nodeThatGoesOnServingWithoutAControllerEndsItsDoubt`.
+
+**Still open, with no fix.** Nodes that are cut off together, or one that leads a stream of one replica, refuse by what they last heard. They see the same whether the others are dead, or have raised a limit or granted a right.
+In the first world guarantee 12 needs a final refusal, and in the second that refusal is stale. Answering "try again" in both is the attempt that failed above. Nothing is stored or lost by such a refusal.
+`MissedSettingTest.nodesThatAreCutOffTogetherDoNotRefuseByAnOldLimit` and `MissedGrantTest.nodeThatGoesOnServingWhileCutOffDoesNotRefuseANewRight` show it.

@@ -89,7 +89,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | fixed |
 | W4 | [A replaced leader with a stuck thread says "nothing new" for good](bug-w4-stuck-thread-says-nothing-new.md) | fixed |
 | W5 | [Group requests that were given up are obeyed later](bug-w5-late-group-requests.md) | fixed |
-| W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | fixed |
+| W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | **in part** |
 | W7 | [Kafka's tools are told that broken partitions are well](bug-w7-broken-partitions-look-well.md) | fixed |
 | W8 | [A tombstone goes early after restarts](bug-w8-tombstone-goes-early.md) | fixed |
 | W9 | [librdkafka producers die of a gap that is not one](bug-w9-librdkafka-dies.md) | **in part** |

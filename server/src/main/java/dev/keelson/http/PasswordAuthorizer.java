@@ -57,7 +57,7 @@ public record PasswordAuthorizer(Accounts accounts, Passwords passwords) impleme
               accounts::mayLackGrants);
       case Passwords.Right(var identity) ->
           accounts.mayLackGrants() ? new Busy() : new Forbidden(identity.user());
-      case Passwords.Wrong() -> accounts.mayLackGrants() ? new Busy() : new Unidentified();
+      case Passwords.Wrong() -> accounts.mayLackPasswords() ? new Busy() : new Unidentified();
       case Passwords.NotNow() -> new Busy();
     };
   }

@@ -66,11 +66,19 @@ public final class Accounts {
   }
 
   /**
-   * Whether a user, a password or a right may have been granted some seconds ago, unknown to this
-   * node. Clients take a refusal as final, so they must then be told to try again instead.
+   * Whether a user or a password may have been added some seconds ago, unknown to this node.
+   * Clients take a refusal as final, so they must then be told to try again instead.
+   */
+  public boolean mayLackPasswords() {
+    return areKnown() && (!cluster.isSyncedWithController() || contact.isLost());
+  }
+
+  /**
+   * The same for a right. This doubt must end though the controller stays away, since a user's
+   * other requests can wait behind the one that is put off.
    */
   public boolean mayLackGrants() {
-    return areKnown() && (!cluster.isSyncedWithController() || contact.isLost());
+    return mayLackPasswords() && cluster.isOutOfTouch();
   }
 
   /** Whether this node is still waiting to be told of a cluster, or to found one. */

@@ -6,6 +6,9 @@ import static dev.keelson.kafka.KafkaRequests.produce;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.SimHttp;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -15,22 +18,24 @@ import org.junit.jupiter.api.Test;
 
 /** A node that may have missed the raising of a limit does not refuse a message for good. */
 class MissedSettingTest {
+  private static final String PUBLISH = "POST /v1/streams/scans/messages";
+  private static final String CONFIGURE = "PATCH /v1/streams/scans";
+  private static final String LARGE = "x".repeat(5_000);
+
   @Test
   void overHttp() {
     Simulation cluster = Simulation.ofNodes(3).withStream("scans");
     var http = new SimHttp(cluster);
     var operator = http.connect(cluster.node(1));
     var device = http.connect(cluster.node(3));
-    String publish = "POST /v1/streams/scans/messages";
-    String large = "x".repeat(5_000);
     operator.call("PATCH /v1/streams/scans", "{\"maxMessageBytes\":1000}");
     cluster.runFor(seconds(1));
-    assertThat(device.call(publish, large).status()).isEqualTo(413);
+    assertThat(device.call(PUBLISH, LARGE).status()).isEqualTo(413);
 
     cluster.cutOff(List.of(cluster.node(3)));
     operator.call("PATCH /v1/streams/scans", "{\"maxMessageBytes\":100000}");
 
-    assertThat(device.call(publish, large).status()).isEqualTo(503);
+    assertThat(device.call(PUBLISH, LARGE).status()).isEqualTo(503);
   }
 
   @Test
@@ -43,10 +48,61 @@ class MissedSettingTest {
         .isEqualTo(Errors.MESSAGE_TOO_LARGE);
 
     node.cluster.reachesController = false;
+    node.cluster.outOfTouch = true;
     client.send(12, produce("scans", batch(large)));
     node.runMillis(3_000);
 
     assertThat(errorOf(client.answer(ProduceResponseData.class)))
         .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+  }
+
+  @Test
+  void missingControllerDoesNotKeepAProducerRetrying() {
+    var node = new TestKafkaListener();
+    node.lead("scans");
+    var client = node.connect();
+    node.cluster.reachesController = false;
+
+    client.send(12, produce("scans", batch("x".repeat(2 << 20))));
+    node.runMillis(3_000);
+
+    assertThat(errorOf(client.answer(ProduceResponseData.class)))
+        .isEqualTo(Errors.MESSAGE_TOO_LARGE);
+  }
+
+  @Test
+  void norADevice() {
+    Simulation cluster = withStreamOnNodes4And5();
+    var http = new SimHttp(cluster);
+    cluster.cutOff(List.of(cluster.node(4), cluster.node(5)));
+    cluster.runFor(seconds(10));
+
+    for (int node = 4; node <= 5; node++) {
+      assertThat(http.connect(cluster.node(node)).call(PUBLISH, LARGE).status()).isEqualTo(413);
+      assertThat(http.connect(cluster.node(node)).call(PUBLISH, "x").status()).isEqualTo(200);
+    }
+  }
+
+  /** Nodes 4 and 5 see the same as in {@link #norADevice}. */
+  @Test
+  @KnownBug(id = "W6", failsWith = "413")
+  void nodesThatAreCutOffTogetherDoNotRefuseByAnOldLimit() {
+    Simulation cluster = withStreamOnNodes4And5();
+    var http = new SimHttp(cluster);
+    cluster.cutOff(List.of(cluster.node(4), cluster.node(5)));
+    cluster.runFor(seconds(10));
+    var raised = http.connect(cluster.node(1)).call(CONFIGURE, "{\"maxMessageBytes\":100000}");
+    assertThat(raised.status()).isLessThan(300);
+
+    assertThat(http.connect(cluster.node(4)).call(PUBLISH, LARGE).status()).isIn(200, 503);
+  }
+
+  private static Simulation withStreamOnNodes4And5() {
+    var replicas = List.of(List.of(4, 5, 1));
+    Simulation cluster = Simulation.ofNodes(5);
+    cluster.withTopics(List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, replicas)));
+    new SimHttp(cluster).connect(cluster.node(1)).call(CONFIGURE, "{\"maxMessageBytes\":1000}");
+    cluster.runFor(seconds(1));
+    return cluster;
   }
 }

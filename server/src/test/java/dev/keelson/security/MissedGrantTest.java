@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -19,27 +20,34 @@ import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A node that is cut off still leads a stream of one replica, and so still takes clients. */
+/** A node that is cut off still takes clients if it leads a stream of one replica. */
 class MissedGrantTest {
   private static final String READ = "/v1/streams/lone/messages?from=0&wait=0";
 
@@ -49,11 +57,10 @@ class MissedGrantTest {
   private final SimNode node = cluster.node(controller.id() % 3 + 1);
   private final Accounts accounts =
       new Accounts(node.loop(), node.core().cluster(), Administrator.of("admin", "secret"));
+  private String lastAnswer = "";
 
   @BeforeEach
-  void addStreamAndUser() {
-    var here = List.of(List.of(node.id()));
-    cluster.withTopics(List.of(new NewTopic("lone", 1, 1, TopicSettings.DEFAULT, here)));
+  void addAnn() {
     addUser("ann");
     cluster.runFor(seconds(5));
   }
@@ -89,6 +96,7 @@ class MissedGrantTest {
 
   @Test
   void signInThatFailsLosesItsConnectionAndIsNotRefused() {
+    addLoneStream();
     KafkaListener listener = listener();
     SaslAuthorizer.install(listener, node.core().cluster(), accounts);
     var handshake = new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-256");
@@ -102,6 +110,7 @@ class MissedGrantTest {
 
   @Test
   void soDoesARequestThatWouldBeDenied() {
+    addLoneStream();
     KafkaListener listener = listenerThatAllowsOnlyLone();
     var topic = new FetchRequestData.FetchTopic().setTopic("scans");
     topic.setPartitions(List.of(new FetchRequestData.FetchPartition()));
@@ -109,10 +118,64 @@ class MissedGrantTest {
     assertThat(answersTo(listener, 11, metadata("scans"), fetch)).isEqualTo(2);
 
     cutOff();
+    standStill();
 
     assertThat(answersTo(listener, 11, metadata("scans"))).isZero();
     assertThat(answersTo(listener, 11, fetch)).isZero();
     assertThat(answersTo(listener, 11, metadata("lone"))).isOne();
+  }
+
+  @Test
+  void publishKeepsItsConnection() {
+    addLoneStream();
+    KafkaListener listener = listenerThatAllowsOnlyLone();
+    var topic = new ProduceRequestData.TopicProduceData().setName("scans");
+    topic.setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()));
+    var publish = new ProduceRequestData().setAcks((short) -1);
+    publish.topicData().add(topic);
+    cutOff();
+    standStill();
+
+    assertThat(answersTo(listener, 11, publish)).isOne();
+    assertThat(lastAnswer).contains("may have missed a grant");
+  }
+
+  @Test
+  void nodeThatGoesOnServingWithoutAControllerEndsItsDoubt() {
+    addLoneStream();
+    KafkaListener listener = listenerThatAllowsOnlyLone();
+    cutOff();
+    standStill();
+    cluster.runFor(seconds(4));
+
+    assertThat(get(READ, "ann")).isEqualTo(403);
+    assertThat(answersTo(listener, 11, metadata("scans"))).isOne();
+  }
+
+  /** The node sees the same as if the other two had died. */
+  @Test
+  @KnownBug(id = "W6", failsWith = "403")
+  void nodeThatGoesOnServingWhileCutOffDoesNotRefuseANewRight() {
+    addLoneStream();
+    cutOff();
+    var lone = new ResourcePattern(ResourceType.TOPIC, "lone", PatternType.LITERAL);
+    var read = new AccessControlEntry("User:ann", "*", AclOperation.READ, AclPermissionType.ALLOW);
+    cluster.submit(controller, StoredAccounts.put(new AclBinding(lone, read)));
+    cluster.runFor(seconds(5));
+
+    assertThat(get(READ, "ann")).isIn(200, 503);
+  }
+
+  private void addLoneStream() {
+    var here = List.of(List.of(node.id()));
+    cluster.withTopics(List.of(new NewTopic("lone", 1, 1, TopicSettings.DEFAULT, here)));
+    cluster.runFor(seconds(5));
+  }
+
+  private void standStill() {
+    node.pause();
+    cluster.runFor(millis(1_500));
+    node.resume();
   }
 
   private static MetadataRequestData metadata(String topic) {
@@ -187,6 +250,9 @@ class MissedGrantTest {
       var frame = Unpooled.buffer().writeInt(body.remaining()).writeBytes(body);
       node.loop().execute(() -> channel.writeInbound(frame));
       cluster.runFor(millis(500));
+      if (channel.outboundMessages().peek() instanceof ByteBuf answer) {
+        lastAnswer = answer.toString(UTF_8);
+      }
       if (channel.releaseOutbound()) {
         answers++;
       } else {

@@ -71,6 +71,11 @@ public final class ClusterMember implements Cluster {
    */
   private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(5);
 
+  private static final long PAUSE_NANOS = Nanos.seconds(1);
+
+  /** Time for gossip to bring a node what it has missed. */
+  private static final long CATCH_UP_NANOS = Nanos.seconds(3);
+
   private final Loop loop;
   private final Peers peers;
   private final Partitions partitions;
@@ -94,6 +99,8 @@ public final class ClusterMember implements Cluster {
   private long historyId;
   private boolean caughtUp;
   private boolean isCutOff;
+  private volatile long checkedAtNanos;
+  private volatile long inTouchFromNanos;
 
   private boolean awaitingController = true;
 
@@ -210,6 +217,12 @@ public final class ClusterMember implements Cluster {
   @Override
   public BooleanSupplier confirmMetadata() {
     return barrier.confirm();
+  }
+
+  @Override
+  public boolean isOutOfTouch() {
+    long nowNanos = loop.nanos();
+    return nowNanos - checkedAtNanos > PAUSE_NANOS || nowNanos < inTouchFromNanos;
   }
 
   @Override
@@ -339,7 +352,17 @@ public final class ClusterMember implements Cluster {
     return metadata;
   }
 
+  private void noteIfOutOfTouch() {
+    long nowNanos = loop.nanos();
+    if (nowNanos - checkedAtNanos > PAUSE_NANOS
+        || (partitions.isCutOff() && neighbours().isEmpty())) {
+      inTouchFromNanos = nowNanos + CATCH_UP_NANOS;
+    }
+    checkedAtNanos = nowNanos;
+  }
+
   private void check() {
+    noteIfOutOfTouch();
     gossip.health().check(replicaManager.disk().fitness(), replicaManager.keepsMovesWaiting());
     registration.check();
     if (registration.wasAnswered()) {

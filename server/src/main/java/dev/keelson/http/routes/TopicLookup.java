@@ -65,17 +65,18 @@ public final class TopicLookup {
     }
   }
 
-  /** Answers with a refusal that rests on a stream's settings, once those are known to hold. */
+  /** Answers with a refusal that rests on a stream's settings, unless those may have changed. */
   void refuseBySettings(Exchange exchange, Topic topic, Problem refusal) {
     exchange.body().drop();
-    ConfirmedMetadata.require(
-        cluster,
-        exchange,
-        () -> {
-          throw confirmed(exchange.request()).settings().equals(topic.settings())
+    Consumer<Boolean> refuse =
+        isCurrent -> {
+          Topic now = cluster.metadata().topic(topic.name());
+          throw isCurrent && now != null && now.settings().equals(topic.settings())
               ? refusal
-              : Problem.unavailable("Not stored: the stream's settings have just changed.");
-        });
+              : Problem.unavailable("Not stored: the stream's settings may have changed.");
+        };
+    ConfirmedMetadata.await(
+        cluster, exchange, () -> refuse.accept(true), () -> refuse.accept(!cluster.isOutOfTouch()));
   }
 
   private static boolean namesLaterPartition(Request request, Topic topic) {

@@ -192,6 +192,11 @@ public final class Call extends Pipeline.Entry {
     return allowed;
   }
 
+  /** Whether a right that {@link #may} has refused could have been granted meanwhile. */
+  public boolean isRefusalInDoubt() {
+    return isRefusalInDoubt;
+  }
+
   /** The client of a request for a change. It is allowed while it has each right that was used. */
   public Requester requester() {
     return requester(Objects.requireNonNull(audit, "this API is not audited").usedRights);

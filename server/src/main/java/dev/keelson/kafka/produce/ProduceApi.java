@@ -240,10 +240,19 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         if (part.isAllowed()) {
           part.publish(RecordBatches.view(part.bytes), result);
         } else {
-          part.refuse(Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED));
+          part.refuse(denial());
         }
       }
       publishRest();
+    }
+
+    /** A closed connection would have the client send the request's other batches again. */
+    private Refusal denial() {
+      return call.isRefusalInDoubt()
+          ? new Refusal(
+              Errors.NOT_ENOUGH_REPLICAS,
+              "Not stored: this node may have missed a grant. Try again.")
+          : Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
 
     private void countDown() {
@@ -417,7 +426,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           return RecordBatches.NO_TRANSACTIONS;
         }
         if (!isAllowed()) {
-          return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
+          return denial();
         }
         if (topic == null) {
           return Refusal.of(Routing.unknownTopic(call.isMetadataConfirmed(), topicId));
@@ -487,8 +496,9 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
       void reconsider() {
         Topic now = routing.topic(topicName, topicId);
+        boolean isCurrent = call.isMetadataConfirmed() || !routing.isOutOfTouch();
         if (isRefusedBySettings
-            && !(call.isMetadataConfirmed() && now != null && now.settings().equals(settings()))) {
+            && !(isCurrent && now != null && now.settings().equals(settings()))) {
           answer
               .setErrorCode(Errors.NOT_ENOUGH_REPLICAS.code())
               .setErrorMessage("Not stored: the topic's settings may have changed. Try again.");

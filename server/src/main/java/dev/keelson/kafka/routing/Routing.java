@@ -83,6 +83,11 @@ public final class Routing {
     return unknownTopic(isConfirmed, Uuid.ZERO_UUID);
   }
 
+  /** See {@link Cluster#isOutOfTouch}. */
+  public boolean isOutOfTouch() {
+    return cluster.isOutOfTouch();
+  }
+
   /** See {@link Cluster#confirmMetadata}. */
   public BooleanSupplier confirmMetadata() {
     return cluster.confirmMetadata();

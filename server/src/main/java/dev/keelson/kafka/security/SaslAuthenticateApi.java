@@ -30,7 +30,7 @@ record SaslAuthenticateApi(Accounts accounts) implements Api<SaslAuthenticateReq
       return;
     }
     byte[] answer = exchange.answer(request.authBytes());
-    if (answer == null && accounts.mayLackGrants()) {
+    if (answer == null && accounts.mayLackPasswords()) {
       call.disconnect(); // A client gives up on a refusal, but tries another node after this.
       return;
     } else if (answer == null) {
