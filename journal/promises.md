@@ -40,7 +40,7 @@ They also checked 837,000 end offsets, 284,000 groups' offsets and settings, and
 Eight earlier runs at 88ad6d97, with 174 faults and 3.2 million acknowledgments, and the cases beside them, found N12, [N22](bug-n22-large-batches-in-copies.md), N30 and again [N10](bug-n10-clock-jump-ends-sessions.md). Two things from then were not traced, and were not seen or tried again:
 
 - One Java consumer of the consumer protocol died of "Cannot set a new position without a valid current position". It looks like a race in the client.
-- Beside 600 stalled HTTP clients nobody failed, but two of ten publishes with a read took 6 and 11 s, and Kafka's publishers had a p99 of 408 ms. The machine was overloaded.
+- Beside 600 stalled HTTP clients nobody failed, but two of ten publishes with a read took 6 and 11 s, and Kafka's publishers had a p99 of 408 ms. The machine was overloaded. One cause has since been [found and fixed](bug-n44-pages-for-clients-that-read-nothing.md).
 
 The cases that first showed N14, N16 to N18, N20, N22, N23, N25 and N26 were each run once more, at 8af307fb or 85e21669, and passed.
 
