@@ -11,8 +11,9 @@ Another tester of the clients found that a message of 2 MB, which fitted its str
 They no longer copy limits on messages' times, by which the copy refused old ones (`messageThatIsOlderThanItsStreamNowTakesIsCopied`).
 
 **Still open.** The message with no key. Kafka's clients expect a compacted topic to refuse it, and Kafka itself deletes the old ones, which Keelson promises not to do. MirrorMaker can be told to skip what is refused, but the backup would then silently lack messages.
-By reading, the task also stops at a message that unpacks to over 9 MB, or is over its stream's limit once MirrorMaker has compressed it.
+By reading, the task also stops at a message that unpacks to over 9 MB.
 
 **Test.** `BackupIT.largeMessageIsCopied`. `messageWithNoKeyFromBeforeCompactionIsCopied` is expected to fail.
 
-**Cost.** None.
+**Cost.** Compression adds about 33 bytes to a megabyte that does not compress, so such a message within that much of its stream's limit now stops the task, as a tester of the fix showed (`messageThatCompressionTakesOverTheLimitIsCopied`, expected to fail).
+The fix is kept, since without it every compressed message that unpacks beyond the limit does. A node that took such a batch would pass the limit that its readers rely on.

@@ -7,7 +7,8 @@
 **Cause.** MirrorMaker saves its position by a topic's name, and the guides did not say so.
 
 **Fix.** Both guides have a step that deletes the position. No node can take it for the operator: MirrorMaker reads its position from the other cluster, and asks this one for an offset like any reader.
+A tester of this fix found that a group then skipped messages, by the rehearsal's pairs of offsets, which MirrorMaker keeps in the source. The step deletes those too.
 
-**Test.** `BackupIT.streamThatIsMadeAgainIsCopiedFromItsStart` and `restoreAfterARehearsalBringsEverythingBack`, which take the steps from the guides.
+**Test.** `BackupIT.streamThatIsMadeAgainIsCopiedFromItsStart`, `restoreAfterARehearsalBringsEverythingBack` and `groupSkipsNothingThoughTheRehearsedMessagesHaveExpired`, which take the steps from the guides.
 
 **Cost.** One more step before a name is used again.

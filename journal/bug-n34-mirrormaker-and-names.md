@@ -8,8 +8,9 @@
 
 **Fix.** Both guides' settings replace that list.
 
-**Still open.** The policy's rules: it renames what ends in `heartbeats`, and takes what begins with `.` for one of its own topics. No setting turns those off. It would take a policy class of our own on MirrorMaker's class path,
-which is a new product, and no change to a node can help. The guides name both. The renamed copy is complete.
+**Still open.** The policy's rules: it renames what ends in `heartbeats`, and takes what begins with `.` for one of its own topics. A tester tried an empty `replication.policy.separator` and `source.cluster.alias`. Those kept such names, but a stream called just `heartbeats` then hung the whole task with no error, unless it was left out, and other names were left out too.
+They also change the key of every saved position, so that by reading a running backup would copy everything twice. That is worse than a complete copy under another name, so it was not kept. Nothing was found for the dot.
+The rest would take a policy class of our own on MirrorMaker's class path, and no change to a node can help. The guides name both. The renamed copy is complete.
 
 **Test.** `BackupIT.streamNamedLikeAReplicaIsCopied`. `streamNamedLikeHeartbeatsKeepsItsName` is expected to fail.
 

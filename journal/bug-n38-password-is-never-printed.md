@@ -7,6 +7,7 @@
 **Cause.** The made-up password was printed only after an answer. Kafka's client connected again with the old one, and was refused.
 
 **Fix.** The password is printed before the request is sent. A failure says that it may have been set.
+A tester of this fix printed it to a full disk. If printing fails, nothing is sent.
 
 **Test.** `MadeUpPasswordIT`.
 

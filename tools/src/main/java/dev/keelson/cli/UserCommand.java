@@ -43,6 +43,9 @@ final class UserCommand {
     void printIfMadeUp(Output output, String user, String password) {
       if (file == null) {
         output.print(about(user).put("password", password), password);
+        if (output.hasFailed()) {
+          throw new CommandFailure("the new password could not be printed.");
+        }
       }
     }
 

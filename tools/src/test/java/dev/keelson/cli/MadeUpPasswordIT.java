@@ -23,18 +23,28 @@ class MadeUpPasswordIT {
             }
           };
 
-      Keelson.commandLine()
-          .setOut(new PrintWriter(printed, true))
-          .execute(
-              "user",
-              "password",
-              "admin",
-              "--config=" + cluster.keyring().commandSettings(),
-              "--server=" + cluster.nodes().node(1).http());
+      changePassword(cluster, new PrintWriter(printed, true));
 
       assertThat(oldOneWorked).isTrue();
       var admin = cluster.access("admin", printed.toString().strip());
       assertThat(cluster.http(admin, "GET /v1/streams").statusCode()).isEqualTo(200);
     }
+  }
+
+  @Test
+  void passwordThatCannotBePrintedIsNotSet(@TempDir Path secrets) throws Exception {
+    try (var cluster = new SecureCluster(secrets, 1)) {
+      var closed = new PrintWriter(new StringWriter());
+      closed.close();
+
+      assertThat(changePassword(cluster, closed)).isNotZero();
+      assertThat(cluster.attempt("user list").exitCode()).isZero();
+    }
+  }
+
+  private static int changePassword(SecureCluster cluster, PrintWriter out) {
+    String config = "--config=" + cluster.keyring().commandSettings();
+    String server = "--server=" + cluster.nodes().node(1).http();
+    return Keelson.commandLine().setOut(out).execute("user", "password", "admin", config, server);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.clients;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -15,15 +17,19 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The backup of docs/operations.md, with the settings that it gives. */
 class BackupIT {
+  private static final TopicPartition LEDGER = new TopicPartition("ledger", 0);
+
   @AutoClose private final LocalCluster mainNodes = LocalCluster.ofNodes(3).start();
   @AutoClose private final LocalCluster backupNodes = LocalCluster.ofNodes(3).start();
   @AutoClose private final TopicsOf main = new TopicsOf(mainNodes.bootstrapServers());
@@ -32,7 +38,16 @@ class BackupIT {
   @Test
   void largeMessageIsCopied(@TempDir Path folder) throws Exception {
     main.create("photos", 1, 3, Map.of("max.message.bytes", "8388608"));
-    publish(new ProducerRecord<>("photos", "key", "x".repeat(8_388_000)));
+    publishNoise(8_388_000);
+
+    assertIsCopied(folder);
+  }
+
+  @Test
+  @KnownBug(id = "N15", failsWith = "the task has failed")
+  void messageThatCompressionTakesOverTheLimitIsCopied(@TempDir Path folder) throws Exception {
+    main.create("photos", 1, 3, Map.of());
+    publishNoise(1_048_500);
 
     assertIsCopied(folder);
   }
@@ -117,42 +132,89 @@ class BackupIT {
   void restoreAfterARehearsalBringsEverythingBack(@TempDir Path folder) throws Exception {
     backup.create("ledger", 1, 3, Map.of());
     backup.publish("ledger", List.of("first=1"));
-    String settings =
-        settings("migrating")
-            .replace("KAFKA_HOST:9092", backupNodes.bootstrapServers())
-            .replace("KEELSON_HOST:9092", mainNodes.bootstrapServers());
-    try (Program mirror = start(folder, settings)) {
-      awaitPosition(mirror, main, "mm2-offsets.kafka.internal");
-    }
-    main.admin.deleteTopics(List.of("ledger")).all().get();
+    rehearseAndForget(folder);
     backup.publish("ledger", List.of("last=1"));
 
-    var existing = main.admin.listTopics().names().get();
-    var memory = inGuide("migrating", "stream delete (.*)").stream().filter(existing::contains);
-    main.admin.deleteTopics(memory.toList()).all().get();
-
-    try (Program mirror = start(folder, settings)) {
+    try (Program mirror = start(folder, restoreSettings())) {
       awaitCopy(mirror, main, "ledger", "last");
     }
     assertThat(main.table("ledger")).containsOnlyKeys("first", "last");
   }
 
   @Test
+  void groupSkipsNothingThoughTheRehearsedMessagesHaveExpired(@TempDir Path folder)
+      throws Exception {
+    backup.create("ledger", 1, 3, Map.of());
+    backup.publish("ledger", nCopies(100, "expired=1"));
+    rehearseAndForget(folder);
+    backup.admin.deleteRecords(Map.of(LEDGER, RecordsToDelete.beforeOffset(100))).all().get();
+    backup.publish("ledger", nCopies(200, "unread=1"));
+    commit(backup, "late", 100);
+    commit(backup, "done", 300);
+
+    try (Program mirror = start(folder, restoreSettings())) {
+      TopicsOf.await(() -> committed(main, "done") == 200, mirror::toString);
+    }
+    assertThat(committed(main, "late")).isZero();
+  }
+
+  private void rehearseAndForget(Path folder) throws Exception {
+    try (Program mirror = start(folder, restoreSettings())) {
+      awaitPosition(mirror, main, "mm2-offsets.kafka.internal");
+    }
+    deleteIfThere(main, List.of("ledger"));
+    deleteIfThere(main, inGuide("migrating", "stream delete (.*)"));
+    deleteIfThere(backup, inGuide("migrating", "--delete --topic (.*)"));
+  }
+
+  private static void deleteIfThere(TopicsOf cluster, List<String> streams) throws Exception {
+    var existing = cluster.admin.listTopics().names().get();
+    cluster.admin.deleteTopics(streams.stream().filter(existing::contains).toList()).all().get();
+  }
+
+  private static void commit(TopicsOf cluster, String group, long offset) throws Exception {
+    var offsets = Map.of(LEDGER, new OffsetAndMetadata(offset));
+    cluster.admin.alterConsumerGroupOffsets(group, offsets).all().get();
+  }
+
+  /** 0 if there is none. */
+  private static long committed(TopicsOf cluster, String group) throws Exception {
+    var offsets = cluster.admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
+    return offsets.get().getOrDefault(LEDGER, new OffsetAndMetadata(0)).offset();
+  }
+
+  private String restoreSettings() throws Exception {
+    return settings("migrating")
+        .replace("KAFKA_HOST:9092", backupNodes.bootstrapServers())
+        .replace("KEELSON_HOST:9092", mainNodes.bootstrapServers());
+  }
+
+  @Test
   void groupThatIsBehindTheFirstCopiedMessageSkipsNothing(@TempDir Path folder) throws Exception {
     fill("ledger", "read=1", "gone=1", "unread=1");
-    var ledger = new TopicPartition("ledger", 0);
-    var offsets = Map.of(ledger, new OffsetAndMetadata(1));
-    main.admin.alterConsumerGroupOffsets("late", offsets).all().get();
-    main.admin.deleteRecords(Map.of(ledger, RecordsToDelete.beforeOffset(2))).all().get();
+    commit(main, "late", 1);
+    commit(main, "done", 3);
+    main.admin.deleteRecords(Map.of(LEDGER, RecordsToDelete.beforeOffset(2))).all().get();
     try (Program mirror = start(folder, backupSettings())) {
-      awaitCopy(mirror, backup, "ledger", "unread");
+      TopicsOf.await(() -> committed(backup, "done") == 1, mirror::toString);
     }
 
     var reset = inGuide("migrating", "`auto.offset.reset=(.*?)`").stream().findFirst();
     try (var member =
         backup.consumer(Map.of("group.id", "late", "auto.offset.reset", reset.orElse("latest")))) {
-      member.assign(List.of(ledger));
-      assertThat(member.position(ledger)).isZero();
+      member.assign(List.of(LEDGER));
+      assertThat(member.position(LEDGER)).isZero();
+    }
+  }
+
+  private void publishNoise(int bytes) throws Exception {
+    var noise = new byte[bytes];
+    new SplittableRandom(1).nextBytes(noise);
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", mainNodes.bootstrapServers(), "max.request.size", 9_000_000);
+    try (var producer =
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+      producer.send(new ProducerRecord<>("photos", noise)).get();
     }
   }
 
@@ -181,7 +243,8 @@ class BackupIT {
 
   /** Positions are saved each second, where the guides leave that at a minute. */
   private static String settings(String guide) throws Exception {
-    return inGuide(guide, "(?s)(clusters = .*?)```").getFirst() + "offset.flush.interval.ms=1000\n";
+    return inGuide(guide, "(?s)(clusters = .*?)```").getFirst()
+        + "backup.offset.flush.interval.ms=1000\nkeelson.offset.flush.interval.ms=1000\n";
   }
 
   private String backupSettings() throws Exception {

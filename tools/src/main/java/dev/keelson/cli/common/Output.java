@@ -23,6 +23,11 @@ public abstract class Output {
     command.commandLine().getOut().println(json ? result.toString() : text);
   }
 
+  /** Whether something that was printed is lost, as to a full disk or a closed pipe. */
+  public boolean hasFailed() {
+    return command.commandLine().getOut().checkError() || System.out.checkError();
+  }
+
   /** For progress, which is no part of the result. */
   public PrintWriter err() {
     return command.commandLine().getErr();
