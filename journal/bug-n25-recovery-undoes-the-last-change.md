@@ -34,7 +34,7 @@ A leader's grant now also waits until its node has passed the recovery on to its
 
 **Test.** In `HistoryTest`: `aLiftedRetentionThatOnlyTheAbsentVotersHaveDeletesNothing` and the five after it, `norDoesAnotherLimitThatWasSetSinceLetTheOldRetentionDelete` and `aPolicyThatWasSetAgainAfterTheRecoveryStays`. `RecoverIT` has the command and the status.
 
-**Cost.** One more step for the operator, and disks fill until it is taken. The plan, the recovery and the status say so. A leader of an earlier release knows no pause.
+**Cost.** One more step for the operator, and disks fill until it is taken. The plan, the recovery and the status say so.
 If every node answers and most voters have their logs, nothing is paused, although those may be old copies: that is how folders are moved.
 
 ## A last change that was answered
@@ -57,3 +57,25 @@ A log also vouches only for its partition's creation now. It used to vouch for a
 **Fix.** While cleanup is paused, a node keeps a log that no checkpoint has named, if it was made after the fork. The merge then finds it in its slot. Such a log is set aside when the operator resumes cleanup.
 
 **Test.** `aNewStreamWhoseReplicasReturnBeforeTheVotersKeepsItsMessages` and the one after it.
+
+## Ways round the pause
+
+**Found by** a tester of the controller's recovery.
+
+**How it showed.** A survivor of an earlier release wrote no pause, though the plan promised one, and upgraded leaders deleted 50 of 50 messages. A leader of an earlier release ignored the pause.
+A group's offsets were dropped for a new stream or an added partition that the recovery lacked, before the merge brought it back. A resumption that was delayed could end the pause of a later recovery.
+
+**Fix.** A recovery now records its history beside the pause, and a recovered history with no such record counts as paused. The first upgraded controller stores that pause.
+The controller grants no deletion in a paused stream to a node that does not say that it knows of the pause.
+Offsets of partitions that seem deleted are kept during the pause. A recovery or a merge overtakes a resumption, by [L16](bug-l16-late-commands.md)'s rule.
+
+**Test.** In `HistoryTest`: `aRecoveryByAnEarlierReleasePausesCleanupToo`, `aLeaderOfAnEarlierReleaseGetsNoGrantDuringThePause` and `aResumptionFromBeforeARecoveryOrAMergeEndsNoPause`. `OffsetsAfterRecoveryTest`.
+A third of the simulator's runs with recoveries keep the pause to their end.
+
+**Cost.** A cluster whose controller an earlier release has ever recovered is paused when it is upgraded, until the operator resumes it. Nothing tells an old recovery from one of a moment ago.
+A node of an earlier release that leads a paused stream cleans up nothing else either, since it asks for all its grants at once.
+A controller of an earlier release does not end a pause when a setting is given again. That deletes nothing, and the status goes on naming the stream.
+
+**Left.** A leader of an earlier release still deletes if it needs no grant, below feature level 4, or gets one from a controller of an earlier release (`norDoesItDeleteIfItNeedsNoGrant`).
+It goes by the stored settings alone. The first fix changed those, and overwrote the operator's, as told above. If the survivor is of an earlier release too, no new code takes part in the deletion.
+The plan says to upgrade such nodes first. The simulator runs no earlier release, so the test compares the stored retention with the one in force.

@@ -7,6 +7,7 @@ import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 
 import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -16,6 +17,7 @@ import dev.keelson.partition.CleanupPolicy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +30,14 @@ import org.jspecify.annotations.Nullable;
  * <p>One value in the metadata holds the first partition id that was given out after the recovery.
  * It covers every older stream, even one that a merge has yet to bring back. A stream's own value
  * overrides that with a bit for each of its settings that is paused.
+ *
+ * <p>An earlier release writes none of this when it recovers the controller. So a third value names
+ * the history for which the others hold, and in any other that a recovery began, all is paused.
  */
 public final class PausedCleanup {
   private static final String KEY = "paused-cleanup";
   private static final String STREAM_PREFIX = KEY + "/";
+  private static final String HISTORY_KEY = KEY + "-history";
 
   /** The operator's word that the settings of all streams are right. */
   public static final Command RESUME = new Command.DeleteValue(KEY);
@@ -50,18 +56,48 @@ public final class PausedCleanup {
   private PausedCleanup() {}
 
   public static boolean isOn(Metadata metadata) {
-    return metadata.value(KEY) != null;
+    return metadata.value(KEY) != null || isUnrecorded(metadata);
+  }
+
+  /** Whether an earlier release has recovered the controller, and no value says so yet. */
+  public static boolean isUnrecorded(Metadata metadata) {
+    long history = History.idOf(metadata);
+    return history != 0 && !bytesOf(history).equals(metadata.value(HISTORY_KEY));
+  }
+
+  /** The change that makes the other values hold in this history. */
+  public static Change recordedFor(long history) {
+    return new Change.ValuePut(HISTORY_KEY, bytesOf(history));
+  }
+
+  /** Stores the pause that an earlier release has left unsaid. Older streams have lower ids. */
+  public static void record(MetadataDelta delta) {
+    if (isUnrecorded(delta.committed())) {
+      long history = History.idOf(delta.committed());
+      below(history, delta.committed()).forEach(delta::add);
+      delta.add(recordedFor(history));
+    }
+  }
+
+  /** What must precede {@link #RESUME} while the pause is {@linkplain #isUnrecorded unrecorded}. */
+  public static Command recording(Metadata metadata) {
+    return new Command.PutValue(HISTORY_KEY, bytesOf(History.idOf(metadata)), false);
+  }
+
+  public static boolean covers(MetadataDelta delta, long partitionId) {
+    Topic topic = delta.committed().topicOf(partitionId);
+    return topic != null && pausedIn(topic, delta::value) != 0;
   }
 
   public static boolean owns(String key) {
-    return key.equals(KEY) || key.startsWith(STREAM_PREFIX);
+    return key.equals(KEY) || key.equals(HISTORY_KEY) || key.startsWith(STREAM_PREFIX);
   }
 
   /** The changes that pause every stream whose first partition has a lower id than this. */
   public static List<Change> below(long partitionId, Metadata metadata) {
     var changes = new ArrayList<Change>();
     metadata.values(STREAM_PREFIX).keySet().forEach(k -> changes.add(new Change.ValueDeleted(k)));
-    changes.add(new Change.ValuePut(KEY, ByteBuffer.allocate(Long.BYTES).putLong(0, partitionId)));
+    changes.add(new Change.ValuePut(KEY, bytesOf(partitionId)));
     return changes;
   }
 
@@ -87,7 +123,10 @@ public final class PausedCleanup {
   /** The policy that the stream's replicas go by. */
   public static CleanupPolicy policyOf(Topic topic, Metadata metadata) {
     CleanupPolicy policy = topic.settings().cleanupPolicy();
-    int paused = pausedIn(topic, metadata::value);
+    int paused =
+        isUnrecorded(metadata)
+            ? pausedIn(topic, Map.of(KEY, bytesOf(History.idOf(metadata)))::get)
+            : pausedIn(topic, metadata::value);
     if (paused == 0) {
       return policy;
     }
@@ -134,6 +173,10 @@ public final class PausedCleanup {
 
   private static void store(MetadataDelta delta, Topic topic, int paused) {
     delta.add(new Change.ValuePut(keyOf(topic), ByteBuffer.wrap(new byte[] {(byte) paused})));
+  }
+
+  private static ByteBuffer bytesOf(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(0, number);
   }
 
   private static String keyOf(Topic topic) {

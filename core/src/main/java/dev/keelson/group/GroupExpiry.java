@@ -1,6 +1,7 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.group.state.GroupRecord;
 import dev.keelson.group.state.GroupRecord.Membership;
@@ -65,10 +66,15 @@ record GroupExpiry(
         yield alone && emptyMillis(key.group()) > GroupLimits.EMPTY_GROUP_MILLIS;
       }
       case Offset offset ->
-          cluster.metadata().isDeleted(offset.partitionId())
+          isGoneForGood(offset.partitionId())
               || Math.min(emptyMillis(key.group()), state.nowMillis() - offset.commitMillis())
                   > offset.retentionMillis();
     };
+  }
+
+  /** While cleanup is paused, a merge may yet bring back a partition that a recovery lacks. */
+  private boolean isGoneForGood(long partitionId) {
+    return cluster.metadata().isDeleted(partitionId) && !PausedCleanup.isOn(cluster.metadata());
   }
 
   private long emptyMillis(String group) {

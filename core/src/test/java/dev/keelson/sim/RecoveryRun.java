@@ -49,8 +49,12 @@ public final class RecoveryRun {
   private final List<Sent> mustSurvive = new ArrayList<>();
   private int messages;
 
+  /** In a third of the runs, cleanup stays paused until all disasters are over. */
+  private final boolean keepsThePause;
+
   public RecoveryRun(long seed, @Nullable Consumer<String> trace) {
     random = new SplittableRandom(seed);
+    keepsThePause = seed % 3 == 0;
     var eagerCompaction =
         List.of(
             set(CLEANUP_POLICY, "compact"),
@@ -79,6 +83,11 @@ public final class RecoveryRun {
       }
       recoverUnderFaults(); // Those that had no replica within reach before.
       operator.awaitWhole();
+      check();
+    }
+    if (keepsThePause && PausedCleanup.isOn(cluster.metadata())) {
+      operator.resumeCleanup(anyRunningNode());
+      publishFor(seconds(3));
       check();
     }
     return cluster;
@@ -241,7 +250,7 @@ public final class RecoveryRun {
       if (operator.tryToPlan(via, Scope.ALL) instanceof Recoveries.Done(var plan)) {
         if (plan.partitions().isEmpty()
             && plan.skipped().stream().allMatch(s -> s.why() == RecoveryPlan.Obstacle.NO_REPLICA)) {
-          if (PausedCleanup.isOn(via.metadata())) {
+          if (!keepsThePause && PausedCleanup.isOn(via.metadata())) {
             via.core().cluster().submit(Operator.ACTOR, PausedCleanup.RESUME, _ -> {});
           }
           return;

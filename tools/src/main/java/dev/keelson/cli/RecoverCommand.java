@@ -48,7 +48,8 @@ final class RecoverCommand implements Callable<Integer> {
       """
       This recovery pauses retention and compaction, since it may bring back settings that had been
       replaced. Disks fill meanwhile. Start the nodes that can return, check the streams' settings,
-      and then run 'keelson recover --resume-cleanup'.""";
+      and then run 'keelson recover --resume-cleanup'. Upgrade any node of an earlier release first:
+      it may go on deleting in the partitions that it leads.""";
 
   @Mixin ApiOptions api = new ApiOptions();
 

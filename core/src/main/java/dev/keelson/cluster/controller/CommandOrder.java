@@ -4,6 +4,7 @@ import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.controller.ControllerRequest.Basis;
 import dev.keelson.cluster.metadata.Change.Footprint;
 import dev.keelson.cluster.metadata.Change.Receipt;
@@ -123,11 +124,14 @@ record CommandOrder(MetadataDelta delta) {
     boolean isChangedForEveryone = changed.contains(hash(account(AccountKeys.EVERYONE)));
     overtaken |=
         isChangedForEveryone && namesIn(command).anyMatch(name -> name.startsWith(ACCOUNT));
+    // After a recovery or a merge, the settings may not be those that the operator has checked.
+    boolean hasHistoryChanged =
+        recoveredAt > basis.version() || changed.contains(hash(ALL_ACCOUNTS));
+    overtaken |= hasHistoryChanged && command.equals(PausedCleanup.RESUME);
     boolean rightsMayDiffer =
         anyMayHaveChanged
             || isForgotten
-            || recoveredAt > basis.version()
-            || changed.contains(hash(ALL_ACCOUNTS))
+            || hasHistoryChanged
             || changed.contains(hash(account(actor.user())))
             || isChangedForEveryone;
     return overtaken || rightsMayDiffer

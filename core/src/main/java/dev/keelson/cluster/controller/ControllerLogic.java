@@ -84,6 +84,7 @@ final class ControllerLogic {
   void begin() {
     featureLevels.finishRaise();
     deletions.begin();
+    PausedCleanup.record(delta);
   }
 
   ControllerReply decide(ControllerRequest request) {
@@ -112,8 +113,13 @@ final class ControllerLogic {
       case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
       case ControllerRequest.Checkpointed report -> deletions.checkpointed(report);
-      case ControllerRequest.GrantCleanup(var partitionIds) ->
-          addIfGrantsAreOn(new Change.CleanupGranted(delta.version(), partitionIds));
+      case ControllerRequest.GrantCleanup(var partitionIds, boolean knowsOfPause) -> {
+        if (!knowsOfPause
+            && partitionIds.stream().anyMatch(id -> PausedCleanup.covers(delta, id))) {
+          return new ControllerReply.NotNow();
+        }
+        addIfGrantsAreOn(new Change.CleanupGranted(delta.version(), partitionIds));
+      }
       case ControllerRequest.EndCleanup(var grants) -> grants.forEach(this::addIfGrantsAreOn);
     }
     return new ControllerReply.Decided(delta.versionSoFar(), List.of(Verdict.DONE));

@@ -76,8 +76,13 @@ public sealed interface ControllerRequest {
   /** Asks that slots whose replicas the node may have deleted get a new generation. */
   record RenewSlots(int node, List<ForgottenSlot> slots) implements ControllerRequest {}
 
-  /** Asks for a {@link Change.CleanupGranted}. */
-  record GrantCleanup(List<Long> partitionIds) implements ControllerRequest {}
+  /**
+   * Asks for a {@link Change.CleanupGranted}.
+   *
+   * @param knowsOfPause whether the sender knows cleanup to be paused. An earlier release never
+   *     does.
+   */
+  record GrantCleanup(List<Long> partitionIds, boolean knowsOfPause) implements ControllerRequest {}
 
   record EndCleanup(List<Change.CleanupEnded> grants) implements ControllerRequest {}
 
@@ -152,8 +157,10 @@ public sealed interface ControllerRequest {
           out.constant(Kind.RENEW_SLOTS)
               .number(node)
               .list(slots, slot -> out.number(slot.partitionId).number(slot.generation).end());
-      case GrantCleanup(var partitionIds) ->
-          out.constant(Kind.GRANT_CLEANUP).list(partitionIds, out::number);
+      case GrantCleanup(var partitionIds, boolean knowsOfPause) ->
+          out.constant(Kind.GRANT_CLEANUP)
+              .list(partitionIds, out::number)
+              .ignorable(1, knowsOfPause, false, out::flag);
       case EndCleanup(var grants) ->
           out.constant(Kind.END_CLEANUP)
               .list(
@@ -191,7 +198,8 @@ public sealed interface ControllerRequest {
           case RENEW_SLOTS ->
               new RenewSlots(
                   in.integer(), in.list(() -> in.end(new ForgottenSlot(in.number(), in.number()))));
-          case GRANT_CLEANUP -> new GrantCleanup(in.list(in::number));
+          case GRANT_CLEANUP ->
+              new GrantCleanup(in.list(in::number), in.tagged(1, in::flag, false));
           case END_CLEANUP ->
               new EndCleanup(
                   in.list(() -> in.end(new Change.CleanupEnded(in.number(), in.list(in::number)))));

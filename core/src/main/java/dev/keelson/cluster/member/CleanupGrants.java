@@ -1,6 +1,7 @@
 package dev.keelson.cluster.member;
 
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.Change;
@@ -101,7 +102,9 @@ final class CleanupGrants {
     List<Waiter> served = List.copyOf(waiting);
     waiting.clear();
     client.send(
-        new ControllerRequest.GrantCleanup(served.stream().map(Waiter::partitionId).toList()),
+        new ControllerRequest.GrantCleanup(
+            served.stream().map(Waiter::partitionId).toList(),
+            PausedCleanup.isOn(cache.metadata())),
         result -> {
           isRequesting = false;
           if (result instanceof CommandResult.Decided) {

@@ -124,7 +124,7 @@ final class ReplicaReconciler {
             replicaManager.recovery().renewIncarnation();
           }
           changed.partitionIds().forEach(this::refresh);
-          if (isCleanupPaused && !PausedCleanup.isOn(cache.metadata())) {
+          if (isCleanupPaused != PausedCleanup.isOn(cache.metadata())) {
             List.copyOf(wanted.keySet()).forEach(this::refresh);
           }
           isCleanupPaused = PausedCleanup.isOn(cache.metadata());

@@ -128,9 +128,10 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
             start.stalled,
             start.overruled));
 
-    if (start.pausesCleanup) {
+    if (start.pausesCleanup || PausedCleanup.isUnrecorded(newest)) {
       metadata.apply(version, PausedCleanup.below(metadata.nextPartitionId(), metadata));
     }
+    metadata.apply(version, List.of(PausedCleanup.recordedFor(version)));
 
     Change.FeatureLevel level = newest.featureLevel();
     if (level.isRising()) {

@@ -23,12 +23,17 @@ import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.Requester;
+import dev.keelson.cluster.controller.ControllerReply;
+import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.CleanupPolicy;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
@@ -724,6 +729,107 @@ class HistoryTest {
     cluster.runFor(seconds(60));
 
     assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+  }
+
+  /** Such a recovery leaves none of the pause's values, so the test takes them away. */
+  @Test
+  void aRecoveryByAnEarlierReleasePausesCleanupToo() {
+    recoverAStreamWithARetention(Feature.LEVELS.max());
+    operator.resumeCleanup(cluster.node(7));
+    Metadata known = cluster.metadata();
+    var underAnEarlierController = new Metadata(known.clusterId(), known.nextPartitionId(), 0);
+    underAnEarlierController.apply(known.version(), known.asChanges());
+    String key = "paused-cleanup-history";
+    underAnEarlierController.apply(known.version(), List.of(new Change.ValueDeleted(key)));
+    assertThat(PausedCleanup.streamsIn(underAnEarlierController)).containsExactly("scans");
+
+    cluster.submit(new Command.DeleteValue(key));
+    save("scans", "parcel", 3);
+    cluster.runFor(seconds(60));
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+
+    operator.resumeCleanup(cluster.node(7));
+    cluster.runFor(seconds(10));
+    assertThat(cluster.readAll("scans")).isEmpty();
+  }
+
+  @Test
+  void aLeaderOfAnEarlierReleaseGetsNoGrantDuringThePause() {
+    recoverAStreamWithARetention(Feature.LEVELS.max());
+    assertThat(askForAGrantAsAnEarlierRelease()).isInstanceOf(ControllerReply.NotNow.class);
+
+    operator.resumeCleanup(cluster.node(7));
+    assertThat(askForAGrantAsAnEarlierRelease()).isInstanceOf(ControllerReply.Decided.class);
+  }
+
+  /** It goes by the stored settings, and at this level it asks for no grant. */
+  @Test
+  @KnownBug(id = "N25", failsWith = "the retention that an earlier release goes by")
+  void norDoesItDeleteIfItNeedsNoGrant() {
+    recoverAStreamWithARetention(Feature.MORE_SAFEGUARDS.level() - 1);
+
+    assertThat(topic("scans").settings().cleanupPolicy().retentionMillis())
+        .as("the retention that an earlier release goes by")
+        .isEqualTo(policyInForce().retentionMillis());
+  }
+
+  private void recoverAStreamWithARetention(int atLevel) {
+    level = atLevel;
+    resumesAtOnce = false;
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
+    recoverWithout(() -> {});
+  }
+
+  private ControllerReply askForAGrantAsAnEarlierRelease() {
+    var request = new ControllerRequest.GrantCleanup(List.of(cluster.partitionOf("scans")), false);
+    int controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION).id();
+    var replies = new ArrayList<ControllerReply>();
+    cluster
+        .leaderOf("scans")
+        .core()
+        .peers()
+        .rpc()
+        .call(
+            controller,
+            Service.CONTROLLER,
+            request.encode(),
+            seconds(5),
+            ControllerReply::decode,
+            reply -> replies.add(requireNonNull(reply)));
+    cluster.await("a reply", () -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResumptionFromBeforeARecoveryOrAMergeEndsNoPause(boolean isFromBeforeTheRecovery) {
+    resumesAtOnce = false;
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    long version = cluster.metadata().version();
+    loseTheController(() -> alter(set(RETENTION_MS, 30_000)));
+    SimNode via = cluster.node(7);
+    var late =
+        new Requester(
+            1,
+            isFromBeforeTheRecovery ? version : via.metadata().version(),
+            via.loop().nanos(),
+            () -> true,
+            () -> true);
+    if (!isFromBeforeTheRecovery) {
+      start(4, 5, 6);
+      cluster.await("the merge", () -> topic("scans").settings().retentionMillis() == 30_000);
+    }
+    cluster.runFor(seconds(2));
+
+    var results = new ArrayList<CommandResult>();
+    via.core().cluster().submit(Operator.ACTOR, late, PausedCleanup.RESUME, results::add);
+    cluster.await("an answer", () -> !results.isEmpty());
+
+    assertThat(results).containsExactly(new CommandResult.Decided(List.of(Verdict.OVERTAKEN)));
+    assertThat(PausedCleanup.isOn(cluster.metadata())).isTrue();
   }
 
   @Test

@@ -28,8 +28,23 @@ public record RecoveryRoutes(Cluster cluster) {
         Route.of("POST /v1/recovery/resume-cleanup", Route.onCluster(ALTER), this::resumeCleanup));
   }
 
-  /** Finding nothing paused is a success, so that a request can be repeated. */
   private void resumeCleanup(Exchange exchange) {
+    if (!PausedCleanup.isUnrecorded(cluster.metadata())) {
+      endPause(exchange);
+      return;
+    }
+    new CommandSubmitter(cluster)
+        .submit(
+            exchange,
+            PausedCleanup.recording(cluster.metadata()),
+            verdict -> {
+              CommandSubmitter.expectDone(verdict, Problem.badRequest("Nothing is paused."));
+              endPause(exchange);
+            });
+  }
+
+  /** Finding nothing paused is a success, so that a request can be repeated. */
+  private void endPause(Exchange exchange) {
     new CommandSubmitter(cluster)
         .submit(
             exchange,
