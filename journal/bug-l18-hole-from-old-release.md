@@ -30,10 +30,20 @@ The follower may not know that its last entries were committed. The leader tells
 The leader commits a new start only after every follower has had its snapshot. Where it is safe, the messages also go back into the stream:
 
 - The leader copies from every follower that ends in the hole, where it chose one.
-- It does so under a retention too, unless its log is at the limit on size. In an ordinary upgrade such a follower was away while its messages rightly expired, and a log's ages leave out the time that it was down.
-  So only messages whose timestamps are within the retention come back. Timestamps are the producers', and a message that they make too old is only set aside.
-- A leader of an earlier release sends its snapshot without asking. The follower refuses it in the same cases, and waits for an upgraded leader. It can only estimate whether the limit on size is reached,
-  and goes by the settings that it knows. Where it errs, the messages are only set aside.
+- A leader of an earlier release sends its snapshot without asking. In a stream with no retention or compaction the follower refuses it, and waits for an upgraded leader.
+  It goes by the settings that it knows.
+
+In an ordinary upgrade such a follower was only away while its messages rightly expired, and 0.2.0 commits nothing that says so. The files then kept a whole expired log, and a tester filled a disk for good with them.
+So they are kept only while there is room: `FreeSpace` deletes them, oldest first, as far as the disk would otherwise be full, and a disk that is full already sets nothing aside.
+
+**An attempt that failed** was to copy back under a retention too, unless the log was at its limit on size. A log's ages leave out the time that it was down, so it went by the messages' timestamps.
+Under an earlier leader, the follower estimated the leader's size from its own messages. A tester broke both in an ordinary upgrade, with no change of settings, and they were undone:
+
+- One message that was stamped an hour ahead kept its follower behind, so that the partition stopped when the next node restarted. Then it brought back the 50 rightly expired messages after it.
+- Newer messages that were larger made the estimate too low, with the same stall.
+
+To judge each batch by itself would not do either. A message whose timestamp is within the retention may have been saved long ago by a producer whose clock was ahead, and have rightly expired,
+or lately by one whose clock was right. Under a limit on size, nothing tells how large the messages of the gap were.
 
 **No fix is possible** for two kinds of message, beyond setting them aside. Nothing is left of the gap between the follower's end and the leader's start.
 
@@ -46,12 +56,11 @@ Only an upgraded follower sets anything aside. Nor does it if a leader of an ear
 
 **Still open.** A follower that keeps its messages stays behind until the level is raised. To let it go on when its partition needs it would turn that stall into messages that are only set aside, so the stall is kept.
 
-**Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which three are expected to fail: `partitionThatKeepsAFollowerWaiting…`,
+**Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which four are expected to fail: `partitionThatKeepsAFollowerWaiting…`, `lastCopyFromBeforeAGapIsKeptUnderALongerRetention`,
 `lastCopyFromBeforeAGapIsKeptUnderCompaction` and `lastCopyOfAnEarlierTermIsKept…`.
 
 **Cost.** A new call, `LOG_RANGE`, at wire version 3. In an upgrade, replicas copy the few segments by which their starts differ. A reader of the missing offsets waits for the copy, and for any replica that is down.
 A follower whose snapshot is withheld does not count towards a majority, so its partition can be unavailable until the level is raised or the messages are deleted. Until then a read from the start is answered "try again",
 since to begin later would skip messages.
-That now holds under a retention and under an earlier leader too, whose own status does not show it. A follower of an earlier release cannot say what has expired, and waits until it is upgraded or has expired it.
-Files that are set aside stay until an operator deletes them, even if their messages had rightly expired or were copied back. They are as large as the follower's log was. Messages that come back under a retention stay for another full period.
-At wire version 5, `LOG_RANGE` may carry a time.
+That holds under an earlier leader too, whose own status does not show it. If a retention was lifted while the follower was away, messages that had rightly expired before come back, since they look the same.
+Files that are set aside stay until an operator deletes them or the disk needs the room, even if their messages had rightly expired or were copied back. They are as large as the follower's log was.

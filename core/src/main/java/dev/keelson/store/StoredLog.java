@@ -251,7 +251,8 @@ public interface StoredLog extends Log {
 
   /**
    * Durably puts the messages from {@code offset} on into files like those of {@link
-   * #setAsideAfter}, whose recovery version is 0. The log stays as it is, and may go on.
+   * #setAsideAfter}, whose recovery version is 0. The log stays as it is, and may go on. Such files
+   * are neither made nor kept on a full disk.
    */
   void setAsideFrom(long offset, Runnable done);
 

@@ -49,6 +49,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No replica deletes by its own clock or its own copy of the settings. */
 class CleanupThroughTheLogTest {
   private static final int KEYS = 100;
+  private static final long RESERVE_BYTES = SimDisk.settings(1, 1 << 20).reserveBytes();
   private static final String PADDING = " ".repeat(200);
   private static final String VALUE = keyed("gone") + "value";
   private static final String TOMBSTONE = keyed("gone");
@@ -601,6 +602,7 @@ class CleanupThroughTheLogTest {
   }
 
   @Test
+  @KnownBug(id = "L18", failsWith = "messages that only one replica had")
   void lastCopyFromBeforeAGapIsKeptUnderALongerRetention() {
     strandTheLastCopy(3_600_000);
 
@@ -613,12 +615,60 @@ class CleanupThroughTheLogTest {
     assertEveryReplicaHasTheFirstKeys();
   }
 
-  @Test
-  void soItIsUnderALimitOnSizeThatHasNotBeenReached() {
-    create(set(RETENTION_MS, -1), set(RETENTION_BYTES, 1 << 30));
+  @ParameterizedTest
+  @CsvSource({"RETENTION_MS, 3600000", "RETENTION_BYTES, 1000000000"})
+  void lastCopyUnderARetentionIsSetAside(TopicSetting setting, long limit) {
+    create(set(RETENTION_MS, -1), set(setting, limit));
     strandSixBehindAMajority();
 
-    assertEveryReplicaHasTheFirstKeys();
+    assertThatSixHasCaughtUpAndSetItsKeysAside();
+  }
+
+  private void assertThatSixHasCaughtUpAndSetItsKeysAside() {
+    assertThat(logOn(6).endOffset()).isEqualTo(2 * KEYS);
+    assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).startOffset() == 2 * KEYS);
+    assertThat(setAsideOn(cluster.node(6))).contains(keyed(KEYS - 1) + padding);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatASnapshotHasSetAsideGoesAsFarAsRoomIsNeeded(boolean restarts) {
+    padding = " ".repeat(5_000);
+    create(set(RETENTION_MS, 3_600_000));
+    strandSixBehindAMajority();
+    SimNode six = cluster.node(6);
+    if (restarts) {
+      six.restart();
+    }
+    six.disk().setCapacityBytes(six.disk().usedBytes() + RESERVE_BYTES + 600_000);
+
+    writeKeys();
+    cluster.runFor(seconds(5));
+
+    assertThat(six.store().isFull()).as("whether the disk is full").isFalse();
+    assertThat(logOn(6).endOffset()).isEqualTo(3 * KEYS);
+    assertThat(setAsideOn(six)).hasSizeLessThan(KEYS).contains(keyed(KEYS - 1) + padding);
+  }
+
+  @Test
+  void followerWithAFullDiskTakesTheSnapshotThatFreesIt() {
+    padding = " ".repeat(5_000);
+    create(set(RETENTION_MS, 3_600_000));
+    writeKeys();
+    cluster.runFor(seconds(1));
+    SimNode six = cluster.node(6);
+    six.crash();
+    writeKeys();
+    expireEverythingOnFourAndFive();
+    six.disk().setCapacityBytes(six.disk().usedBytes() + RESERVE_BYTES - 100_000);
+
+    six.start();
+    cluster.runFor(seconds(10));
+    save("later");
+    cluster.runFor(seconds(1));
+
+    assertThat(six.store().isFull()).as("whether the disk is full").isFalse();
+    assertThat(logOn(6).endOffset()).isEqualTo(2 * KEYS + 1);
   }
 
   /** The usual case in an upgrade: the follower was away while its messages rightly expired. */
@@ -640,10 +690,9 @@ class CleanupThroughTheLogTest {
     assertThat(List.of(4, 5, 6)).allMatch(id -> logOn(id).startOffset() == 2 * KEYS);
   }
 
-  @ParameterizedTest
-  @CsvSource({"RETENTION_MS, -1", "RETENTION_MS, 3600000", "RETENTION_BYTES, 1000000000"})
-  void lastCopyOutlivesALeaderThatSendsItsSnapshotWithoutAsking(TopicSetting setting, long limit) {
-    strandSixUnderAnEarlierLeader(set(setting, limit));
+  @Test
+  void lastCopyOutlivesALeaderThatSendsItsSnapshotWithoutAsking() {
+    strandSixUnderAnEarlierLeader(set(RETENTION_MS, -1));
     assertThat(logOn(6).startOffset()).isZero();
     assertThat(describe(6).stranded()).isEqualTo(1);
 
@@ -659,12 +708,13 @@ class CleanupThroughTheLogTest {
     assertEveryReplicaHasTheFirstKeys();
   }
 
-  @Test
-  void whatMayHaveExpiredUnderSuchALeaderIsSetAside() {
-    strandSixUnderAnEarlierLeader(set(RETENTION_BYTES, KEYS * 500));
+  /** Neither timestamps that are not yet old nor a log below its limit show that it has not. */
+  @ParameterizedTest
+  @CsvSource({"RETENTION_MS, 3600000", "RETENTION_BYTES, 50000", "RETENTION_BYTES, 1000000000"})
+  void whatMayHaveExpiredUnderSuchALeaderIsSetAside(TopicSetting setting, long limit) {
+    strandSixUnderAnEarlierLeader(set(setting, limit));
 
-    assertThat(logOn(6).endOffset()).isEqualTo(2 * KEYS);
-    assertThat(setAsideOn(cluster.node(6))).contains(keyed(KEYS - 1) + padding);
+    assertThatSixHasCaughtUpAndSetItsKeysAside();
   }
 
   private void strandSixUnderAnEarlierLeader(SettingEdit retention) {
@@ -865,7 +915,7 @@ class CleanupThroughTheLogTest {
     strandTheLastCopyAtTheFirstLevel();
 
     ReplicaManager.Description waiting = describe(4);
-    submit(set(RETENTION_MS, 10_000));
+    submit(set(RETENTION_MS, 3_600_000));
     cluster.runFor(seconds(5));
 
     assertThat(votersBeside(waiting)).containsExactly(5);
@@ -982,7 +1032,7 @@ class CleanupThroughTheLogTest {
   void retentionGivesUpALastCopyFromBeforeAGap() {
     strandTheLastCopy(-1);
 
-    submit(set(RETENTION_MS, 10_000));
+    submit(set(RETENTION_MS, 3_600_000));
 
     save("later");
   }

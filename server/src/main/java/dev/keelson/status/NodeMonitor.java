@@ -205,7 +205,7 @@ public final class NodeMonitor {
       all.add(
           new Notice(
               true,
-              "in %s on node %d, the oldest messages cannot be read, and the one replica that has them is kept from catching up: start and upgrade every node and run 'keelson feature raise', or give those messages up by a retention that they have outlived"
+              "in %s on node %d, the oldest messages cannot be read, and the one replica that has them is kept from catching up: start and upgrade every node and run 'keelson feature raise', or set a retention to give those messages up"
                   .formatted(Words.count(description.stranded(), "partition"), cluster.self())));
     }
     if (replicaManager.keepsMovesWaiting()) {

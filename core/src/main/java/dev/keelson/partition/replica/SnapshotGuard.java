@@ -3,13 +3,11 @@ package dev.keelson.partition.replica;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
-import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.raft.Message.InstallSnapshot;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.StoredLog;
-import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,14 +16,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a snapshot from destroying messages that no committed entry has let go, and that the leader
  * may lack. Release 0.2.0 let each replica expire its own, so this log may be their last copy. They
- * are set aside first, whatever the leader's release and the stream's settings.
+ * are set aside first, whatever the leader's release and the stream's settings, and kept while the
+ * disk has room.
  *
  * <p>A leader of this release copies such messages back into the stream, where that is safe, before
  * it sends a snapshot. An earlier one does not, so there its snapshot is refused.
  */
 public final class SnapshotGuard {
-  /** From this version on, a leader asks what a follower has under any retention. */
-  public static final int WIRE_VERSION = 5;
+  /** From this version on, a leader finds out all that a follower has. */
+  public static final int WIRE_VERSION = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotGuard.class);
   private static final long WARN_EVERY_NANOS = Nanos.seconds(60);
@@ -72,37 +71,13 @@ public final class SnapshotGuard {
         || log.id() == ReplicaManager.CONTROLLER_PARTITION) {
       setAside(inDoubt);
     } else if (assignment != null) {
-      setAsideUnlessKept(inDoubt, assignment.policy(), leaders.endOffset());
+      if (assignment.policy().keepsEverything()) {
+        refuse();
+      } else {
+        setAside(inDoubt);
+      }
     }
     return false;
-  }
-
-  /**
-   * The size of the newer messages is only estimated, from this log's. The margin keeps a follower
-   * that a limit on size has rightly left behind from waiting.
-   */
-  private void setAsideUnlessKept(Messages messages, CleanupPolicy policy, long leadersEndOffset) {
-    double bytesEach = (double) log.sizeBytes() / Math.max(1, log.endOffset() - log.startOffset());
-    double newerBytes = bytesEach * (leadersEndOffset - log.endOffset());
-    if (policy.compacts()
-        || (policy.retentionBytes() >= 0 && 2 * newerBytes >= policy.retentionBytes())) {
-      setAside(messages);
-      return;
-    }
-    underWay = true;
-    log.findByTime(
-        policy.retentionMillis() < 0
-            ? Long.MIN_VALUE
-            : loop.wallMillis() - policy.retentionMillis(),
-        messages.fromOffset,
-        first -> {
-          underWay = false;
-          if (first instanceof Read.Entries found && !found.entries().isEmpty()) {
-            refuse();
-          } else {
-            setAside(messages);
-          }
-        });
   }
 
   /** Whether it has refused a snapshot, and the log has not gone on since. */
@@ -115,7 +90,7 @@ public final class SnapshotGuard {
     if (loop.nanos() >= warnAtNanos) {
       warnAtNanos = loop.nanos() + WARN_EVERY_NANOS;
       LOG.warn(
-          "partition {} does not catch up here, since its leader lacks messages that this node has. Upgrade every node, and raise the feature level. Or delete those messages, or set a retention that they have outlived.",
+          "partition {} does not catch up here, since its leader lacks messages that this node has. Upgrade every node, and raise the feature level. Or set a retention to give those messages up.",
           log.id());
     }
   }

@@ -15,7 +15,6 @@ import dev.keelson.partition.replication.DamageRepair.PeerCopy;
 import dev.keelson.partition.replication.DamageRepair.Reply;
 import dev.keelson.partition.replication.RetainedDataCopier.Span;
 import dev.keelson.partition.state.PartitionCommand;
-import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -32,7 +31,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,33 +67,20 @@ final class HoleRepair {
   /** No log has this entry, so a peer that is asked for it gives only its base. */
   private static final long BEYOND_ANY_LOG = Long.MAX_VALUE / 2;
 
-  /**
-   * A leader adds its term and its log's base for a follower that needs a snapshot; else 0. It may
-   * then add the time before which the stream's messages have expired; else 0.
-   */
-  private record Question(
-      long partitionId, long term, long baseIndex, long baseTerm, long expiryMillis) {
-    static final int BASE_WIRE_VERSION = 4;
-    static final int EXPIRY_WIRE_VERSION = SnapshotGuard.WIRE_VERSION;
+  /** A leader adds its term and its log's base for a follower that needs a snapshot; else 0. */
+  private record Question(long partitionId, long term, long baseIndex, long baseTerm) {
+    static final int BASE_WIRE_VERSION = SnapshotGuard.WIRE_VERSION;
 
     ByteBuffer encode() {
-      var out = ByteBuffer.allocate(5 * Long.BYTES).putLong(partitionId);
-      if (baseIndex > 0) {
-        out.putLong(term).putLong(baseIndex).putLong(baseTerm);
-      }
-      return (baseIndex > 0 && expiryMillis > 0 ? out.putLong(expiryMillis) : out).flip();
+      var out = ByteBuffer.allocate(4 * Long.BYTES).putLong(partitionId);
+      return (baseIndex > 0 ? out.putLong(term).putLong(baseIndex).putLong(baseTerm) : out).flip();
     }
 
     static Question decode(ByteBuffer in) {
       long partitionId = in.getLong();
       return in.hasRemaining()
-          ? new Question(
-              partitionId,
-              in.getLong(),
-              RaftCodec.natural(in),
-              in.getLong(),
-              in.hasRemaining() ? in.getLong() : 0)
-          : new Question(partitionId, 0, 0, 0, 0);
+          ? new Question(partitionId, in.getLong(), RaftCodec.natural(in), in.getLong())
+          : new Question(partitionId, 0, 0, 0);
     }
   }
 
@@ -106,15 +91,6 @@ final class HoleRepair {
 
     long firstOffset() {
       return Math.max(logStartOffset, startOffset);
-    }
-
-    /** The part from the first batch that has not expired. None, if that could not be read. */
-    Range from(StoredLog.Read first) {
-      long offset =
-          first instanceof StoredLog.Read.Entries found && !found.entries().isEmpty()
-              ? Payload.baseOffset(found.entries().getFirst().payload())
-              : endOffset;
-      return new Range(offset, startOffset, endOffset);
     }
 
     ByteBuffer encode() {
@@ -160,39 +136,24 @@ final class HoleRepair {
             Service.LOG_RANGE,
             Question::decode,
             (from, question, reply) ->
-                answer(replicas.apply(question.partitionId), from, question, reply));
+                reply.accept(answer(replicas.apply(question.partitionId), from, question)));
   }
 
   /** A follower that has crashed does not know that its last entries were committed. */
-  private static void answer(
-      @Nullable Replica replica, int from, Question question, Consumer<ByteBuffer> reply) {
+  private static ByteBuffer answer(@Nullable Replica replica, int from, Question question) {
     if (replica == null || replica.isFenced() || replica.log().lacksRetainedData()) {
-      reply.accept(ByteBuffer.allocate(0));
-      return;
+      return ByteBuffer.allocate(0);
     }
     if (question.baseIndex > 0) {
       if (replica.leaderNode() == from && replica.raft().term() == question.term) {
         replica.raft().onCommittedAtLeader(question.baseIndex, question.baseTerm);
       } else if (replica.log().lastIndex() > replica.log().commitIndex()) {
-        reply.accept(ByteBuffer.allocate(1));
-        return;
+        return ByteBuffer.allocate(1);
       }
     }
-    var range =
-        new Range(
-            replica.log().startOffset(),
-            replica.state().startOffset(),
-            replica.state().endOffset());
-    if (question.expiryMillis <= 0) {
-      reply.accept(range.encode());
-    } else {
-      replica
-          .log()
-          .findByTime(
-              question.expiryMillis,
-              range.firstOffset(),
-              first -> reply.accept(range.from(first).encode()));
-    }
+    return new Range(
+            replica.log().startOffset(), replica.state().startOffset(), replica.state().endOffset())
+        .encode();
   }
 
   /** How many replicas are copying a hole, or wait to. */
@@ -232,7 +193,8 @@ final class HoleRepair {
 
   /**
    * Whether a snapshot might replace the last copy of messages that can go back into the stream.
-   * Under compaction they cannot, since the tombstones of their values may have been in the gap.
+   * Under a retention they cannot, since nothing tells whether they have rightly expired. Under
+   * compaction, the tombstones of their values may have been in the gap.
    */
   static boolean withholdsSnapshot(Replica leader, Progress follower) {
     return needsSnapshot(leader, follower)
@@ -253,7 +215,7 @@ final class HoleRepair {
     Assignment assignment = replica.assignment();
     return hasHole(replica)
         && replica.log().startOffset() == replica.log().base().offset()
-        && (assignment == null || !(assignment.policy().compacts() || isAtItsSizeLimit(replica)));
+        && (assignment == null || assignment.policy().keepsEverything());
   }
 
   /** Whether the retention by size would delete at once whatever was put before this log. */
@@ -268,13 +230,6 @@ final class HoleRepair {
     return assignment != null
         && assignment.policy().retentionMillis() < 0
         && assignment.policy().retentionBytes() < 0;
-  }
-
-  /** Messages with earlier timestamps are not brought back. 0 if the stream keeps them all. */
-  private long expiryMillisOf(Replica replica) {
-    Assignment assignment = replica.assignment();
-    long retentionMillis = assignment == null ? -1 : assignment.policy().retentionMillis();
-    return retentionMillis < 0 ? 0 : Math.max(0, loop.wallMillis() - retentionMillis);
   }
 
   /** One question to each peer that might close the hole. */
@@ -296,7 +251,7 @@ final class HoleRepair {
     private int unfinished = 1;
     private boolean allHaveAnswered = true;
 
-    /** An earlier release does not say how far its log reaches, or what has expired. */
+    /** An earlier release does not say how far its log reaches. */
     private boolean allAreUpgraded = true;
 
     /** The followers that hold nothing of the hole. */
@@ -370,24 +325,12 @@ final class HoleRepair {
           needsSnapshot
               && takesMessagesFromBeforeAGap(replica)
               && links.wireVersionWith(peer) >= Question.BASE_WIRE_VERSION;
-      long expiryMillis = tellsBase ? expiryMillisOf(replica) : 0;
-      if (needsSnapshot
-          && expiryMillisOf(replica) > 0
-          && links.wireVersionWith(peer) < Question.EXPIRY_WIRE_VERSION) {
-        allAreUpgraded = false;
-        expiryMillis = 0;
-      }
       links
           .rpc()
           .call(
               peer,
               Service.LOG_RANGE,
-              new Question(
-                      replica.partitionId(),
-                      term,
-                      tellsBase ? base.index() : 0,
-                      base.term(),
-                      expiryMillis)
+              new Question(replica.partitionId(), term, tellsBase ? base.index() : 0, base.term())
                   .encode(),
               REPLY_WITHIN_NANOS,
               HoleRepair::decode,
@@ -510,7 +453,7 @@ final class HoleRepair {
       } else if (loop.nanos() >= warnAtNanos) {
         warnAtNanos = loop.nanos() + WARN_EVERY_NANOS;
         LOG.warn(
-            "partition {} keeps node {} from catching up, since only that node has some of its oldest messages. Start and upgrade every node, and raise the feature level. Or delete those messages, or set a retention that they have outlived.",
+            "partition {} keeps node {} from catching up, since only that node has some of its oldest messages. Start and upgrade every node, and raise the feature level. Or set a retention to give those messages up.",
             replica.partitionId(),
             stranded.getFirst().source());
       }

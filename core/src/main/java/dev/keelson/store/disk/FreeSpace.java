@@ -2,8 +2,14 @@ package dev.keelson.store.disk;
 
 import dev.keelson.store.StoreSettings;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The file system's free bytes and inodes, as last seen by a disk thread. Any loop may claim some.
@@ -14,6 +20,9 @@ import java.util.function.Consumer;
  *   <li>Its second quarter takes what compaction writes before it can free anything.
  *   <li>The rest is for checkpoints, the controller, consumer groups and the next start.
  * </ul>
+ *
+ * <p><i>Spare</i> files are kept only while there is room. They are deleted before the disk counts
+ * as full.
  */
 public final class FreeSpace {
   public static final int BLOCK_BYTES = 4096;
@@ -21,6 +30,7 @@ public final class FreeSpace {
   /** The inodes that segments leave for checkpoints, the write-ahead log and the next start. */
   public static final int KEPT_FILES = 64;
 
+  private static final Logger LOG = LoggerFactory.getLogger(FreeSpace.class);
   private static final int RESERVE_FILES = 2 * KEPT_FILES;
 
   private record Seen(long bytes, long files) {}
@@ -30,20 +40,62 @@ public final class FreeSpace {
   private final long reserveBytes;
   private final AtomicLong freeBytes = new AtomicLong();
   private final AtomicLong freeFiles = new AtomicLong();
+  private final UnaryOperator<List<String>> spareAmong;
+  private final AtomicBoolean mayHaveSpareFiles = new AtomicBoolean(true);
   private volatile boolean full;
   private volatile boolean wasShort;
 
-  /** Blocks while it reads the free space for the first time. */
-  public FreeSpace(Disk disk, StoreSettings settings, DiskWorkers.Worker worker)
+  /**
+   * Blocks while it reads the free space for the first time.
+   *
+   * @param spareAmong picks the names of spare files, in the order in which they are to go
+   */
+  public FreeSpace(
+      Disk disk,
+      StoreSettings settings,
+      DiskWorkers.Worker worker,
+      UnaryOperator<List<String>> spareAmong)
       throws IOException {
     this.disk = disk;
     this.worker = worker;
     this.reserveBytes = settings.reserveBytes();
+    this.spareAmong = spareAmong;
     update(look());
   }
 
   private Seen look() throws IOException {
-    return new Seen(disk.freeBytes(), disk.freeFiles());
+    var seen = new Seen(disk.freeBytes(), disk.freeFiles());
+    if (!isFull(seen) || !mayHaveSpareFiles.getAndSet(false)) {
+      return seen;
+    }
+    // A file system may take a while to show what a deletion has freed.
+    Seen expected = seen;
+    for (String name : spareAmong.apply(disk.list())) {
+      if (!isFull(expected)) {
+        noteSpareFiles();
+        break;
+      }
+      expected = new Seen(expected.bytes + deleteSpare(name), expected.files + 1);
+    }
+    return expected.equals(seen) ? seen : new Seen(disk.freeBytes(), disk.freeFiles());
+  }
+
+  /** Returns the size that the file had. */
+  private long deleteSpare(String name) throws IOException {
+    long bytes;
+    try (Disk.File file = disk.open(name)) {
+      bytes = file.size();
+    } catch (NoSuchFileException _) {
+      return 0; // An operator was quicker.
+    }
+    disk.delete(name);
+    LOG.warn("{}/{} has been deleted, since the disk has no room for it", disk, name);
+    return bytes;
+  }
+
+  /** To be called after any have been made. */
+  public void noteSpareFiles() {
+    mayHaveSpareFiles.set(true);
   }
 
   /** What messages may yet take, the reserve's first quarter included. It can be negative. */

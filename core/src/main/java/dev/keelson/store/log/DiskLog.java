@@ -476,12 +476,12 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
       long index, long recoveryVersion, long savedOffset, Consumer<Cut> done) {
     settingAside = true;
     compact(null);
-    cutter.setAside(this, index, 0, recoveryVersion, savedOffset, done);
+    cutter.setAsideAfter(this, index, recoveryVersion, savedOffset, done);
   }
 
   @Override
   public void setAsideFrom(long offset, Runnable done) {
-    cutter.setAside(this, -1, offset, 0, 0, _ -> done.run());
+    cutter.setAsideFrom(this, offset, done);
   }
 
   /** See {@link Cut#apply}. {@code segment} is null if the point is beyond all segments. */

@@ -66,28 +66,46 @@ public final class LogCutter {
     this.checkpoint = checkpoint;
   }
 
-  /**
-   * A flush that is under way is waited for. If the cut is to be applied, no other may begin.
-   *
-   * @param fromOffset counts only if {@code index} is below the base
-   */
-  void setAside(
+  /** A flush that is under way is waited for. If the cut is to be applied, no other may begin. */
+  void setAsideAfter(
       DiskLog log,
       long index,
-      long fromOffset,
       long recoveryVersion,
       long savedOffset,
       Consumer<StoredLog.Cut> done) {
     if (log.isDeleted()) {
       return;
     }
-    LogState state = log.state();
-    if (!state.seal() || !space.claim(state.unflushedBytes() + 2 * FreeSpace.BLOCK_BYTES)) {
+    if (prepare(log)) {
+      setAside(log, new Cut(log, index, 0, recoveryVersion, savedOffset), done);
+    } else {
       loop.schedule(
-          RETRY_NANOS, () -> setAside(log, index, fromOffset, recoveryVersion, savedOffset, done));
+          RETRY_NANOS, () -> setAsideAfter(log, index, recoveryVersion, savedOffset, done));
+    }
+  }
+
+  /** It does not wait for room, which only the snapshot that follows may free. */
+  void setAsideFrom(DiskLog log, long offset, Runnable done) {
+    if (log.isDeleted()) {
       return;
     }
-    var cut = new Cut(log, index, fromOffset, recoveryVersion, savedOffset);
+    if (space.isFull()) {
+      LOG.warn(
+          "partition {} has no room to set aside its messages from offset {} on", log.id(), offset);
+      done.run();
+    } else if (prepare(log)) {
+      setAside(log, new Cut(log, -1, offset, 0, 0), _ -> done.run());
+    } else {
+      loop.schedule(RETRY_NANOS, () -> setAsideFrom(log, offset, done));
+    }
+  }
+
+  private boolean prepare(DiskLog log) {
+    LogState state = log.state();
+    return state.seal() && space.claim(state.unflushedBytes() + 2 * FreeSpace.BLOCK_BYTES);
+  }
+
+  private void setAside(DiskLog log, Cut cut, Consumer<StoredLog.Cut> done) {
     worker.call(
         cut::setAside,
         point -> {
@@ -134,6 +152,7 @@ public final class LogCutter {
     /** The place of the cut. In a segment, only its index is known before the disk is read. */
     private Point point;
 
+    /** {@code fromOffset} counts only if {@code index} is below the base. */
     Cut(DiskLog log, long index, long fromOffset, long recoveryVersion, long savedOffset) {
       LogState state = log.state();
       this.log = log;
@@ -181,6 +200,9 @@ public final class LogCutter {
       }
       if (!names.isEmpty()) {
         disk.syncFolder();
+        if (recoveryVersion == 0) {
+          space.noteSpareFiles();
+        }
         LOG.warn(
             "{} has given up this node's messages of partition {} from offset {} on. They"
                 + " are set aside as {}/stream{}-*.set-aside-{}-*, and may be the only copy. Read"

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A segment file that holds messages which a recovery has given up, or a snapshot has replaced. The
- * store never deletes it, and reads it only to repair another replica. No checkpoint describes it,
- * so its name says all that a reader needs.
+ * store never deletes a recovery's, and reads it only to repair another replica. No checkpoint
+ * describes it, so its name says all that a reader needs.
  *
  * @param recoveryVersion 0 for a snapshot
  * @param fromOffset the first offset that was given up. The file may begin earlier.
@@ -46,6 +46,19 @@ public record SetAsideFile(
             Long.parseLong(parts.group(4)),
             parts.group(5) == null ? 0 : Long.parseLong(parts.group(5)))
         : null;
+  }
+
+  /**
+   * The files that snapshots have left, the oldest first. Most hold what has rightly expired, so
+   * they must not keep a node from catching up.
+   */
+  public static List<String> spareAmong(List<String> names) {
+    return names.stream()
+        .map(SetAsideFile::named)
+        .filter(file -> file != null && file.recoveryVersion == 0)
+        .sorted(Comparator.comparingLong(SetAsideFile::serial))
+        .map(SetAsideFile::name)
+        .toList();
   }
 
   public String name() {
