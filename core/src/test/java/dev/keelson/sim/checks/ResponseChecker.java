@@ -11,6 +11,7 @@ import static dev.keelson.sim.checks.Invariant.SAVED_MEANS_COMMITTED;
 import static dev.keelson.sim.checks.Invariant.SEQUENCE_ADVICE_IS_TRUE;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
@@ -28,11 +29,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what clients are told about one partition against what is committed at that instant. */
 public final class ResponseChecker {
+  private static final int RECENT_EPOCHS = 8;
+
   private final PartitionHistory partition;
   private final Map<Sequence, Publish> stored = new HashMap<>();
 
@@ -399,19 +404,48 @@ public final class ResponseChecker {
     partition.settings.checkStart(leadership.startOffset(), node);
   }
 
-  /** A consumer that has read up to some offset must be told exactly where that epoch ended. */
-  public void checkEndOfEpoch(LeaderHandle leadership, long offset) {
+  /**
+   * A consumer that has read up to some offset must be told exactly where that epoch ended, and at
+   * once if the epoch is too recent to have been forgotten.
+   */
+  public void checkEndOfEpoch(SimNode node, LeaderHandle leadership, long offset) {
     Integer epoch =
         offset < leadership.endOffset() ? epochByTerm.get(partition.holding(offset).term) : null;
     if (epoch == null) {
       return;
     }
+    var answered = new AtomicBoolean();
+    ask(leadership, offset, epoch, answered::set);
+    if (answered.get()) {
+      return;
+    } else if (leadership.epoch() - epoch < RECENT_EPOCHS) {
+      throw EPOCHS_NEVER_FALL.broken(
+          "%s does not know where epoch %d of %s ended".formatted(node, epoch, partition));
+    }
+    askUntilAnswered(node, leadership, offset, epoch);
+  }
+
+  /** A read of the log can fail, but the node owes an answer for as long as it leads. */
+  private void askUntilAnswered(SimNode node, LeaderHandle leadership, long offset, int epoch) {
+    node.<Boolean>request(
+        (_, reply) ->
+            node.loop().schedule(Nanos.millis(100), () -> ask(leadership, offset, epoch, reply)),
+        true,
+        answered -> {
+          if (!answered && !leadership.isOver()) {
+            askUntilAnswered(node, leadership, offset, epoch);
+          }
+        });
+  }
+
+  private void ask(LeaderHandle leadership, long offset, int epoch, Consumer<Boolean> answered) {
     leadership.endOfEpoch(
         epoch,
         end -> {
           if (end != null) {
             checkEndOfEpoch(leadership, offset, epoch, end);
           }
+          answered.accept(end != null);
         });
   }
 

@@ -152,9 +152,14 @@ public final class SimWorkload {
       }
       case 9 -> simulation.nodes().forEach(node -> findByTime(node, of.partitionId));
       case 10 -> {
-        LeaderHandle leadership = simulation.entranceTo(of.partitionId).leadership(of.partitionId);
+        SimNode node = simulation.entranceTo(of.partitionId);
+        LeaderHandle leadership = node.leadership(of.partitionId);
         if (leadership != null) {
-          simulation.history.of(of.partitionId).answers.checkEndOfEpoch(leadership, someOffset);
+          simulation
+              .history
+              .of(of.partitionId)
+              .answers
+              .checkEndOfEpoch(node, leadership, someOffset);
         }
       }
       case 11, 12, 13 ->
