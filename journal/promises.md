@@ -40,7 +40,7 @@ They also checked 837,000 end offsets, 284,000 groups' offsets and settings, and
 Eight earlier runs at 88ad6d97, with 174 faults and 3.2 million acknowledgments, and the cases beside them, found N12, [N22](bug-n22-large-batches-in-copies.md), N30 and again [N10](bug-n10-clock-jump-ends-sessions.md). Two things from then were not traced, and were not seen or tried again:
 
 - One Java consumer of the consumer protocol died of "Cannot set a new position without a valid current position". It looks like a race in the client.
-- Beside 600 stalled HTTP clients nobody failed, but two of ten publishes with a read took 6 and 11 s, and Kafka's publishers had a p99 of 408 ms. The machine was overloaded.
+- Beside 600 stalled HTTP clients nobody failed, but two of ten publishes with a read took 6 and 11 s, and Kafka's publishers had a p99 of 408 ms. The machine was overloaded. One cause has since been [found and fixed](bug-n44-pages-for-clients-that-read-nothing.md).
 
 The cases that first showed N14, N16 to N18, N20, N22, N23, N25 and N26 were each run once more, at 8af307fb or 85e21669, and passed.
 
@@ -92,7 +92,7 @@ It excuses the duplicates of a Java producer that lets batches expire, once that
 | G7 | An empty, old or damaged disk catches up with no operator, on seeds and the controller too. | as B13, and flipped bits | held | L2 |
 | G8a | Damage is never served, and is repaired from another replica. | flipped bits | held | L14 |
 | G8b | Unusable files, and messages that a recovery gives up, are set aside. | once | held |  |
-| G8c | A failed write or fsync stops the node. | errors injected into the log's calls | held |  |
+| G8c | A failed write or fsync stops the node, except that a write to a full disk [waits](bug-n43-last-byte-stops-a-node.md). | errors injected into the log's calls | held |  |
 | G9 | One slow or frozen disk costs no error, no election and no long wait. | timed | held: p99 9 ms, slow or frozen | F12 |
 | G10a | A dead or cut-off leader is replaced within half a second. | timed | held: 0.34 s at most |  |
 | G10b | A partition with a healthy, connected majority takes writes within 2 s, unless G19 makes it wait. | a publisher for each partition and node; only gaps over 10 s count | no gap over 10 s; the longest was 4.3 s | F17 |
