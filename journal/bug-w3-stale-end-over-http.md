@@ -28,8 +28,7 @@ Found by: a tester of the fix above, by reading.
 
 **How it showed.** Beside a partition whose rounds took half a second, a consumer got 24 answers in 10 s, though another partition had a message for each.
 
-**Fix.** Once messages have waited for a slow round, the session's messages wait only the 50 ms for the next ten times as long. An answer with no messages always waits.
+**Tried, and undone.** Once messages had waited for a slow round, they waited only the 50 ms for the next ten times as long. Most answers then had no high watermark, and Java's consumer keeps the last one that it saw.
+A tester of that fix found its lag negative in 95% of polls, with nodes 70 ms apart. A wrong answer is worse than the delay, which is at most a second for each fetch.
 
-**Test.** `UnconfirmedAnswersTest.partitionWithSlowRoundsSeldomHoldsUpTheMessagesOfAnother`.
-
-**Cost.** While a session has messages, the high watermark of a partition whose rounds take over 50 ms is given only about once in eleven rounds, and is -1 between.
+**Test.** `UnconfirmedAnswersTest.partitionWithSlowRoundsSeldomHoldsUpTheMessagesOfAnother` is expected to fail.

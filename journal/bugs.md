@@ -86,7 +86,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | W1 | [A replica that a recovery cut back forgets producers](bug-w1-forgotten-after-recovery.md) | **in part** |
 | W1 | [A retry is stored twice once its producer is forgotten](bug-w1-forgotten-producers.md) | **in part** |
 | W2 | [A majority that was given up confirms stale offsets](bug-w2-read-index-after-recovery.md) | fixed |
-| W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | fixed |
+| W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | fixed, with a delay left |
 | W4 | [A replaced leader with a stuck thread says "nothing new" for good](bug-w4-stuck-thread-says-nothing-new.md) | fixed |
 | W5 | [Group requests that were given up are obeyed later](bug-w5-late-group-requests.md) | fixed |
 | W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | fixed |

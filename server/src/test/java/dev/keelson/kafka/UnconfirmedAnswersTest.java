@@ -8,6 +8,7 @@ import static dev.keelson.kafka.KafkaRequests.metadata;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.TestKafkaListener.Wire;
 import dev.keelson.kafka.network.ClientContext;
@@ -174,6 +175,7 @@ class UnconfirmedAnswersTest {
   }
 
   @Test
+  @KnownBug(id = "W3", failsWith = "fetches in 10 s")
   void partitionWithSlowRoundsSeldomHoldsUpTheMessagesOfAnother() {
     var scans = node.lead("scans");
     var far = node.lead("far");

@@ -333,7 +333,14 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     REPAIR
   }
 
-  private record Turn(int node, Kind kind, boolean waitsForRoom) {}
+  /** What a move does with a node that lacks room for producers. */
+  private enum FullNode {
+    NONE,
+    JOINS,
+    STAYS
+  }
+
+  private record Turn(int node, Kind kind, FullNode full) {}
 
   /** The moves under way on each node. */
   private final class Workload {
@@ -350,14 +357,20 @@ final class ReplicaMover implements TrafficBalancer.Mover {
 
     /**
      * A move to a node that lacks room for producers queues on that node alone, and apart from the
-     * others there, since those are the moves that can make the room.
+     * others there, since those are the moves that can make the room. So does a move that keeps
+     * such a node, whose replica may still wait to come back after the loss of its disk.
      */
     private List<Turn> turnsFor(Placement placement) {
       List<Integer> nodes = placement.allSlots().stream().map(ReplicaSlot::node).toList();
-      List<Integer> full = placement.joining().stream().filter(health::keepsMovesWaiting).toList();
       Kind kind = kindOf(placement, nodes);
-      return (full.isEmpty() ? nodes : full)
-          .stream().map(node -> new Turn(node, kind, !full.isEmpty())).toList();
+      List<Integer> full = placement.joining().stream().filter(health::keepsMovesWaiting).toList();
+      FullNode role = full.isEmpty() ? FullNode.STAYS : FullNode.JOINS;
+      if (full.isEmpty()) {
+        full = placement.replicas().stream().filter(health::keepsMovesWaiting).toList();
+      }
+      return full.isEmpty()
+          ? nodes.stream().map(node -> new Turn(node, kind, FullNode.NONE)).toList()
+          : full.stream().map(node -> new Turn(node, kind, role)).toList();
     }
 
     private Kind kindOf(Placement placement, List<Integer> nodes) {

@@ -412,6 +412,30 @@ class ProducerRoomTest {
     assertThat(isLevel(emptied, "s0")).as("it has caught up, given its memory back").isTrue();
   }
 
+  @Test
+  void nodeThatCameBackWithTooLittleMemoryCanBeDrained() {
+    int streams = 40;
+    var setup = Simulation.setup(3).maxProducers(1_000).keepProducersNanos(seconds(3_600));
+    cluster = setup.start().withStreams("s", streams);
+    for (int i = 0; i < 5 * streams; i++) {
+      assertThat(send("s" + i % streams, 0, i + 1, 0)).isInstanceOf(Outcome.Saved.class);
+    }
+    cluster.node(3).wipe();
+    cluster.setup.maxProducers(10);
+    cluster.node(3).start();
+    cluster.runFor(seconds(10));
+    cluster.setup.maxProducers(1_000);
+    for (int added = 0; added < 3; added++) {
+      cluster.addNode();
+    }
+    cluster.runFor(seconds(30));
+
+    cluster.submit(new Command.DrainNode(3));
+    cluster.runFor(seconds(120));
+
+    assertThat(cluster.metadata().partitionsOn(3)).as("replicas on the drained node").isZero();
+  }
+
   /** The heaps hold no more than the room, as on nodes that are full of replicas. */
   private SimNode fillAStreamAndItsSpare() {
     var setup = Simulation.setup(4).maxProducers(100).keepProducersNanos(seconds(600));

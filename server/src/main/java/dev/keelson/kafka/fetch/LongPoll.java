@@ -45,10 +45,6 @@ final class LongPoll {
   private static final long MAX_DISK_WAIT_NANOS = Nanos.millis(500);
   private static final long READ_INDEX_SLACK_NANOS = Nanos.millis(50);
   private static final long MAX_READ_INDEX_WAIT_NANOS = Nanos.seconds(1);
-
-  /** Once messages have waited for a slow round, none wait again for this many of its length. */
-  private static final int ROUNDS_BETWEEN_LONG_WAITS = 10;
-
   private static final long UNCLAIMED_NANOS = Nanos.seconds(1);
 
   /** What is read ahead for a client that takes longer to come back might be let go unclaimed. */
@@ -102,9 +98,7 @@ final class LongPoll {
 
   // A fetch waits a little for the rounds that it began, so as to give all the high watermarks.
   private int readIndexes;
-  private long readIndexBeganNanos;
-  private long slowestRoundNanos;
-  private long messagesMayWaitFromNanos = Long.MIN_VALUE;
+  private long readIndexesDueNanos;
 
   /** Whether the last response came from the disk, for a client that had been prompt to ask. */
   private boolean replaying;
@@ -138,7 +132,6 @@ final class LongPoll {
 
     fetchNumber++;
     readIndexes = 0;
-    slowestRoundNanos = 0;
     closing = false;
     // These are likely to be in the answer, and their rounds can pass while the fetch waits anyway.
     (listed == null ? sent : listed).forEach(FetchCursor::confirm);
@@ -244,16 +237,9 @@ final class LongPoll {
 
   /** If so, the fetch is served again when they have ended, or have taken too long. */
   private boolean awaitsReadIndexes() {
-    if (readIndexes == 0) {
-      return false;
-    }
-    boolean mayHaveMessages = stagedBytes > 0 || !changed.isEmpty() || !toVisit.isEmpty();
-    boolean hurries = mayHaveMessages && loop.nanos() < messagesMayWaitFromNanos;
-    long dueNanos =
-        readIndexBeganNanos + READ_INDEX_SLACK_NANOS + (hurries ? 0 : slowestRoundNanos);
-    boolean waits = loop.nanos() < dueNanos;
+    boolean waits = readIndexes > 0 && loop.nanos() < readIndexesDueNanos;
     if (waits) {
-      deadline.ringBy(dueNanos);
+      deadline.ringBy(readIndexesDueNanos);
     }
     return waits;
   }
@@ -293,9 +279,6 @@ final class LongPoll {
     }
     fetch = null;
     urgent = false;
-    if (stagedBytes > 0 && loop.nanos() >= messagesMayWaitFromNanos) {
-      messagesMayWaitFromNanos = loop.nanos() + ROUNDS_BETWEEN_LONG_WAITS * slowestRoundNanos;
-    }
     List<FetchCursor> listed = current.listed() == null ? toReport : current.listed();
     boolean prompt = current.startNanos() - notBeforeNanos < PROMPT_NANOS;
     boolean replays = chooseBatches(Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
@@ -455,10 +438,9 @@ final class LongPoll {
 
   /** Where the replicas are far apart, a fixed wait would never see a round end. */
   void readIndexBegan(long lastRoundNanos) {
-    long roundNanos = Math.min(lastRoundNanos, MAX_READ_INDEX_WAIT_NANOS - READ_INDEX_SLACK_NANOS);
-    slowestRoundNanos = Math.max(slowestRoundNanos, roundNanos);
-    readIndexBeganNanos = loop.nanos();
-    readIndexes++;
+    long dueNanos =
+        loop.nanos() + Math.min(lastRoundNanos + READ_INDEX_SLACK_NANOS, MAX_READ_INDEX_WAIT_NANOS);
+    readIndexesDueNanos = readIndexes++ == 0 ? dueNanos : Math.max(readIndexesDueNanos, dueNanos);
   }
 
   void readIndexEnded(long begunIn) {
