@@ -86,7 +86,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | W1 | [A replica that a recovery cut back forgets producers](bug-w1-forgotten-after-recovery.md) | **in part** |
 | W1 | [A retry is stored twice once its producer is forgotten](bug-w1-forgotten-producers.md) | **in part** |
 | W2 | [A majority that was given up confirms stale offsets](bug-w2-read-index-after-recovery.md) | fixed |
-| W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | fixed |
+| W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | fixed, with a delay left |
 | W4 | [A replaced leader with a stuck thread says "nothing new" for good](bug-w4-stuck-thread-says-nothing-new.md) | fixed |
 | W5 | [Group requests that were given up are obeyed later](bug-w5-late-group-requests.md) | fixed |
 | W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | **in part** |
@@ -144,7 +144,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N22 | [Replacing a disk makes the healthy nodes run out of memory](bug-n22-large-batches-in-copies.md) | fixed |
 | N23 | [`tail --follow` skips messages of a partition that was down at its start](bug-n23-tail-skips.md) | fixed |
 | N24 | [A restart makes the other two nodes sick](bug-n24-restart-makes-peers-sick.md) | fixed |
-| N25 | [A recovery undoes a change that the survivor has in its log](bug-n25-recovery-undoes-the-last-change.md) | fixed |
+| N25 | [A recovery undoes a change that the survivor has in its log](bug-n25-recovery-undoes-the-last-change.md) | fixed, except on a leader of an earlier release |
 | N26 | [A merge undoes a change that the recovery applied](bug-n26-merge-undoes-what-a-recovery-applied.md) | fixed at feature level 4 |
 | N27 | [A recovery gives up a node that has only moved](bug-n27-moved-node-given-up.md) | fixed |
 | N28 | [A node that starts on its own disk says that it is empty](bug-n28-starting-node-called-empty.md) | fixed |
