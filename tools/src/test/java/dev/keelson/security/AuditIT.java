@@ -41,7 +41,7 @@ class AuditIT {
       cluster.keelson("stream set payroll --retention 1h");
       cluster.keelson("publish payroll salaries");
       assertThat(cluster.attempt("node drain 3").exitCode()).isNotZero();
-      assertThat(cluster.http(bob, "DELETE /v1/streams/payroll").statusCode()).isEqualTo(403);
+      assertThat(cluster.refusalOf(bob, "DELETE /v1/streams/payroll")).isEqualTo(403);
       try (var asBob = Admin.create(cluster.kafkaSettings(bob));
           var asAdmin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
         assertFails(asBob.createTopics(List.of(topic("own-1"), topic("theirs"))).all());
@@ -63,8 +63,8 @@ class AuditIT {
       }
       while (cluster.attempt("stream describe " + AuditLog.TOPIC).exitCode() != 0) {}
       cluster.keelson("user revoke bob --monitor");
-      assertThat(cluster.http(bob, "GET /v1/audit").statusCode()).isEqualTo(403);
-      assertThat(cluster.http(bob, "GET /v1/streams/" + AuditLog.TOPIC + "/messages").statusCode())
+      assertThat(cluster.refusalOf(bob, "GET /v1/audit")).isEqualTo(403);
+      assertThat(cluster.refusalOf(bob, "GET /v1/streams/" + AuditLog.TOPIC + "/messages"))
           .isEqualTo(403);
       while (!cluster.keelson("audit --from start").matches("(?s)(.*denied){3}.*")) {}
 

@@ -167,6 +167,22 @@ public final class SecureCluster implements AutoCloseable {
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
+  /**
+   * The status of a request that should be refused. A node that has just stood still, or has not
+   * heard from the controller, first says to try again.
+   */
+  public int refusalOf(ClientAccess access, String line) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + Nanos.seconds(30);
+    HttpResponse<String> answer = http(access, line);
+    while (answer.statusCode() == 503
+        && answer.body().contains("cannot check a password or a right")
+        && System.nanoTime() < deadlineNanos) {
+      Thread.sleep(100);
+      answer = http(access, line);
+    }
+    return answer.statusCode();
+  }
+
   /** The messages of a stream that has one partition. */
   public List<String> read(String stream) throws IOException, InterruptedException {
     String page = http(admin, "GET /v1/streams/" + stream + "/messages?from=0").body();

@@ -13,8 +13,10 @@ import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.client.ScramClient;
 import dev.keelson.security.setup.Authority;
 import dev.keelson.security.setup.Keyring;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,8 +114,7 @@ class SecureClusterIT {
     }
     assertThat(cluster.http(scanner, "POST /v1/streams/scans-north/messages").statusCode())
         .isEqualTo(200);
-    assertThat(cluster.http(scanner, "GET /v1/streams/scans-north/messages").statusCode())
-        .isEqualTo(403);
+    assertThat(cluster.refusalOf(scanner, "GET /v1/streams/scans-north/messages")).isEqualTo(403);
 
     var settings = cluster.kafkaSettings(dispatch);
     settings.put("group.id", "dispatch");
@@ -267,15 +268,15 @@ class SecureClusterIT {
       var after = cluster.access("leaver", cluster.keelson("user password leaver").strip());
       assertThatThrownBy(() -> session.call(new ApiVersionsRequestData()))
           .isInstanceOf(IOException.class);
-      assertThat(cluster.http(before, "GET /metrics").statusCode()).isEqualTo(401);
+      assertThat(cluster.refusalOf(before, "GET /metrics")).isEqualTo(401);
       assertThat(cluster.http(after, "GET /metrics").statusCode()).isEqualTo(200);
 
       cluster.keelson("user revoke leaver --monitor");
-      assertThat(cluster.http(after, "GET /metrics").statusCode()).isEqualTo(403);
+      assertThat(cluster.refusalOf(after, "GET /metrics")).isEqualTo(403);
 
       assertThat(cluster.attempt("user delete leaver").err()).contains("add --yes");
       cluster.keelson("user delete leaver --yes");
-      assertThat(cluster.http(after, "GET /metrics").statusCode()).isEqualTo(401);
+      assertThat(cluster.refusalOf(after, "GET /metrics")).isEqualTo(401);
     }
     assertThat(cluster.attempt("user delete admin --yes").err()).contains("cannot be deleted");
   }
@@ -312,7 +313,22 @@ class SecureClusterIT {
   }
 
   @Test
-  void aProofCannotBeReplayed() throws IOException {
+  void aProofCannotBeReplayed() throws Exception {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        replayAProof();
+        return;
+      } catch (EOFException | SocketException hungUp) {
+        // A node that has just stood still hangs up instead of refusing.
+        if (attempt == 10) {
+          throw hungUp;
+        }
+        Thread.sleep(1_000);
+      }
+    }
+  }
+
+  private static void replayAProof() throws IOException {
     var scram = new ScramClient(cluster.admin());
     byte[] claim = scram.firstMessage();
     try (var genuine = new KafkaWire(node.kafka(), cluster.admin());
