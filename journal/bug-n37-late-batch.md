@@ -8,7 +8,7 @@ A compacted stream in the backup then had an old value as a key's latest, and a 
 **Cause.** Connect turns idempotence off, so the batch had no number by which to know it. And nothing looked whether its client was still there, as is done [for commands](bug-l16-late-commands.md).
 
 **Fix.** The guides turn idempotence on. And a batch with no producer ID that asks for an answer, and is the first after a second of silence on its connection, waits two round trips and is dropped if its client has gone.
-A paused node counts its pause as silence. With `acks=0`, and over HTTP with no `Producer-Id`, a client may close at once and still mean its message, so those are stored as before.
+A paused node counts its pause as silence. With `acks=0`, and over HTTP with no `Producer-Id`, a client may close at once and still mean its message, so those are stored as before, also behind a batch that is dropped (a tester found that at first they went with it).
 
 **What is not promised.** Without a producer ID, order across a retry is still not promised, as in Kafka. The batch can be held up after that look, or the end of the connection can lie behind more requests than the node has room to read.
 Only numbers can tell such a batch from a new one with the same bytes.

@@ -8,6 +8,6 @@ Found by: a tester of the operator's tools, on real processes.
 
 **Fix.** It still keeps its id, since whoever read it before the recovery knows it by that. A copy is added at the end too, with the old time and with `, copy` behind its protocol.
 
-**Test.** `HistoryTest.aUserWhoWasDeletedStaysSoAndTheAuditLogSaysSo`.
+**Test.** `HistoryTest.aUserWhoWasDeletedStaysSoAndTheAuditLogSaysSo`, and `AuditRecorderTest` for a copy that is restored in its turn.
 
 **Cost.** A reader who begins after the merge sees both the record and its marked copy.

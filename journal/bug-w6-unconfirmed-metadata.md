@@ -51,7 +51,7 @@ One forbidden message closed the connection at each retry, and good ones were st
 
 **Fix.** A refusal by a right or a setting is put off only while `Cluster.isOutOfTouch`: the node has no peer and leads nothing, or was so or stood still in the last 3 s, which gives gossip time to bring what it has missed.
 A node that goes on saving messages thus soon refuses the bad ones again. A publish whose right is in doubt gets a retriable error for that partition, and keeps its connection.
-A wrong password stays in doubt for the whole outage, since nothing waits behind it.
+A wrong password stays in doubt for the whole outage, since nothing waits behind it. The only node of a cluster doubts neither passwords nor rights.
 
 **Test.** `MissedSettingTest.missingControllerDoesNotKeepAProducerRetrying` and `norADevice`, `MissedGrantTest.publishKeepsItsConnection` and `nodeThatGoesOnServingWithoutAControllerEndsItsDoubt`.
 

@@ -67,10 +67,13 @@ public final class Accounts {
 
   /**
    * Whether a user or a password may have been added some seconds ago, unknown to this node.
-   * Clients take a refusal as final, so they must then be told to try again instead.
+   * Clients take a refusal as final, so they must then be told to try again instead. The only node
+   * of a cluster misses nothing.
    */
   public boolean mayLackPasswords() {
-    return areKnown() && (!cluster.isSyncedWithController() || contact.isLost());
+    return areKnown()
+        && (!cluster.isSyncedWithController()
+            || (contact.isLost() && cluster.metadata().nodes().size() > 1));
   }
 
   /**

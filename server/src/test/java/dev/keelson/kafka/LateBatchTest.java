@@ -43,6 +43,20 @@ class LateBatchTest {
   }
 
   @Test
+  void batchesBehindItThatWantNoAnswerAreStored() {
+    send(batch("unanswered"), 0);
+    send(batch("old"), -1);
+    send(batch("unanswered too"), 0);
+    send(batch("older"), -1);
+    node.runMillis(ROUND_TRIP_MILLIS);
+    channel.close();
+    node.runMillis(1_000);
+
+    assertThat(node.memoryPartitions.publishes).hasSize(2);
+    assertThat(node.listener.stats().connections()).isZero();
+  }
+
+  @Test
   void clientThatIsStillThereWaitsOnce() {
     send(batch("first"), -1);
     node.runMillis(3 * ROUND_TRIP_MILLIS);

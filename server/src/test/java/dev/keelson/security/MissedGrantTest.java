@@ -95,6 +95,17 @@ class MissedGrantTest {
   }
 
   @Test
+  void onlyNodeOfAClusterMissesNothingInAPause() {
+    Simulation small = Simulation.ofNodes(1).awaitReady();
+    SimNode only = small.node(1);
+    var its = new Accounts(only.loop(), only.core().cluster(), Administrator.of("admin", "secret"));
+    only.pause();
+    small.runFor(seconds(2));
+
+    assertThat(its.mayLackPasswords()).isFalse();
+  }
+
+  @Test
   void signInThatFailsLosesItsConnectionAndIsNotRefused() {
     addLoneStream();
     KafkaListener listener = listener();

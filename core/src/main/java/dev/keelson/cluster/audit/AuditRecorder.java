@@ -64,8 +64,8 @@ public final class AuditRecorder {
       lastId = Math.max(lastId, record.id());
       delta.add(new Change.ValuePut(RecentRecords.keyOf(record.id()), encoded));
       Actor who = record.actor();
-      var marked =
-          new Actor(who.user(), who.address(), who.protocol() + COPY, who.node(), who.ordinary());
+      String protocol = who.protocol().endsWith(COPY) ? who.protocol() : who.protocol() + COPY;
+      var marked = new Actor(who.user(), who.address(), protocol, who.node(), who.ordinary());
       add(new AuditRecord(0, record.timeMillis(), marked, record.action(), record.items()));
     } else {
       add(record);

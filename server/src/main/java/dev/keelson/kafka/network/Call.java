@@ -333,8 +333,9 @@ public final class Call extends Pipeline.Entry {
   }
 
   /**
-   * Runs {@code then} if the client of a publish is still there, and otherwise closes the
-   * connection. The caller must {@link #holdLaterRequests}.
+   * Runs {@code then} if the client of a publish is still there, and otherwise drops the publish,
+   * but not those with acks=0 that outlive their client. The caller must {@link
+   * #holdLaterRequests}.
    */
   public void ifStillAwaited(Runnable then) {
     Loop control = connection.shared.control;
@@ -348,8 +349,10 @@ public final class Call extends Pipeline.Entry {
                     if (isThere) {
                       connection.mayBeLate = false;
                       attempt(then);
-                    } else {
+                    } else if (connection.canRespond()) {
                       connection.dispose();
+                    } else {
+                      finishSilently();
                     }
                   });
         };

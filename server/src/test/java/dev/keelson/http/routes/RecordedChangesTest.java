@@ -1,10 +1,13 @@
 package dev.keelson.http.routes;
 
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.fault.FaultyCpu;
 import dev.keelson.http.SimHttp;
@@ -44,6 +47,37 @@ class RecordedChangesTest {
     assertThat(call("DELETE /v1/groups/dispatch", "")).isEqualTo(204);
 
     assertThat(actionsAfterACrash()).contains("DELETE /v1/groups/*");
+  }
+
+  @Test
+  void deletionOfAGroupWithNoController() {
+    Simulation five = Simulation.setup(5).seedNodes(5).start().withStream("scans");
+    var httpOfFive = new SimHttp(five);
+    String reset = "{\"offset\":0,\"stream\":\"scans\"}";
+    httpOfFive.connect(five.node(1)).call("POST /v1/groups/dispatch/reset", reset);
+    long partitionId =
+        requireNonNull(five.metadata().topic(Topic.GROUPS)).partitionIds().stream()
+            .max(comparingLong(id -> requireNonNull(five.leaderOf(id).leadership(id)).endOffset()))
+            .orElseThrow();
+    List<SimNode> left =
+        requireNonNull(five.metadata().placement(partitionId)).slots().stream()
+            .map(slot -> five.node(slot.node()))
+            .sorted(comparingLong(SimNode::id).reversed())
+            .limit(2)
+            .toList();
+    five.nodes().stream().filter(node -> !left.contains(node)).forEach(SimNode::crash);
+    five.runFor(seconds(10));
+    assertThat(five.currentLeaderOf(Cluster.CONTROLLER_PARTITION)).isNull();
+
+    var answer = httpOfFive.connect(left.getFirst()).call("DELETE /v1/groups/dispatch", "");
+    left.forEach(SimNode::crash);
+    five.nodes().forEach(SimNode::start);
+    five.runFor(seconds(20));
+
+    assertThat(answer.status()).isEqualTo(204);
+    assertThat(five.node(1).core().cluster().audit().newest(100))
+        .extracting(AuditRecord::action)
+        .contains("DELETE /v1/groups/*");
   }
 
   @ParameterizedTest
