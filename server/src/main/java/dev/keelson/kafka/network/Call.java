@@ -3,6 +3,7 @@ package dev.keelson.kafka.network;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * otherwise the control loop. What it does to a connection on another loop goes there by message.
  */
 public final class Call extends Pipeline.Entry {
+  /** Time for a connection to read to the end of a socket that its client has closed. */
+  private static final long END_OF_SOCKET_NANOS = Nanos.millis(500);
+
   /**
    * More than a consumer's client ID may have. The rest is cut off, so that keeping a call costs
    * little.
@@ -349,14 +353,20 @@ public final class Call extends Pipeline.Entry {
                     if (isThere) {
                       connection.mayBeLate = false;
                       attempt(then);
-                    } else if (connection.canRespond()) {
-                      connection.dispose();
                     } else {
-                      finishSilently();
+                      loop.schedule(connection.canRespond() ? END_OF_SOCKET_NANOS : 0, this::drop);
                     }
                   });
         };
     control.execute(() -> connection.probe.await(control, look));
+  }
+
+  private void drop() {
+    if (connection.canRespond()) {
+      disconnect();
+    } else {
+      finishSilently();
+    }
   }
 
   /** Says where one of the call's batches has gone, so that the connection can follow. */
