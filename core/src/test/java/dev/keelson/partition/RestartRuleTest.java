@@ -491,6 +491,53 @@ class RestartRuleTest extends OnePartition {
     assertThat(last.continuity()).isEqualTo(own.continuity());
   }
 
+  /** The registration of the first boot waits in a paused seed until the second has a record. */
+  @Test
+  void nodeDoesNotTakeItsEarlierBootForAClone() {
+    cluster = Simulation.ofNodes(5);
+    suspect = cluster.node(4);
+    cluster.runFor(seconds(3));
+    cluster.node(1).pause();
+    cluster.runFor(seconds(3));
+    suspect.cutPower();
+    List.of(2, 3, 5).forEach(id -> suspect.cutFrom(cluster.node(id)));
+    suspect.start();
+    cluster.runFor(seconds(1));
+    suspect.cutPower();
+    cluster.network().heal();
+    suspect.start();
+    cluster.runFor(seconds(10));
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(2, 4, 5)));
+    cluster.submit(cluster.node(2), new Command.CreateTopics(List.of(scans)));
+    cluster.runFor(seconds(3));
+    cluster.node(1).resume();
+    cluster.runFor(seconds(5));
+    cluster.node(5).crash();
+
+    suspect.restart();
+    cluster.runFor(seconds(5));
+
+    assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
+  }
+
+  /** An original that catches up by a snapshot would otherwise never learn of its clone. */
+  @Test
+  void lateRecordOfAStartDoesNotReplaceALaterOne() {
+    String key = RecordedStart.keyOf(suspect.id());
+    long version = cluster.metadata().version();
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(3));
+    suspect.crash();
+    RecordedStart later = requireNonNull(RecordedStart.decode(cluster.metadata().value(key)));
+    var late = new RecordedStart(later.incarnation(), later.continuity() + 1, version);
+
+    cluster.submit(new Command.PutValue(key, late.encode(), false));
+    cluster.runFor(seconds(1));
+
+    assertThat(RecordedStart.decode(cluster.metadata().value(key))).isEqualTo(later);
+  }
+
   /** The record of its own reboot is no clone's, however often the process starts again. */
   @Test
   void nodeThatWasOnlyDownWhileAPartitionWasCreatedWaitsForNobody() {

@@ -259,7 +259,7 @@ public final class Controller {
 
   private void registerChecked(
       List<Node> nodes,
-      Map<Integer, Long> starts,
+      Map<Integer, RecordedStart> starts,
       List<Verdict> verdicts,
       Consumer<ControllerReply> reply) {
     List<Node> accepted =

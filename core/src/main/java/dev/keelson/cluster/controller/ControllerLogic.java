@@ -26,6 +26,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Capacity;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -576,7 +577,11 @@ final class ControllerLogic {
   }
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {
-    if (onlyIfAbsent && delta.hasValue(key)) {
+    boolean isLateStart =
+        key.startsWith(RecordedStart.PREFIX)
+            && !RecordedStart.read(new Decoder(value.duplicate()))
+                .mayReplace(RecordedStart.decode(delta.value(key)));
+    if (isLateStart || (onlyIfAbsent && delta.hasValue(key))) {
       return Verdict.ALREADY_EXISTS;
     }
     boolean fits =
@@ -592,7 +597,7 @@ final class ControllerLogic {
     return done(change);
   }
 
-  private Verdict register(Node node, @Nullable Long continuity) {
+  private Verdict register(Node node, @Nullable RecordedStart asked) {
     if (!featureLevels.admit(node)) {
       return Verdict.LEVEL_UNSUPPORTED;
     }
@@ -613,9 +618,9 @@ final class ControllerLogic {
       delta.add(new Change.NodePut(node.withState(state)));
     }
     String key = RecordedStart.keyOf(node.id());
-    RecordedStart last = RecordedStart.decode(delta.value(key));
-    if (continuity != null && (last == null || !last.isOf(node.incarnation(), continuity))) {
-      var start = new RecordedStart(node.incarnation(), continuity, delta.committed().version());
+    if (asked != null && asked.mayReplace(RecordedStart.decode(delta.value(key)))) {
+      var start =
+          new RecordedStart(asked.incarnation(), asked.continuity(), delta.committed().version());
       delta.add(new Change.ValuePut(key, start.encode()));
     }
     return Verdict.DONE;

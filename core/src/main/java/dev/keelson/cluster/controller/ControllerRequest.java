@@ -46,9 +46,10 @@ public sealed interface ControllerRequest {
   /**
    * Answered with a verdict for each node.
    *
-   * @param starts the continuity of each node that wants a {@link RecordedStart}
+   * @param starts of the nodes that want theirs recorded. See {@link RecordedStart#mayReplace}.
    */
-  record Register(List<Node> nodes, Map<Integer, Long> starts) implements ControllerRequest {
+  record Register(List<Node> nodes, Map<Integer, RecordedStart> starts)
+      implements ControllerRequest {
     public Register(List<Node> nodes) {
       this(nodes, Map.of());
     }
@@ -144,10 +145,11 @@ public sealed interface ControllerRequest {
               .ignorable(
                   1,
                   starts,
-                  Map.<Integer, Long>of(),
+                  Map.<Integer, RecordedStart>of(),
                   all ->
                       out.list(
-                          all.entrySet(), each -> out.number(each.getKey()).bits(each.getValue())));
+                          all.entrySet(),
+                          each -> each.getValue().write(out.number(each.getKey()))));
       case Settled(var moves) ->
           out.constant(Kind.SETTLED)
               .list(moves, move -> out.number(move.partitionId).number(move.version).end());
@@ -268,9 +270,9 @@ public sealed interface ControllerRequest {
     return in.list(() -> in.list(in::integer));
   }
 
-  private static Map<Integer, Long> readStarts(Decoder in) {
-    var starts = new TreeMap<Integer, Long>();
-    in.list(() -> Map.entry(in.integer(), in.bits()))
+  private static Map<Integer, RecordedStart> readStarts(Decoder in) {
+    var starts = new TreeMap<Integer, RecordedStart>();
+    in.list(() -> Map.entry(in.integer(), RecordedStart.read(in)))
         .forEach(each -> starts.put(each.getKey(), each.getValue()));
     return starts;
   }

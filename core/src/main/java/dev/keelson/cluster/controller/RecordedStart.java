@@ -12,24 +12,38 @@ import org.jspecify.annotations.Nullable;
  * @param afterVersion has all that the controller had committed before that start
  */
 public record RecordedStart(int incarnation, long continuity, long afterVersion) {
+  static final String PREFIX = "started/";
+
   public static String keyOf(int node) {
-    return "started/" + node;
+    return PREFIX + node;
   }
 
-  public boolean isOf(int otherIncarnation, long otherContinuity) {
-    return incarnation == otherIncarnation && continuity == otherContinuity;
+  /**
+   * For a request to record this start, whose {@code afterVersion} is that of the node's own
+   * metadata. A request can outlive its process, and would then pass for a clone's, or hide one.
+   * But that process never saw a version from after its successor's start.
+   */
+  boolean mayReplace(@Nullable RecordedStart last) {
+    return last == null
+        || (afterVersion > last.afterVersion
+            && (incarnation != last.incarnation || continuity != last.continuity));
+  }
+
+  public void write(Encoder out) {
+    out.number(incarnation).bits(continuity).number(afterVersion).end();
+  }
+
+  public static RecordedStart read(Decoder in) {
+    return in.end(new RecordedStart(in.integer(), in.bits(), in.number()));
   }
 
   public ByteBuffer encode() {
-    var out = new Encoder().number(incarnation).bits(continuity).number(afterVersion);
-    return ByteBuffer.wrap(out.end().toArray());
+    var out = new Encoder();
+    write(out);
+    return ByteBuffer.wrap(out.toArray());
   }
 
   public static @Nullable RecordedStart decode(@Nullable ByteBuffer value) {
-    if (value == null) {
-      return null;
-    }
-    var in = new Decoder(value);
-    return in.end(new RecordedStart(in.integer(), in.bits(), in.number()));
+    return value == null ? null : read(new Decoder(value));
   }
 }

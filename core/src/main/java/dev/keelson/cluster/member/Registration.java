@@ -3,6 +3,7 @@ package dev.keelson.cluster.member;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.controller.ControllerReply;
+import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.metadata.ChangeFormat;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
@@ -174,7 +175,9 @@ final class Registration {
       Node claim = self(settings.release(), State.ACTIVE);
       ChangeFormat.write(request, claim);
       if (wantsRecord) {
-        request.ignorable(1, peers.restartWait().continuity(), null, request::bits);
+        long continuity = peers.restartWait().continuity();
+        var start = new RecordedStart(peers.incarnation(), continuity, cache.version());
+        request.ignorable(1, start, null, given -> given.write(request));
       }
       List<Address> hosts = addressesToTry();
       peers

@@ -4,6 +4,7 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.ChangeFormat;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
@@ -33,11 +34,11 @@ final class RegistrationForwarder {
 
   private static final long LONGEST_GAP_NANOS = Nanos.millis(500);
 
-  /** {@code continuity} is given if the node wants its start {@linkplain StartRecord recorded}. */
-  record Claim(Node node, @Nullable Long continuity) {}
+  /** {@code start} is given if the node wants it {@linkplain StartRecord recorded}. */
+  record Claim(Node node, @Nullable RecordedStart start) {}
 
   private record Pending(
-      Node node, @Nullable Long continuity, boolean isNew, Consumer<ByteBuffer> reply) {}
+      Node node, @Nullable RecordedStart start, boolean isNew, Consumer<ByteBuffer> reply) {}
 
   private final Loop loop;
   private final MetadataCache cache;
@@ -56,7 +57,7 @@ final class RegistrationForwarder {
 
   static Claim decode(ByteBuffer request) {
     var in = new Decoder(request);
-    return in.end(new Claim(ChangeFormat.readNode(in), in.tagged(1, in::bits)));
+    return in.end(new Claim(ChangeFormat.readNode(in), in.tagged(1, () -> RecordedStart.read(in))));
   }
 
   void handle(Claim claim, Consumer<ByteBuffer> reply) {
@@ -67,7 +68,7 @@ final class RegistrationForwarder {
     }
     waiting.put(
         node.id(),
-        new Pending(node, claim.continuity(), cache.metadata().node(node.id()) == null, reply));
+        new Pending(node, claim.start(), cache.metadata().node(node.id()) == null, reply));
     if (!busy) {
       forward();
     }
@@ -80,10 +81,10 @@ final class RegistrationForwarder {
     }
     busy = !batch.isEmpty();
     if (busy) {
-      var starts = new TreeMap<Integer, Long>();
+      var starts = new TreeMap<Integer, RecordedStart>();
       for (Pending pending : batch) {
-        if (pending.continuity() != null) {
-          starts.put(pending.node().id(), pending.continuity());
+        if (pending.start() != null) {
+          starts.put(pending.node().id(), pending.start());
         }
       }
       var request =

@@ -48,7 +48,8 @@ final class StartRecord {
 
   /**
    * Only once the registration has been answered. That makes the record, unless it passed through
-   * an earlier release, or the start was clean and a clone has been found since.
+   * an earlier release, this node had not seen the last record, or the start was clean and a clone
+   * has been found since.
    */
   void writeIfMissing() {
     if (!inFlight && !wait.trustsNewSlots()) {
