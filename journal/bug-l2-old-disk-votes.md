@@ -93,7 +93,12 @@ The registration asks for the record, in an ignorable field. If an earlier relea
 `originalDoesNotMisleadAPartitionThatWasCreatedWhileItsCloneRan`, `nodeThatWasOnlyDownWhileAPartitionWasCreatedWaitsForNobody`, `nodeWhoseStartHasNoRecordWritesOneItself`.
 At first a clone that ran beside its original, with the same address, left a record before it gave way, which `DuplicateIdTest` showed. A node now looks at its own address first.
 
+A tester of restarts then found that a sound node could take its own earlier boot for a clone. That boot's registration waited in a paused seed, and was recorded after the next boot's. After one more kill, a partition with a healthy majority waited without limit for its third replica.
+Such a late request could also replace a real clone's record. A request now carries the version of its node's metadata, and replaces only a record whose start came before that version. A boot that has ended cannot have seen such a version. A running node that is refused catches up, and then writes the value itself.
+`nodeDoesNotTakeItsEarlierBootForAClone`, `lateRecordOfAStartDoesNotReplaceALaterOne`.
+
 **Cost.** The registration after a reboot now waits for that look, 0.3 s at most, and needs a write by the controller, and the metadata has about 40 bytes for each node that has rebooted. A clone that runs an earlier release leaves no record, and a node with a `--restart-wait` does not heed one.
+A node that reboots before it has saved its last record needs a second write. Once a node has found a real clone, the replicas that it had trusted only for being new compare logs at its next start, even a clean one.
 
 ## Still open
 
