@@ -34,7 +34,8 @@ The leader commits a new start only after every follower has had its snapshot. W
   It goes by the settings that it knows.
 
 In an ordinary upgrade such a follower was only away while its messages rightly expired, and 0.2.0 commits nothing that says so. The files then kept a whole expired log, and a tester filled a disk for good with them.
-So they are kept only while there is room: `FreeSpace` deletes them, oldest first, as far as the disk would otherwise be full, and a disk that is full already sets nothing aside.
+So they are kept only while there is room: `FreeSpace` deletes them, largest first, as far as the disk would otherwise be full, and a disk that is full already sets nothing aside.
+A tester of that found that a tiny file went before large ones, and that one which could not be deleted stopped the node. `FreeSpaceTest` has both.
 
 **An attempt that failed** was to copy back under a retention too, unless the log was at its limit on size. A log's ages leave out the time that it was down, so it went by the messages' timestamps.
 Under an earlier leader, the follower estimated the leader's size from its own messages. A tester broke both in an ordinary upgrade, with no change of settings, and they were undone:

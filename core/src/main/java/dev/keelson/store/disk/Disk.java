@@ -38,6 +38,11 @@ public interface Disk {
   /** Opens a file for reading and writing, creating it if it is missing. */
   File openOrCreate(String name) throws IOException;
 
+  /** Whether a write is waiting for room. It does not block, so any loop may ask. */
+  default boolean waitsForRoom() {
+    return false;
+  }
+
   /** Opens a file for reading, or throws {@link java.nio.file.NoSuchFileException}. */
   File open(String name) throws IOException;
 

@@ -78,6 +78,11 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public boolean waitsForRoom() {
+    return disk.waitsForRoom();
+  }
+
+  @Override
   public File openOrCreate(String name) throws IOException {
     beforeCall();
     return new FaultyFile(disk.openOrCreate(name));

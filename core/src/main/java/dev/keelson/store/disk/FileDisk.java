@@ -110,6 +110,11 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public boolean waitsForRoom() {
+    return room.isWaiting();
+  }
+
+  @Override
   public File openOrCreate(String name) throws IOException {
     return new ChannelFile(
         room.persist(() -> FileChannel.open(folder.resolve(name), CREATE, READ, WRITE)), room);

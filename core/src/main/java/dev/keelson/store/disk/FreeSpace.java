@@ -2,7 +2,8 @@ package dev.keelson.store.disk;
 
 import dev.keelson.store.StoreSettings;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,6 +36,8 @@ public final class FreeSpace {
 
   private record Seen(long bytes, long files) {}
 
+  private record Spare(String name, long bytes) {}
+
   private final Disk disk;
   private final DiskWorkers.Worker worker;
   private final long reserveBytes;
@@ -48,7 +51,7 @@ public final class FreeSpace {
   /**
    * Blocks while it reads the free space for the first time.
    *
-   * @param spareAmong picks the names of spare files, in the order in which they are to go
+   * @param spareAmong picks the names of spare files. Those of one size go in this order.
    */
   public FreeSpace(
       Disk disk,
@@ -70,27 +73,41 @@ public final class FreeSpace {
     }
     // A file system may take a while to show what a deletion has freed.
     Seen expected = seen;
-    for (String name : spareAmong.apply(disk.list())) {
+    for (Spare spare : sparesLargestFirst()) {
       if (!isFull(expected)) {
         noteSpareFiles();
         break;
       }
-      expected = new Seen(expected.bytes + deleteSpare(name), expected.files + 1);
+      if (delete(spare)) {
+        expected = new Seen(expected.bytes + spare.bytes, expected.files + 1);
+      }
     }
     return expected.equals(seen) ? seen : new Seen(disk.freeBytes(), disk.freeFiles());
   }
 
-  /** Returns the size that the file had. */
-  private long deleteSpare(String name) throws IOException {
-    long bytes;
-    try (Disk.File file = disk.open(name)) {
-      bytes = file.size();
-    } catch (NoSuchFileException _) {
-      return 0; // An operator was quicker.
+  /** A small file frees little, and is as likely as a large one to be needed. */
+  private List<Spare> sparesLargestFirst() throws IOException {
+    var spares = new ArrayList<Spare>();
+    for (String name : spareAmong.apply(disk.list())) {
+      try (Disk.File file = disk.open(name)) {
+        spares.add(new Spare(name, file.size()));
+      } catch (IOException e) {
+        LOG.warn("{}/{} cannot be opened: {}", disk, name, e.toString());
+      }
     }
-    disk.delete(name);
-    LOG.warn("{}/{} has been deleted, since the disk has no room for it", disk, name);
-    return bytes;
+    spares.sort(Comparator.comparingLong(Spare::bytes).reversed());
+    return spares;
+  }
+
+  private boolean delete(Spare spare) {
+    try {
+      disk.delete(spare.name);
+    } catch (IOException e) {
+      LOG.warn("{}/{} cannot be deleted: {}", disk, spare.name, e.toString());
+      return false;
+    }
+    LOG.warn("{}/{} has been deleted, since the disk has no room for it", disk, spare.name);
+    return true;
   }
 
   /** To be called after any have been made. */
@@ -120,8 +137,9 @@ public final class FreeSpace {
     return freeBytes.get();
   }
 
+  /** The thread that would look may be the one that waits. */
   public boolean isFull() {
-    return full;
+    return full || disk.waitsForRoom();
   }
 
   /**

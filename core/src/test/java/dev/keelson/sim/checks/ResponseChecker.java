@@ -350,6 +350,10 @@ public final class ResponseChecker {
   /** An empty batch may stand for a recovery's jump that has been deleted, and for nothing else. */
   private long checkDeletedJump(long offset, ByteBuffer batch) {
     long endOffset = Payload.endOffsetOfBatch(batch);
+    if (endOffset <= offset) {
+      throw NOTHING_VANISHES.broken(
+          "a read of %s at %d gets no further".formatted(partition, offset));
+    }
     for (long at = offset; at < endOffset; at = partition.holding(at).endOffset) {
       if (!partition.holding(at).isGap || !SimBatches.messages(batch).isEmpty()) {
         throw NOTHING_VANISHES.broken(

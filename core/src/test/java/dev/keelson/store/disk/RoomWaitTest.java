@@ -1,9 +1,12 @@
 package dev.keelson.store.disk;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +21,18 @@ class RoomWaitTest {
 
     assertThat(room.persist(() -> failOnce("No space left on device"))).isEqualTo(2);
     assertThat(looks).isEqualTo(4);
+  }
+
+  @Test
+  void theWaitCanBeSeenWhileItLasts() throws IOException {
+    var seen = new ArrayList<Boolean>();
+    var room = new AtomicReference<>(RoomWait.NONE);
+    room.set(new RoomWait(() -> seen.add(requireNonNull(room.get()).isWaiting()) && ++looks < 2));
+
+    requireNonNull(room.get()).persist(() -> failOnce("No space left on device"));
+
+    assertThat(seen).containsExactly(false, true);
+    assertThat(requireNonNull(room.get()).isWaiting()).isFalse();
   }
 
   @ParameterizedTest
