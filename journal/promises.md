@@ -103,7 +103,7 @@ It excuses the duplicates of a Java producer that lets batches expire, once that
 | G14 | Overload makes producers wait, and a stalled partition does not delay the others. | once: frozen, then slow, majorities; once: 150 MB/s into fsyncs of 400 ms | at a0ff3c08: held, with the neighbours' p99 at 15 ms or less | F17, W3 |
 | G15 | Full disks refuse publishes, go on serving reads, and resume when there is room. | one, most or all disks full, with crashes, and to the last byte | held since the fix of N43: see above |  |
 | G16 | Once a deletion is answered as done, no node acts for that stream. | streams deleted and made again, watched at every node | held |  |
-| G17 | A sick node gives up its partitions, within 2.5 s if the fault is severe. | timed, for stalls only; stalls that all nodes share, with and without a restart | held: 1.4 s; **broken** if shared stalls begin during a restart: see above | F17 |
+| G17 | A sick node gives up its partitions, within 2.5 s if the fault is severe. | timed, for stalls only; stalls that all nodes share, with and without a restart | held: 1.4 s; **broken** if shared stalls begin during a restart: see above | F17, N24 |
 | G18 | A cluster is upgraded while it serves, and a node can go back until the level is raised. | from f0c347c and a0ff3c08, on three and five nodes, under load and faults; one node back; from f0c347c, a raise to level 4 | held | L18, L10, N25, N26 |
 | G19 | After a clean start a node takes part within a second. After a reboot its replicas first compare logs, however long that takes. | timed; as B13 | held: 0.33 s | L2 |
 | G20 | Of two processes with one id, one stops with an error. | empty twins, and clones | held |  |

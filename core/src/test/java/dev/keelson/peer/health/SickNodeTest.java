@@ -524,6 +524,24 @@ class SickNodeTest {
     assertThat(found).isEmpty();
   }
 
+  @Test
+  @KnownBug(id = "N24", failsWith = "nodes that were found sick")
+  void norDoesItIfTheNoiseBeganWhileTheNodeWasAway() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    cluster.runFor(seconds(60));
+
+    cluster.node(1).crash();
+    Noise.STALL_MS.begin(cluster.node(2), 80);
+    Noise.STALL_MS.begin(cluster.node(3), 80);
+    cluster.runFor(seconds(4));
+    cluster.node(1).start();
+    Noise.STALL_MS.begin(cluster.node(1), 80);
+    Set<Integer> found = watchForSickNodes(cluster);
+    cluster.runFor(seconds(30));
+
+    assertThat(found).as("nodes that were found sick").isEmpty();
+  }
+
   static Stream<Arguments> equalNoises() {
     return Stream.of(
             sweep(Noise.LOSS_PERCENT, 0.2, 0.5, 1, 2),
