@@ -10,6 +10,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.sim.SimNode;
@@ -102,6 +103,44 @@ class ReassignmentTest {
     awaitNoMoves(cluster);
     assertThat(absentee.store().logs()).hasSize(30);
     stopAndExpectAllSaved(cluster, producers);
+  }
+
+  /** A partition on both nodes has a majority of nodes up, but not of votes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partitionsWithNoLeaderDoNotHoldUpTheRepairOfOthers(boolean hasRepairBegun) {
+    var cluster = Simulation.setup(5).rebuildAfterNanos(seconds(8)).start().withStreams("s", 160);
+    Metadata before = cluster.metadata();
+    List<Integer> controllers =
+        requireNonNull(before.placement(Cluster.CONTROLLER_PARTITION)).replicas();
+    int emptied = controllers.getLast();
+    SimNode dead =
+        cluster.nodes().stream()
+            .filter(node -> !controllers.contains(node.id()))
+            .findFirst()
+            .orElseThrow();
+
+    dead.cutPower();
+    if (hasRepairBegun) {
+      cluster.runFor(seconds(8));
+      cluster.await(
+          "a move", () -> cluster.metadata().placements().stream().anyMatch(Placement::isMoving));
+    }
+    cluster.node(emptied).wipe();
+    cluster.node(emptied).start();
+    cluster.runFor(seconds(90));
+
+    List<Placement> left =
+        cluster.metadata().placements().stream()
+            .filter(placement -> placement.slotOf(dead.id()) != null)
+            .toList();
+    assertThat(left)
+        .isNotEmpty()
+        .allMatch(one -> cluster.currentLeaderOf(one.partitionId()) == null);
+
+    new Operator(cluster).recover(cluster.node(controllers.getFirst()));
+    cluster.runFor(seconds(60));
+    assertThat(cluster.metadata().partitionsOn(dead.id())).isZero();
   }
 
   @Test

@@ -37,6 +37,12 @@ import java.util.stream.IntStream;
  * at once, so only a following delta proves to a recovery that the command had committed.
  */
 public final class Controller {
+  /** Asks the node that last led a partition. */
+  public interface Leaders {
+    /** Runs {@code then}, now or later, if that node is down or knows of no leader. */
+    void ifLeaderless(long partitionId, Runnable then);
+  }
+
   /** Every node in the cluster handles every delta, so under load they are made few and large. */
   private static final long DELTA_GAP_NANOS = Nanos.millis(2);
 
@@ -80,6 +86,7 @@ public final class Controller {
       RollCall rollCall,
       LoadSurvey survey,
       LongPredicate hasLeader,
+      Leaders leaders,
       long rebuildAfterNanos) {
     this.loop = loop;
     this.leadership = leadership;
@@ -89,7 +96,7 @@ public final class Controller {
     this.rollCall = rollCall;
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(node -> health.canTakeReplicas(node) && rollCall.isPresent(node));
-    mover = new ReplicaMover(loop, health, placer, rebuildAfterNanos);
+    mover = new ReplicaMover(loop, health, placer, leaders, rebuildAfterNanos);
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
     creations = new CreationThrottle(loop, hasLeader);

@@ -51,6 +51,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private final Loop loop;
   private final NodeHealth health;
   private final Placer placer;
+  private final LeaderlessMoves leaderless;
   private final long rebuildAfterNanos;
   private final List<Move> planned = new ArrayList<>();
   private final Set<Long> moving = new TreeSet<>();
@@ -61,10 +62,16 @@ final class ReplicaMover implements TrafficBalancer.Mover {
   private long planAtNanos;
   private long checkAtNanos;
 
-  ReplicaMover(Loop loop, NodeHealth health, Placer placer, long rebuildAfterNanos) {
+  ReplicaMover(
+      Loop loop,
+      NodeHealth health,
+      Placer placer,
+      Controller.Leaders leaders,
+      long rebuildAfterNanos) {
     this.loop = loop;
     this.health = health;
     this.placer = placer;
+    leaderless = new LeaderlessMoves(loop, leaders);
     this.rebuildAfterNanos = rebuildAfterNanos;
     planAtNanos = loop.nanos() + QUIET_NANOS;
   }
@@ -105,6 +112,9 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       if (planned.isEmpty()) {
         replanSoon();
       }
+    }
+    if (checkIsDue) {
+      leaderless.check(moving, planned);
     }
   }
 
@@ -290,7 +300,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     for (long partitionId : moving) {
       Placement placement = requireNonNull(delta.placement(partitionId));
       // A move that cannot finish is no load on anybody, and must not hold up the others.
-      if (canFinish(placement)) {
+      if (canFinish(placement) && !leaderless.contains(partitionId)) {
         busy.add(placement);
       }
     }
@@ -306,13 +316,14 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         }
         continue;
       }
-      Move fitted = delta.isLarge() ? null : capacity.fit(move);
+      Move fitted = delta.isLarge() || leaderless.contains(partitionId) ? null : capacity.fit(move);
       Placement next = fitted == null ? null : firstStep(fitted, racks, delta.version(), busy);
       if (fitted == null || next == null) {
         later.add(move);
       } else {
         busy.add(next);
         moving.add(partitionId);
+        leaderless.onProgress();
         delta.add(new Change.Placed(next));
         if (!next.replicas().equals(fitted.to())) {
           later.add(new Move(next.settled(), fitted.to(), fitted.origin()));

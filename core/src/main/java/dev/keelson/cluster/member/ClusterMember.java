@@ -435,8 +435,21 @@ public final class ClusterMember implements Cluster {
               new RollCall(loop, peers, cache, gossip.health()),
               survey,
               partitionId -> gossip.leaders().announced(partitionId) != null,
+              lastLeaders(),
               settings.rebuildAfterNanos());
     }
+  }
+
+  private Controller.Leaders lastLeaders() {
+    var logs = new LogSurvey(loop, peers, cache);
+    return (partitionId, then) -> {
+      LeaderAndEpoch last = leaderOf(partitionId);
+      if (last == null || !isUp(last.node())) {
+        then.run();
+      } else {
+        logs.ask(last.node(), partitionId, _ -> then.run());
+      }
+    };
   }
 
   private void handleControllerRequest(ControllerRequest request, Consumer<ByteBuffer> reply) {
