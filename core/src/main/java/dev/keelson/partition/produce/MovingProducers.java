@@ -25,9 +25,12 @@ public final class MovingProducers {
   /** The first wire version that has this request. */
   private static final int WIRE_VERSION = 4;
 
-  // How long a leader goes by an answer. It waits for one as long as it would go by a no.
+  // How long a leader goes by an answer.
   private static final long NO_NANOS = Nanos.millis(500);
   private static final long YES_NANOS = Nanos.seconds(10);
+
+  /** An answer that comes later is lost, so this is far more than a round trip on a slow link. */
+  private static final long TIMEOUT_NANOS = Nanos.seconds(5);
 
   private record Newcomer(long partitionId, long member) {}
 
@@ -80,14 +83,14 @@ public final class MovingProducers {
     }
     var newcomer = new Newcomer(leader.partitionId(), member);
     if (links.isUp(node) && !answers.containsKey(newcomer)) {
-      note(newcomer, false);
+      answers.put(newcomer, new Answer(false, loop.nanos() + TIMEOUT_NANOS));
       links
           .rpc()
           .call(
               node,
               Service.MOVING_PRODUCERS,
               new Request(newcomer, producers, isRepair).encode(),
-              NO_NANOS,
+              TIMEOUT_NANOS,
               in -> in.get() != 0,
               hasRoom -> note(newcomer, Boolean.TRUE.equals(hasRoom)));
     }
