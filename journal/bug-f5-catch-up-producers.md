@@ -42,11 +42,28 @@ Found by: the author of the fix above, which left them out.
 To wait costs that partition a replica, where a node that runs out of heap at every start is lost to all of them.
 A tester of this fix found that moves which keep such a waiting replica cannot end, and took all the turns, so that not even a drain of its node began. They now queue on that node alone (`nodeThatCameBackWithTooLittleMemoryCanBeDrained`).
 
-**Test.** `ProducerRoomTest.repairKeepsANodeWithinItsRoom` and `recoveryKeepsANodeWithinItsRoom`, whose nodes' heaps now hold just the room, and `nodeThatComesBackEmptyAndWithLessMemoryStaysWithinItsRoom`.
+**Test.** `ProducerRoomTest.repairKeepsANodeWithinItsHeap` and `recoveryKeepsANodeWithinItsHeap`, whose nodes' heaps hold just the room, and `nodeThatComesBackEmptyAndWithLessMemoryStaysWithinItsRoom`.
 `repairMayTakeANodeBeyondItsRoom` has a heap that holds more. `MemorySharesTest.stateAndEveryBudgetFitInTheHeap` shows that the new bound fits, where twice the room did not.
 
 **Cost.** Such a replica joins about 0.2 s later if its partition has producers. While no node has the heap for it, the partition stays short of a replica, and a lone survivor takes no messages. The status names the node.
 A node that keeps its disk and is given less memory still loads all that it had, and a node of a release before wire version 4 is not asked.
+
+**Still open.** A repair, a recovery or a replaced disk may still take a node to twice its room, though no longer beyond its heap. `repairKeepsANodeWithinItsRoom` and `recoveryKeepsANodeWithinItsRoom` show it, and are marked as expected to fail.
+That is kept by choice. Producers may fill the room of every node, and none is forgotten for a day. Held to the room, such a cluster could not rebuild a dead node's replicas, and a lone survivor would take no messages,
+though the heaps could hold them. The first of those tests and `repairMayTakeANodeBeyondItsRoom` ask for opposite things. A node over its room has less heap for clients, and refuses new producers.
+
+## A relative: the answer about room comes too late
+
+Found by: a tester of the fix above, by reading.
+
+**How it showed.** In the simulator, a replica never moved to a node whose open links had slowed to a round trip of over 500 ms. A replaced disk asks in the same way, but did not show it:
+no new link opens at a round trip of 400 ms, with or without producers, and at 350 ms the node caught up.
+
+**Fix.** The leader waits 5 s for the answer, not 500 ms.
+
+**Test.** `ProducerRoomTest.roomIsGrantedOverASlowLink`.
+
+**Cost.** A request that gets no answer on a link that stays up is repeated that much later.
 
 ## A relative: moves that wait for room hold up those that would make it
 

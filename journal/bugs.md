@@ -101,7 +101,7 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | F2 | [A full follower is flooded with its backlog](bug-f2-full-follower-flooded.md) | fixed |
 | F3 | [A full follower never frees what has been deleted](bug-f3-full-follower-frees-nothing.md) | fixed |
 | F4 | [With full disks no consumer can join a group](bug-f4-full-disks-stop-groups.md) | fixed |
-| F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | fixed |
+| F5 | [A node that catches up runs out of heap](bug-f5-catch-up-producers.md) | **in part** |
 | F6 | [Snapshots ignore credit](bug-f6-snapshots-ignore-credit.md) | fixed |
 | F7 | [A node never catches up on a large compacted stream](bug-f7-copy-needs-room.md) | fixed |
 | F8 | [A leader whose disk hangs only on reads keeps leading](bug-f8-hung-reads.md) | fixed |
@@ -166,3 +166,4 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N44 | [HTTP clients that read nothing slow the others](bug-n44-pages-for-clients-that-read-nothing.md) | fixed |
 | N45 | [A recovery that has done everything says that it was interrupted](bug-n45-deletion-interrupts-a-recovery.md) | fixed |
 | N46 | [`keelson feature` states a stale level as the cluster's](bug-n46-stale-feature-level.md) | fixed |
+| N47 | [Moves of partitions with no leader hold up the repair of others](bug-n47-leaderless-moves-keep-turns.md) | fixed |

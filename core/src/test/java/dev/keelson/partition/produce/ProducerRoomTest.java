@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -366,6 +367,7 @@ class ProducerRoomTest {
   }
 
   @Test
+  @KnownBug(id = "F5", failsWith = "producers on the spare")
   void repairKeepsANodeWithinItsRoom() {
     SimNode spare = fillAStreamAndItsSpare();
     List<SimNode> holders = cluster.replicasOf("s0");
@@ -377,8 +379,33 @@ class ProducerRoomTest {
   }
 
   @Test
+  @KnownBug(id = "F5", failsWith = "producers on the spare")
   void recoveryKeepsANodeWithinItsRoom() {
     SimNode spare = fillAStreamAndItsSpare();
+    List<SimNode> holders = cluster.replicasOf("s0");
+
+    holders.subList(1, 3).forEach(SimNode::cutPower);
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(holders.getFirst());
+    cluster.runFor(seconds(30));
+
+    assertIsWithinItsRoom(spare);
+  }
+
+  @Test
+  void repairKeepsANodeWithinItsHeap() {
+    SimNode spare = fillAStreamAndASpareWithNoMoreHeap();
+    List<SimNode> holders = cluster.replicasOf("s0");
+
+    holders.getLast().crash();
+    move(List.of("s0"), holders.get(0).id(), holders.get(1).id(), spare.id());
+
+    assertIsWithinItsRoom(spare);
+  }
+
+  @Test
+  void recoveryKeepsANodeWithinItsHeap() {
+    SimNode spare = fillAStreamAndASpareWithNoMoreHeap();
     List<SimNode> holders = cluster.replicasOf("s0");
 
     holders.subList(1, 3).forEach(SimNode::cutPower);
@@ -412,6 +439,22 @@ class ProducerRoomTest {
     assertThat(isLevel(emptied, "s0")).as("it has caught up, given its memory back").isTrue();
   }
 
+  /** Links that are open outlast a delay at which no new one would open. */
+  @Test
+  void roomIsGrantedOverASlowLink() {
+    cluster = start(4, seconds(600)).withStream("s0");
+    move(List.of("s0"), 1, 2, 3);
+    fill("s0", 0);
+    for (int lagMillis = 10; lagMillis <= 300; lagMillis += 10) {
+      cluster.node(4).host().setLagNanos(millis(lagMillis));
+      cluster.runFor(millis(200));
+    }
+
+    move(List.of("s0"), 1, 2, 4);
+
+    assertThat(cluster.node(4).core().replicaManager().producers()).isGreaterThan(50);
+  }
+
   @Test
   void nodeThatCameBackWithTooLittleMemoryCanBeDrained() {
     int streams = 40;
@@ -437,9 +480,18 @@ class ProducerRoomTest {
   }
 
   /** The heaps hold no more than the room, as on nodes that are full of replicas. */
-  private SimNode fillAStreamAndItsSpare() {
+  private SimNode fillAStreamAndASpareWithNoMoreHeap() {
     var setup = Simulation.setup(4).maxProducers(100).keepProducersNanos(seconds(600));
     cluster = setup.heapPerProducerRoom(1).start().withStream("s0").withStream("s1", 1);
+    return fillBothStreams();
+  }
+
+  private SimNode fillAStreamAndItsSpare() {
+    cluster = start(4, seconds(600)).withStream("s0").withStream("s1", 1);
+    return fillBothStreams();
+  }
+
+  private SimNode fillBothStreams() {
     List<SimNode> holders = cluster.replicasOf("s0");
     SimNode spare =
         cluster.nodes().stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
