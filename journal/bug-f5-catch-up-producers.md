@@ -41,6 +41,7 @@ Found by: the author of the fix above, which left them out.
 **Fix.** Every newcomer asks. One that its partition lacks may still take the node to twice its room, but no further than the heap holds beside the replicas and groups (`maxProducersForRepairs`).
 To wait costs that partition a replica, where a node that runs out of heap at every start is lost to all of them.
 A tester of this fix found that moves which keep such a waiting replica cannot end, and took all the turns, so that not even a drain of its node began. They now queue on that node alone (`nodeThatCameBackWithTooLittleMemoryCanBeDrained`).
+The next tester saw 30 moves at once with racks, since a step could take other turns than the whole move had asked for. A step now asks for its own.
 
 **Test.** `ProducerRoomTest.repairKeepsANodeWithinItsHeap` and `recoveryKeepsANodeWithinItsHeap`, whose nodes' heaps hold just the room, and `nodeThatComesBackEmptyAndWithLessMemoryStaysWithinItsRoom`.
 `repairMayTakeANodeBeyondItsRoom` has a heap that holds more. `MemorySharesTest.stateAndEveryBudgetFitInTheHeap` shows that the new bound fits, where twice the room did not.

@@ -403,11 +403,19 @@ final class ReplicaMover implements TrafficBalancer.Mover {
       return whole;
     }
     // A step that kept a slot on a node that is down could not finish.
-    return racks.firstSteps(move.from().replicas(), move.to()).stream()
-        .map(step -> move.stepTo(step, version))
-        .filter(this::canFinish)
+    List<Placement> steps =
+        racks.firstSteps(move.from().replicas(), move.to()).stream()
+            .map(step -> move.stepTo(step, version))
+            .filter(this::canFinish)
+            .toList();
+    if (steps.isEmpty()) {
+      return whole;
+    }
+    int fewestPairs = racks.sharedPairs(steps.getFirst().replicas());
+    return steps.stream()
+        .filter(step -> racks.sharedPairs(step.replicas()) == fewestPairs && busy.hasRoomFor(step))
         .findFirst()
-        .orElse(whole);
+        .orElse(null);
   }
 
   /** Whether every slot is on a node that is up, and each new one on a node that can catch up. */

@@ -115,7 +115,7 @@ public final class Racks {
     return fewestPairs.get(replicas);
   }
 
-  int sharedPairs(List<Integer> nodes) {
+  public int sharedPairs(List<Integer> nodes) {
     int twice = 0;
     for (int node : nodes) {
       twice += rackMates(node, nodes);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with room for 100 producers in all. */
 class ProducerRoomTest {
@@ -455,10 +458,14 @@ class ProducerRoomTest {
     assertThat(cluster.node(4).core().replicaManager().producers()).isGreaterThan(50);
   }
 
-  @Test
-  void nodeThatCameBackWithTooLittleMemoryCanBeDrained() {
-    int streams = 40;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatCameBackWithTooLittleMemoryCanBeDrained(boolean hasRacks) {
+    int streams = hasRacks ? 120 : 40;
     var setup = Simulation.setup(3).maxProducers(1_000).keepProducersNanos(seconds(3_600));
+    if (hasRacks) {
+      setup.racks(3);
+    }
     cluster = setup.start().withStreams("s", streams);
     for (int i = 0; i < 5 * streams; i++) {
       assertThat(send("s" + i % streams, 0, i + 1, 0)).isInstanceOf(Outcome.Saved.class);
@@ -472,6 +479,9 @@ class ProducerRoomTest {
       cluster.addNode();
     }
     cluster.runFor(seconds(30));
+    assertThat(cluster.metadata().placements().stream().filter(Placement::isMoving))
+        .as("moves that hang")
+        .hasSizeLessThanOrEqualTo(8);
 
     cluster.submit(new Command.DrainNode(3));
     cluster.runFor(seconds(120));
