@@ -336,6 +336,29 @@ class HealthyMajorityTest {
     cluster.await("the relay", () -> cluster.node(5).metadata().node(relay.id()) != null);
   }
 
+  /** A write may take as long as the last, if all disks were that slow, but not block a stream. */
+  @Test
+  void leaderWhoseMemoryIsFullIsNotExcusedByASlownessThatAllDisksShared() {
+    cluster =
+        Simulation.setup(3).store(id -> SimDisk.settings(id, 64 << 10)).start().withStream("scans");
+    cluster.runFor(seconds(15));
+    SimNode leader = cluster.leaderOf("scans");
+    List<SimNode> followers = cluster.followersOf("scans");
+    cluster.nodes().forEach(node -> node.disk().freeze());
+    cluster.publish(leader, "scans", "slow on every disk");
+    cluster.runFor(seconds(4));
+
+    long position = leader.store().durablePosition();
+    leader.disk().thaw();
+    cluster.await("the slow write", () -> leader.store().durablePosition() > position);
+    leader.disk().freeze();
+    cluster.publish(leader, "scans", "slow on the leader's disk alone");
+    cluster.runFor(millis(100));
+    followers.forEach(node -> node.disk().thaw());
+
+    assertThatWritesGoOn(writeThrough(followers.getFirst()));
+  }
+
   /** The followers' small memories let so little be in flight that no hand-off ends in time. */
   @Test
   void sickLeaderThatCannotHandOffStepsDown() {

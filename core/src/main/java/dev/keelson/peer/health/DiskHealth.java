@@ -110,12 +110,15 @@ public final class DiskHealth {
     pendingAtTickNanos = pendingNanos;
 
     int speedUp = isMemoryShort() ? SPEED_UP_WHEN_MEMORY_IS_SHORT : 1;
-    long waitNanos = Math.max(latencyNanos, Math.max(outOfMemoryNanos(), hungReadNanos()));
+    long outOfMemoryNanos = outOfMemoryNanos();
+    long waitNanos = Math.max(latencyNanos, Math.max(outOfMemoryNanos, hungReadNanos()));
+    // A leader with no memory to write into holds up its streams, so the past is no excuse.
+    long excusedNanos = outOfMemoryNanos > 0 ? 0 : sharedLatencyNanos;
     boolean behind = now().isFarBehindPeers(waitNanos);
     detector.observe(
         tickNanos * (behind ? speedUp : 1),
         waitNanos,
-        Math.max(secondQuickestPeerNanos, sharedLatencyNanos));
+        Math.max(secondQuickestPeerNanos, excusedNanos));
 
     // An idle disk gets a test write, to notice if it fails and to give a slow peer a fair
     // comparison.
