@@ -43,6 +43,8 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 - 9002995 stalls for 2.85 s. That is [N9](bug-n9-frozen-disks-take-turns.md).
 - 9001320 stalls for 2.05 s beside a node that loses 18% of its packets. That is [N7](bug-n7-lossy-leader-stalls.md).
 
+At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. That is [N48](bug-n48-excused-disk-blocks-its-streams.md).
+
 ## The bugs
 
 | id | bug | state |
@@ -166,3 +168,4 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 | N44 | [HTTP clients that read nothing slow the others](bug-n44-pages-for-clients-that-read-nothing.md) | fixed |
 | N45 | [A recovery that has done everything says that it was interrupted](bug-n45-deletion-interrupts-a-recovery.md) | fixed |
 | N46 | [`keelson feature` states a stale level as the cluster's](bug-n46-stale-feature-level.md) | fixed |
+| N48 | [A leader with a stalled disk and no memory left is excused, because all disks were slow before](bug-n48-excused-disk-blocks-its-streams.md) | fixed |
