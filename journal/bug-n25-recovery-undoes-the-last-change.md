@@ -70,7 +70,7 @@ The controller grants no deletion in a paused stream to a node that does not say
 Offsets of partitions that seem deleted are kept during the pause. A recovery or a merge overtakes a resumption, by [L16](bug-l16-late-commands.md)'s rule.
 
 **Test.** In `HistoryTest`: `aRecoveryByAnEarlierReleasePausesCleanupToo`, `aLeaderOfAnEarlierReleaseGetsNoGrantDuringThePause` and `aResumptionFromBeforeARecoveryOrAMergeEndsNoPause`. `OffsetsAfterRecoveryTest`.
-A third of the simulator's runs with recoveries keep the pause to their end.
+`RandomRecoveryTest` has further runs that keep the pause to their end, with a stream whose messages only the pause keeps.
 
 **Cost.** A cluster whose controller an earlier release has ever recovered is paused when it is upgraded, until the operator resumes it. Nothing tells an old recovery from one of a moment ago.
 A node of an earlier release that leads a paused stream cleans up nothing else either, since it asks for all its grants at once.
@@ -79,3 +79,16 @@ A controller of an earlier release does not end a pause when a setting is given 
 **Left.** A leader of an earlier release still deletes if it needs no grant, below feature level 4, or gets one from a controller of an earlier release (`norDoesItDeleteIfItNeedsNoGrant`).
 It goes by the stored settings alone. The first fix changed those, and overwrote the operator's, as told above. If the survivor is of an earlier release too, no new code takes part in the deletion.
 The plan says to upgrade such nodes first. The simulator runs no earlier release, so the test compares the stored retention with the one in force.
+
+## A pause that reached too far
+
+**Found by** a tester of upgrades and resumptions.
+
+**How it showed.** Once every retention had been set again, the status said that all was well, but the pause went on. It kept the offsets even of streams that were created and deleted since, until a group's commits were refused.
+After a recovery by an earlier release, streams that were created after the upgrade were paused too. And the first of a resumption's two commands, if it came after another recovery, paused a resumed cluster again.
+
+**Fix.** The status tells of every pause. Only offsets of partitions from before the recovery are kept. The first upgraded controller pauses no id that it has yet to give out. A recovery or a merge overtakes both commands of a resumption.
+
+**Test.** `PausedCleanupStatusTest`, `CommittedOffsetsTest.norDoesThePauseOfAnEarlierRecoveryKeepThem`, and in `HistoryTest` `butNotOfStreamsThatAreCreatedAfterTheUpgrade` and the one after it.
+
+**Left.** A controller of an earlier release overtakes no command, so under it a late resumption still ends the pause of its history.

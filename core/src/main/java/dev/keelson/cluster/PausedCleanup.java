@@ -70,11 +70,15 @@ public final class PausedCleanup {
     return new Change.ValuePut(HISTORY_KEY, bytesOf(history));
   }
 
-  /** Stores the pause that an earlier release has left unsaid. Older streams have lower ids. */
+  /**
+   * Stores the pause that an earlier release has left unsaid. Older streams have ids below the
+   * history's, but so may the next.
+   */
   public static void record(MetadataDelta delta) {
     if (isUnrecorded(delta.committed())) {
       long history = History.idOf(delta.committed());
-      below(history, delta.committed()).forEach(delta::add);
+      below(Math.min(history, delta.committed().nextPartitionId()), delta.committed())
+          .forEach(delta::add);
       delta.add(recordedFor(history));
     }
   }
@@ -82,6 +86,18 @@ public final class PausedCleanup {
   /** What must precede {@link #RESUME} while the pause is {@linkplain #isUnrecorded unrecorded}. */
   public static Command recording(Metadata metadata) {
     return new Command.PutValue(HISTORY_KEY, bytesOf(History.idOf(metadata)), false);
+  }
+
+  /** Whether this is {@link #RESUME}, or the {@link #recording} that precedes it. */
+  public static boolean isPartOfAResumption(Command command) {
+    return command.equals(RESUME)
+        || (command instanceof Command.PutValue put && put.key().equals(HISTORY_KEY));
+  }
+
+  /** Whether the id was given out before the recovery for which cleanup is paused. */
+  public static boolean isFromBefore(long partitionId, Metadata metadata) {
+    ByteBuffer firstNewId = metadata.value(KEY);
+    return isUnrecorded(metadata) || (firstNewId != null && partitionId < firstNewId.getLong());
   }
 
   public static boolean covers(MetadataDelta delta, long partitionId) {

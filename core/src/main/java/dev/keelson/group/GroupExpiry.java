@@ -74,7 +74,8 @@ record GroupExpiry(
 
   /** While cleanup is paused, a merge may yet bring back a partition that a recovery lacks. */
   private boolean isGoneForGood(long partitionId) {
-    return cluster.metadata().isDeleted(partitionId) && !PausedCleanup.isOn(cluster.metadata());
+    return cluster.metadata().isDeleted(partitionId)
+        && !PausedCleanup.isFromBefore(partitionId, cluster.metadata());
   }
 
   private long emptyMillis(String group) {

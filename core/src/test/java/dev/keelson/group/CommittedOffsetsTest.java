@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.DeleteTopics;
+import dev.keelson.cluster.Command.PutValue;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
@@ -61,6 +63,14 @@ class CommittedOffsetsTest {
     assertThat(rig.await(consumer.fetch(0))).isEqualTo(-1);
     passTime(Duration.ofHours(1));
     assertThat(rig.describe().groupState()).isEqualTo("Dead");
+  }
+
+  /** The value pauses no id, as if the topic had been created after the recovery. */
+  @Test
+  void norDoesThePauseOfAnEarlierRecoveryKeepThem() {
+    rig.cluster.submit(new PutValue("paused-cleanup", ByteBuffer.allocate(Long.BYTES), false));
+
+    offsetsOfADeletedTopicNeverApplyToItsNamesake();
   }
 
   @Test

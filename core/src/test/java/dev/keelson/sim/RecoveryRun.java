@@ -3,6 +3,7 @@ package dev.keelson.sim;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -39,6 +40,9 @@ public final class RecoveryRun {
   /** Each of its messages has a key of its own, so compaction removes none. */
   private static final String COMPACTED = "compacted";
 
+  /** Has a short retention, and gets messages only while a pause should keep them. */
+  private static final String FLEETING = "fleeting";
+
   private static final List<String> STREAMS = List.of("s0", "s1", "s2", "s3", COMPACTED);
 
   private record Sent(String stream, String text, Publish publish) {}
@@ -49,12 +53,21 @@ public final class RecoveryRun {
   private final List<Sent> mustSurvive = new ArrayList<>();
   private int messages;
 
-  /** In a third of the runs, cleanup stays paused until all disasters are over. */
   private final boolean keepsThePause;
+  private boolean isPaused;
 
   public RecoveryRun(long seed, @Nullable Consumer<String> trace) {
+    this(seed, trace, false);
+  }
+
+  /** A run in which cleanup, once paused, stays so until all disasters are over. */
+  public static RecoveryRun withALastingPause(long seed) {
+    return new RecoveryRun(seed, null, true);
+  }
+
+  private RecoveryRun(long seed, @Nullable Consumer<String> trace, boolean keepsThePause) {
     random = new SplittableRandom(seed);
-    keepsThePause = seed % 3 == 0;
+    this.keepsThePause = keepsThePause;
     var eagerCompaction =
         List.of(
             set(CLEANUP_POLICY, "compact"),
@@ -69,6 +82,11 @@ public final class RecoveryRun {
             .withTopics(
                 List.of(
                     new NewTopic(COMPACTED, 1, 3, TopicSettings.DEFAULT.with(eagerCompaction))));
+    if (keepsThePause) {
+      var briefly = List.of(set(RETENTION_MS, 1_000), set(SEGMENT_MS, 500));
+      cluster.withTopics(
+          List.of(new NewTopic(FLEETING, 1, 3, TopicSettings.DEFAULT.with(briefly))));
+    }
     operator = new Operator(cluster);
     cluster.runFor(seconds(1));
   }
@@ -85,9 +103,14 @@ public final class RecoveryRun {
       operator.awaitWhole();
       check();
     }
-    if (keepsThePause && PausedCleanup.isOn(cluster.metadata())) {
+    if (isPaused) {
+      publishFor(seconds(1));
+      cluster.runFor(seconds(10));
+      check(FLEETING);
       operator.resumeCleanup(anyRunningNode());
-      publishFor(seconds(3));
+      isPaused = false;
+      publishFor(seconds(10));
+      assertThat(cluster.readAll(FLEETING)).as("what only the pause had kept").isEmpty();
       check();
     }
     return cluster;
@@ -250,7 +273,9 @@ public final class RecoveryRun {
       if (operator.tryToPlan(via, Scope.ALL) instanceof Recoveries.Done(var plan)) {
         if (plan.partitions().isEmpty()
             && plan.skipped().stream().allMatch(s -> s.why() == RecoveryPlan.Obstacle.NO_REPLICA)) {
-          if (!keepsThePause && PausedCleanup.isOn(via.metadata())) {
+          if (keepsThePause) {
+            isPaused |= PausedCleanup.isOn(via.metadata());
+          } else if (PausedCleanup.isOn(via.metadata())) {
             via.core().cluster().submit(Operator.ACTOR, PausedCleanup.RESUME, _ -> {});
           }
           return;
@@ -286,20 +311,22 @@ public final class RecoveryRun {
   }
 
   private void check() {
-    for (String stream : STREAMS) {
-      operator.save(stream, "the end");
-      Map<Long, String> read = operator.readByOffset(stream);
-      for (Sent sent : mustSurvive) {
-        if (sent.stream.equals(stream) && sent.publish.outcome() instanceof Saved(long offset, _)) {
-          assertThat(read.get(offset)).as("offset %d of %s", offset, stream).isEqualTo(sent.text);
-        }
+    STREAMS.forEach(this::check);
+  }
+
+  private void check(String stream) {
+    operator.save(stream, "the end");
+    Map<Long, String> read = operator.readByOffset(stream);
+    for (Sent sent : mustSurvive) {
+      if (sent.stream.equals(stream) && sent.publish.outcome() instanceof Saved(long offset, _)) {
+        assertThat(read.get(offset)).as("offset %d of %s", offset, stream).isEqualTo(sent.text);
       }
     }
   }
 
   private void publishFor(long nanos) {
     for (long end = cluster.nanos() + nanos; cluster.nanos() < end; cluster.runFor(millis(20))) {
-      String stream = anyStream();
+      String stream = isPaused && random.nextInt(5) == 0 ? FLEETING : anyStream();
       String text =
           (stream.equals(COMPACTED) ? SimBatches.keyed(messages) : "") + "message " + messages++;
       SimNode via = cluster.node(1 + random.nextInt(cluster.nodes().size()));

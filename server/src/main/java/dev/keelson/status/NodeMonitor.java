@@ -200,6 +200,11 @@ public final class NodeMonitor {
               false,
               "since a recovery, retention and compaction are paused in %s: check the settings, and run 'keelson recover --resume-cleanup'"
                   .formatted(Words.list(paused, "and"))));
+    } else if (PausedCleanup.isOn(cluster.metadata())) {
+      all.add(
+          new Notice(
+              false,
+              "since a recovery, the offsets of deleted streams are kept: start the nodes that can return, and run 'keelson recover --resume-cleanup'"));
     }
     if (description.stranded() > 0) {
       all.add(

@@ -28,6 +28,7 @@ import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -751,6 +752,52 @@ class HistoryTest {
     operator.resumeCleanup(cluster.node(7));
     cluster.runFor(seconds(10));
     assertThat(cluster.readAll("scans")).isEmpty();
+  }
+
+  /** Such a recovery raises the version and the next id alike, so the ids stay the lower. */
+  @Test
+  void butNotOfStreamsThatAreCreatedAfterTheUpgrade() {
+    recoverAStreamWithARetention(Feature.LEVELS.max());
+    operator.resumeCleanup(cluster.node(7));
+    Metadata known = cluster.metadata();
+    long nextId = History.idOf(known) - 10;
+    var upgraded = new Metadata(known.clusterId(), nextId, 0);
+    upgraded.apply(known.version(), known.asChanges());
+    upgraded.apply(known.version(), List.of(new Change.ValueDeleted("paused-cleanup-history")));
+
+    var delta = new MetadataDelta(upgraded, known.version() + 1);
+    PausedCleanup.record(delta);
+    upgraded.apply(delta.version(), delta.changes());
+
+    assertThat(PausedCleanup.streamsIn(upgraded)).containsExactly("scans");
+    assertThat(requireNonNull(upgraded.value("paused-cleanup")).getLong())
+        .as("the first id that is not paused")
+        .isEqualTo(nextId);
+  }
+
+  @Test
+  void aLateFirstHalfOfAResumptionNeitherEndsNorBeginsAPause() {
+    resumesAtOnce = false;
+    ofNodes(7);
+    create("scans", List.of(4, 5, 6));
+    long version = cluster.metadata().version();
+    Command earlier = PausedCleanup.recording(cluster.metadata());
+    recoverWithout(() -> {});
+    SimNode via = cluster.node(7);
+    var late = new Requester(1, version, via.loop().nanos(), () -> true, () -> true);
+    var results = new ArrayList<CommandResult>();
+
+    Command current = PausedCleanup.recording(cluster.metadata());
+    via.core().cluster().submit(Operator.ACTOR, late, current, results::add);
+    cluster.await("an answer", () -> results.size() == 1);
+    cluster.runFor(seconds(1));
+    assertThat(PausedCleanup.isOn(cluster.metadata())).as("still paused").isTrue();
+
+    operator.resumeCleanup(via);
+    via.core().cluster().submit(Operator.ACTOR, late, earlier, results::add);
+    cluster.await("an answer", () -> results.size() == 2);
+    cluster.runFor(seconds(1));
+    assertThat(PausedCleanup.isOn(cluster.metadata())).as("paused again").isFalse();
   }
 
   @Test

@@ -16,4 +16,14 @@ class RandomRecoveryTest {
   void noLogForksAndWhatThePlanKeptStays(long seed) {
     new RecoveryRun(seed, null).run();
   }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("fewerSeeds")
+  void norIsAnythingDeletedWhileCleanupStaysPaused(long seed) {
+    RecoveryRun.withALastingPause(seed).run();
+  }
+
+  static LongStream fewerSeeds() {
+    return seeds().limit(16);
+  }
 }
