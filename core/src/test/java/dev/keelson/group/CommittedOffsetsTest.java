@@ -53,6 +53,10 @@ class CommittedOffsetsTest {
 
   @Test
   void offsetsOfADeletedTopicNeverApplyToItsNamesake() {
+    checkThatOffsetsGoWithTheirTopic();
+  }
+
+  private void checkThatOffsetsGoWithTheirTopic() {
     rig.await(consumer.commit(7));
 
     var topic = requireNonNull(rig.cluster.metadata().topic(GroupCluster.TOPIC));
@@ -70,7 +74,7 @@ class CommittedOffsetsTest {
   void norDoesThePauseOfAnEarlierRecoveryKeepThem() {
     rig.cluster.submit(new PutValue("paused-cleanup", ByteBuffer.allocate(Long.BYTES), false));
 
-    offsetsOfADeletedTopicNeverApplyToItsNamesake();
+    checkThatOffsetsGoWithTheirTopic();
   }
 
   @Test
