@@ -97,8 +97,20 @@ A tester of restarts then found that a sound node could take its own earlier boo
 Such a late request could also replace a real clone's record. A request now carries the version of its node's metadata, and replaces only a record whose start came before that version. A boot that has ended cannot have seen such a version. A running node that is refused catches up, and then writes the value itself.
 `nodeDoesNotTakeItsEarlierBootForAClone`, `lateRecordOfAStartDoesNotReplaceALaterOne`.
 
+Another tester found two stalls that the record had caused.
+
+- The controller answers nobody while a write is under way, and a reboot had become a write. So with two of its three disks frozen, one reboot kept every secured node that started from letting users in.
+  Now it records no start while it lacks a majority whose writes are less than 0.5 s overdue. It answers the registration without the record, and the node writes that later. Until then the node trusts no new slot, as before.
+  `rebootDoesNotSilenceAControllerWhoseMajorityIsFrozen`.
+- A node whose `--restart-wait` passed before it registered wanted no record, so that of its earlier boot stayed, and passed for a clone's once the option was removed. Such a node now replaces that record.
+  `nodeThatRebootedWithALimitOnTheWaitFindsNoCloneOnceThatIsRemoved`.
+
+By reading, each has a narrow rest. A reboot still silences the controller until the thaw, as any other write does, if it registers before the freeze shows, which on idle disks takes about 2 s.
+And a node still finds a false clone if the option is removed before the controller could save the new record.
+
 **Cost.** The registration after a reboot now waits for that look, 0.3 s at most, and needs a write by the controller, and the metadata has about 40 bytes for each node that has rebooted. A clone that runs an earlier release leaves no record, and a node with a `--restart-wait` does not heed one.
-A node that reboots before it has saved its last record needs a second write. Once a node has found a real clone, the replicas that it had trusted only for being new compare logs at its next start, even a clean one.
+A node that reboots before it has saved its last record needs a second write. Once a node has found a real clone, the replicas that it had trusted only for being new compare logs at its next start, even a clean one, and so wait for an absent peer.
+`nodeThatHasFoundACloneWaitsForNobodyAtItsNextCleanStart` is the expected failure for that.
 
 ## Still open
 

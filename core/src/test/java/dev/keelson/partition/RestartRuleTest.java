@@ -15,9 +15,11 @@ import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.raft.Raft;
 import dev.keelson.schema.Range;
 import dev.keelson.schema.Release;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -518,6 +520,86 @@ class RestartRuleTest extends OnePartition {
     cluster.runFor(seconds(5));
 
     assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
+  }
+
+  /** The limit passes before the node can register. */
+  @Test
+  void nodeThatRebootedWithALimitOnTheWaitFindsNoCloneOnceThatIsRemoved() {
+    Setup setup = Simulation.setup(5);
+    formWithScansOnOneFourAndFive(setup);
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(3));
+    suspect.cutPower();
+    setup.restartWaitNanos(0);
+    suspect.host().isolate();
+    suspect.start();
+    cluster.runFor(seconds(10));
+    suspect.host().rejoin();
+    cluster.runFor(seconds(10));
+    stale.crash();
+
+    setup.restartWaitNanos(RestartWait.NO_LIMIT);
+    for (int starts = 0; starts < 2; starts++) {
+      suspect.restart();
+      cluster.runFor(seconds(5));
+    }
+
+    assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
+    saveParcelVia(leader);
+  }
+
+  /** A secured node lets nobody in until the controller has answered it. */
+  @Test
+  void rebootDoesNotSilenceAControllerWhoseMajorityIsFrozen() {
+    formWithScansOnOneFourAndFive(Simulation.setup(5));
+    String key = RecordedStart.keyOf(suspect.id());
+    List<SimDisk> frozen = List.of(cluster.node(2).disk(), cluster.node(3).disk());
+    frozen.forEach(SimDisk::freeze);
+    cluster.runFor(seconds(3));
+
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(3));
+    stale.restart();
+    cluster.runFor(seconds(3));
+
+    assertThat(List.of(suspect, stale))
+        .as("answered before the thaw")
+        .allMatch(node -> node.core().cluster().isSyncedWithController());
+    frozen.forEach(SimDisk::thaw);
+    cluster.runFor(seconds(5));
+    RecordedStart start = requireNonNull(RecordedStart.decode(cluster.metadata().value(key)));
+    assertThat(start.continuity()).isEqualTo(suspect.store().continuity());
+  }
+
+  /** The replica was never in doubt, so nothing notes it as sound when the clone is found. */
+  @Test
+  @KnownBug(id = "L2", failsWith = "in doubt after a clean start")
+  void nodeThatHasFoundACloneWaitsForNobodyAtItsNextCleanStart() {
+    formWithScansOnOneFourAndFive(Simulation.setup(5));
+    var clone =
+        new RecordedStart(
+            suspect.store().incarnation(),
+            suspect.store().continuity() + 1,
+            cluster.metadata().version());
+    cluster.submit(new Command.PutValue(RecordedStart.keyOf(suspect.id()), clone.encode(), false));
+    cluster.runFor(seconds(3));
+    stale.crash();
+
+    suspect.restart();
+    cluster.runFor(seconds(5));
+
+    assertThat(suspect.replicas().isAnyInDoubt()).as("in doubt after a clean start").isFalse();
+  }
+
+  private void formWithScansOnOneFourAndFive(Setup setup) {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 4, 5)));
+    cluster = setup.start().withTopics(List.of(scans));
+    leader = cluster.node(1);
+    suspect = cluster.node(4);
+    stale = cluster.node(5);
+    cluster.runFor(seconds(10)); // The controller makes its own first writes.
   }
 
   /** An original that catches up by a snapshot would otherwise never learn of its clone. */

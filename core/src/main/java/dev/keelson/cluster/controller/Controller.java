@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.audit.AuditArchiver;
 import dev.keelson.cluster.audit.AuditRecorder;
@@ -9,6 +10,7 @@ import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.loop.CoalescedTask;
@@ -186,6 +188,8 @@ public final class Controller {
     var answers = new ArrayList<Answer>();
     var toCommands = new ArrayList<Answer>();
     boolean throttled = creations.isClosed();
+    // A write that cannot be saved holds up every later answer, and a start's record can wait.
+    boolean defersStarts = lacksSoundMajority();
     while (!waiting.isEmpty()
         && !delta.isLarge()
         && (mayCreate || !addsPartitions(waiting.element().request()))) {
@@ -196,8 +200,12 @@ public final class Controller {
         idClaims.check(
             nodes, delta, verdicts -> registerChecked(nodes, starts, verdicts, next.reply()));
       } else if (lacksAuditRoom(next.request(), delta)
-          || (throttled && addsPartitions(next.request()))) {
+          || (throttled && addsPartitions(next.request()))
+          || (defersStarts && onlyRecordsStart(next.request()))) {
         next.reply().accept(new ControllerReply.NotNow());
+      } else if (defersStarts && next.request() instanceof ControllerRequest.Register register) {
+        var unrecorded = new ControllerRequest.Register(register.nodes(), Map.of());
+        answers.add(new Answer(logic.decide(unrecorded), next.reply()));
       } else if (next.request() instanceof ControllerRequest.Submit submit
           && rollCall.isNeededFor(submit.command())
           && !(next.checked() && rollCall.allows(submit.command()))) {
@@ -232,6 +240,20 @@ public final class Controller {
     } else {
       busy = false;
     }
+  }
+
+  private boolean lacksSoundMajority() {
+    Placement own = cache.metadata().placement(Cluster.CONTROLLER_PARTITION);
+    if (own == null) {
+      return false;
+    }
+    return own.replicas().stream().filter(health::canSaveSoon).count() <= own.replicas().size() / 2;
+  }
+
+  private static boolean onlyRecordsStart(ControllerRequest request) {
+    return request instanceof ControllerRequest.Submit submit
+        && submit.command() instanceof Command.PutValue put
+        && put.key().startsWith(RecordedStart.PREFIX);
   }
 
   private boolean endsInCommand() {

@@ -6,6 +6,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.schema.Decoder;
@@ -50,6 +51,7 @@ public final class NodeHealth {
    */
   private static final long SUSPECT_AGAIN_NANOS = Nanos.seconds(30);
 
+  private static final long STALLED_WRITE_NANOS = Nanos.millis(500);
   private static final long FLOOD_GAP_NANOS = Nanos.millis(10);
   private static final int MAX_NODES = 100_000;
   private static final Fitness[] FITNESSES = Fitness.values();
@@ -136,6 +138,12 @@ public final class NodeHealth {
     return canTakeReplicas(node)
         && fitnessOf(node) != Fitness.SLOW
         && fitnessOf(node) != Fitness.SICK;
+  }
+
+  /** Unlike fitness, this compares with no other disk, so it can be false of most nodes at once. */
+  public boolean canSaveSoon(int node) {
+    DiskReport disk = peers.diskOf(node);
+    return disk == null ? isUp(node) : disk.pendingNanos() < STALLED_WRITE_NANOS;
   }
 
   /** Whether replicas are waiting to move to the node, for lack of room for their producers. */

@@ -135,7 +135,7 @@ public final class ClusterMember implements Cluster {
             cache,
             client,
             relink::ask);
-    registration = new Registration(loop, peers, settings, cache, gossip.leaders());
+    registration = new Registration(loop, peers, settings, cache, gossip.leaders(), startRecord);
     var forwarder = new RegistrationForwarder(loop, cache, client, peers::onNewMemberRegistered);
     peers
         .bootstrapRpc()

@@ -58,6 +58,7 @@ final class Registration {
   private final ClusterSettings settings;
   private final MetadataCache cache;
   private final LeaderGossip leaders;
+  private final StartRecord startRecord;
   private final Backoff pauses;
   private Loop.Timer nextAttempt = () -> {};
   private @Nullable Address controller;
@@ -73,12 +74,18 @@ final class Registration {
   private int attempts;
 
   Registration(
-      Loop loop, Peers peers, ClusterSettings settings, MetadataCache cache, LeaderGossip leaders) {
+      Loop loop,
+      Peers peers,
+      ClusterSettings settings,
+      MetadataCache cache,
+      LeaderGossip leaders,
+      StartRecord startRecord) {
     this.loop = loop;
     this.peers = peers;
     this.settings = settings;
     this.cache = cache;
     this.leaders = leaders;
+    this.startRecord = startRecord;
     pauses = new Backoff(loop, Nanos.millis(20), Nanos.seconds(4));
     cache.onChange(_ -> followController());
     leaders.onChange(
@@ -165,7 +172,7 @@ final class Registration {
 
   private void register() {
     registering = isNeeded();
-    boolean wantsRecord = !peers.restartWait().trustsNewSlots(); // See StartRecord.
+    boolean wantsRecord = startRecord.isMissing();
     if (registering && wantsRecord && peers.duplicateIds().isCheckingOwnAddress()) {
       // The controller cannot tell a clone that is about to give way from a node that has rebooted.
       registerAfter(OWN_ADDRESS_POLL_NANOS);

@@ -8,6 +8,7 @@ import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.Peers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A slot that is given to a running node has no past, so its replica compares no logs, and its
@@ -34,9 +35,23 @@ final class StartRecord {
     cache.onChange(_ -> read());
   }
 
-  private void read() {
+  /**
+   * A node whose wait has reached its limit trusts new slots with no record. It still replaces that
+   * of an earlier boot, which a later process with no limit would take for a clone's.
+   */
+  boolean isMissing() {
+    RecordedStart last = wait.hasLimit() ? lastOfThisIncarnation() : null;
+    return !wait.trustsNewSlots() || (last != null && last.continuity() != wait.continuity());
+  }
+
+  private @Nullable RecordedStart lastOfThisIncarnation() {
     RecordedStart start = RecordedStart.decode(cache.metadata().value(key));
-    if (start == null || start.incarnation() != peers.incarnation()) {
+    return start != null && start.incarnation() == peers.incarnation() ? start : null;
+  }
+
+  private void read() {
+    RecordedStart start = lastOfThisIncarnation();
+    if (start == null) {
       return;
     }
     if (start.continuity() == wait.continuity()) {
@@ -48,11 +63,11 @@ final class StartRecord {
 
   /**
    * Only once the registration has been answered. That makes the record, unless it passed through
-   * an earlier release, this node had not seen the last record, or the start was clean and a clone
-   * has been found since.
+   * an earlier release, the controller lacked a majority of sound disks, this node had not seen the
+   * last record, or the start was clean and a clone has been found since.
    */
   void writeIfMissing() {
-    if (!inFlight && !wait.trustsNewSlots()) {
+    if (!inFlight && isMissing()) {
       inFlight = true;
       var start = new RecordedStart(peers.incarnation(), wait.continuity(), cache.version());
       var put = new Command.PutValue(key, start.encode(), false);

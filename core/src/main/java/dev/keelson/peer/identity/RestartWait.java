@@ -122,6 +122,10 @@ public final class RestartWait {
     return store.continuity();
   }
 
+  public boolean hasLimit() {
+    return limitNanos != NO_LIMIT;
+  }
+
   public boolean trustsNewSlots() {
     return trustedAbove != Long.MAX_VALUE;
   }
@@ -132,7 +136,7 @@ public final class RestartWait {
    * them. With a limit on the wait a node may trust slots with no record, so it cannot tell.
    */
   public void onOtherStart(long afterVersion) {
-    if (afterVersion >= trustedAbove && limitNanos == NO_LIMIT) {
+    if (afterVersion >= trustedAbove && !hasLimit()) {
       LOG.warn(
           "Another process has run on a clone of this node's volume. Each replica that is new here"
               + " takes part once it has compared its log with its partition's other voters.");
