@@ -522,9 +522,19 @@ class RestartRuleTest extends OnePartition {
     assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
   }
 
-  /** The limit passes before the node can register. */
   @Test
   void nodeThatRebootedWithALimitOnTheWaitFindsNoCloneOnceThatIsRemoved() {
+    rebootWithALimitAndRemoveIt(seconds(10));
+  }
+
+  @Test
+  @KnownBug(id = "L2", failsWith = "in doubt with no clone")
+  void norDoesItIfTheLimitIsRemovedBeforeItHasReachedTheController() {
+    rebootWithALimitAndRemoveIt(0);
+  }
+
+  /** The limit passes before the node can register. */
+  private void rebootWithALimitAndRemoveIt(long inTouchNanos) {
     Setup setup = Simulation.setup(5);
     formWithScansOnOneFourAndFive(setup);
     suspect.cutPower();
@@ -536,7 +546,7 @@ class RestartRuleTest extends OnePartition {
     suspect.start();
     cluster.runFor(seconds(10));
     suspect.host().rejoin();
-    cluster.runFor(seconds(10));
+    cluster.runFor(inTouchNanos);
     stale.crash();
 
     setup.restartWaitNanos(RestartWait.NO_LIMIT);
@@ -545,18 +555,28 @@ class RestartRuleTest extends OnePartition {
       cluster.runFor(seconds(5));
     }
 
-    assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
+    assertThat(suspect.replicas().isAnyInDoubt()).as("in doubt with no clone").isFalse();
     saveParcelVia(leader);
   }
 
-  /** A secured node lets nobody in until the controller has answered it. */
   @Test
   void rebootDoesNotSilenceAControllerWhoseMajorityIsFrozen() {
+    rebootAfterAFreezeOf(seconds(3));
+  }
+
+  @Test
+  @KnownBug(id = "L2", failsWith = "answered before the thaw")
+  void norDoesARebootJustAsItFreezes() {
+    rebootAfterAFreezeOf(0);
+  }
+
+  /** A secured node lets nobody in until the controller has answered it. */
+  private void rebootAfterAFreezeOf(long nanos) {
     formWithScansOnOneFourAndFive(Simulation.setup(5));
     String key = RecordedStart.keyOf(suspect.id());
     List<SimDisk> frozen = List.of(cluster.node(2).disk(), cluster.node(3).disk());
     frozen.forEach(SimDisk::freeze);
-    cluster.runFor(seconds(3));
+    cluster.runFor(nanos);
 
     suspect.cutPower();
     suspect.start();
