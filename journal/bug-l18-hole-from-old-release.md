@@ -57,7 +57,7 @@ Only an upgraded follower sets anything aside. Nor does it if a leader of an ear
 
 **Still open.** A follower that keeps its messages stays behind until the level is raised. To let it go on when its partition needs it would turn that stall into messages that are only set aside, so the stall is kept.
 
-**Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which four are expected to fail: `partitionThatKeepsAFollowerWaiting…`, `lastCopyFromBeforeAGapIsKeptUnderALongerRetention`,
+**Test.** `CleanupThroughTheLogTest`: the tests of holes and of last copies, of which five are expected to fail: `whatExpiredBeforeARetentionWasLiftedStaysAway`, `partitionThatKeepsAFollowerWaiting…`, `lastCopyFromBeforeAGapIsKeptUnderALongerRetention`,
 `lastCopyFromBeforeAGapIsKeptUnderCompaction` and `lastCopyOfAnEarlierTermIsKept…`.
 
 **Cost.** A new call, `LOG_RANGE`, at wire version 3. In an upgrade, replicas copy the few segments by which their starts differ. A reader of the missing offsets waits for the copy, and for any replica that is down.

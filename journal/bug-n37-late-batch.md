@@ -14,6 +14,9 @@ A paused node counts its pause as silence. With `acks=0`, and over HTTP with no 
 Only numbers can tell such a batch from a new one with the same bytes.
 Over HTTP the same look would drop the message of a device that sends and hangs up, since no request says whether it wants its answer. [The guarantees](../docs/guarantees.md) promise no order there either.
 
+**Still open.** A connection outlives its client only once it has started a request with `acks=0`. So its very first such message is dropped if it still waits behind a late batch when the client closes.
+That takes a client that mixes `acks` on one connection. `LateBatchTest.soIsTheFirstOfItsConnectionThatWantsNoAnswer` shows it.
+
 **Test.** `LateBatchTest`.
 
 **Cost.** Such a batch takes a millisecond and two round trips more, and needs the control loop. Producers with an ID pay nothing.

@@ -55,6 +55,14 @@ A wrong password stays in doubt for the whole outage, since nothing waits behind
 
 **Test.** `MissedSettingTest.missingControllerDoesNotKeepAProducerRetrying` and `norADevice`, `MissedGrantTest.publishKeepsItsConnection` and `nodeThatGoesOnServingWithoutAControllerEndsItsDoubt`.
 
+**Two more,** found by a tester of that bound:
+
+- Each pause began the 3 s again, so with no controller a node that stood still for 1.3 s in every 3.8 s made no refusal final, and 5 of 320 messages were acknowledged.
+  Now a pause of under 3 s casts no new doubt if the controller has been asked since the last doubt, and has not answered. A longer pause always does, so a node that is paused more than it runs can still hold up such a producer.
+  `MissedGrantTest.soDoesOneThatKeepsPausing` and the two after it.
+- A batch whose refusal was put off did not count as one that its client would send again. The batch behind it could be told of a gap, or that its producer was unknown, which librdkafka does not survive.
+  `SequenceErrorsTest.norIsOneBehindABatchWhoseRefusalWasInDoubt` and the one after it.
+
 **Still open, with no fix.** Nodes that are cut off together, or one that leads a stream of one replica, refuse by what they last heard. They see the same whether the others are dead, or have raised a limit or granted a right.
 In the first world guarantee 12 needs a final refusal, and in the second that refusal is stale. Answering "try again" in both is the attempt that failed above. Nothing is stored or lost by such a refusal.
-`MissedSettingTest.nodesThatAreCutOffTogetherDoNotRefuseByAnOldLimit` and `MissedGrantTest.nodeThatGoesOnServingWhileCutOffDoesNotRefuseANewRight` show it.
+`MissedSettingTest.nodesThatAreCutOffTogetherDoNotRefuseByAnOldLimit` and `MissedGrantTest.nodeThatGoesOnServingWhileCutOffDoesNotRefuseANewRight` show it, as does `norOverKafka` in each.

@@ -708,6 +708,23 @@ class CleanupThroughTheLogTest {
     assertEveryReplicaHasTheFirstKeys();
   }
 
+  @Test
+  @KnownBug(id = "L18", failsWith = "start after the expired messages")
+  void whatExpiredBeforeARetentionWasLiftedStaysAway() {
+    create(set(RETENTION_MS, 3_600_000));
+    writeKeys();
+    cluster.runFor(seconds(1));
+    cluster.node(6).crash();
+    writeKeys();
+    expireEverythingOnFourAndFive();
+    alter(set(RETENTION_MS, -1));
+
+    cluster.node(6).start();
+    cluster.runFor(seconds(20));
+
+    assertThat(logOn(4).startOffset()).as("start after the expired messages").isEqualTo(2 * KEYS);
+  }
+
   /** Neither timestamps that are not yet old nor a log below its limit show that it has not. */
   @ParameterizedTest
   @CsvSource({"RETENTION_MS, 3600000", "RETENTION_BYTES, 50000", "RETENTION_BYTES, 1000000000"})

@@ -4,6 +4,7 @@ import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.loop.Nanos;
 import dev.keelson.socket.ClientProbe;
 import io.netty.buffer.Unpooled;
@@ -54,6 +55,18 @@ class LateBatchTest {
 
     assertThat(node.memoryPartitions.publishes).hasSize(2);
     assertThat(node.listener.stats().connections()).isZero();
+  }
+
+  @Test
+  @KnownBug(id = "N37", failsWith = "batches that want no answer")
+  void soIsTheFirstOfItsConnectionThatWantsNoAnswer() {
+    send(batch("old"), -1);
+    send(batch("unanswered"), 0);
+    node.runMillis(ROUND_TRIP_MILLIS);
+    channel.close();
+    node.runMillis(1_000);
+
+    assertThat(node.memoryPartitions.publishes).as("batches that want no answer").hasSize(1);
   }
 
   @Test

@@ -11,8 +11,15 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.SimHttp;
 import dev.keelson.sim.Simulation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +102,30 @@ class MissedSettingTest {
     assertThat(raised.status()).isLessThan(300);
 
     assertThat(http.connect(cluster.node(4)).call(PUBLISH, LARGE).status()).isIn(200, 503);
+  }
+
+  @Test
+  @KnownBug(id = "W6", failsWith = "MESSAGE_TOO_LARGE")
+  void norOverKafka() {
+    Simulation cluster = withStreamOnNodes4And5();
+    cluster.cutOff(List.of(cluster.node(4), cluster.node(5)));
+    cluster.runFor(seconds(10));
+    var operator = new SimHttp(cluster).connect(cluster.node(1));
+    assertThat(operator.call(CONFIGURE, "{\"maxMessageBytes\":100000}").status()).isLessThan(300);
+    KafkaListener listener = SimKafka.listenerOn(cluster.node(4));
+    var channel = new EmbeddedChannel();
+    byte[] frame = TestKafkaListener.frame(produce("scans", batch(LARGE)), 12, 1);
+
+    cluster.node(4).loop().execute(() -> listener.serve(channel));
+    cluster.node(4).loop().execute(() -> channel.writeInbound(Unpooled.wrappedBuffer(frame)));
+    cluster.runFor(seconds(3));
+
+    ByteBuf answer = channel.readOutbound();
+    var in = new ByteBufferAccessor(ByteBuffer.wrap(ByteBufUtil.getBytes(answer.skipBytes(4))));
+    answer.release();
+    assertThat(new ResponseHeaderData(in, (short) 1).correlationId()).isOne();
+    assertThat(errorOf(new ProduceResponseData(in, (short) 12)))
+        .isIn(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
   }
 
   private static Simulation withStreamOnNodes4And5() {

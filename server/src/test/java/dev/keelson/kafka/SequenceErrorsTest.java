@@ -14,6 +14,8 @@ import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.produce.RetryDetector;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.BatchSender;
@@ -22,13 +24,16 @@ import dev.keelson.partition.ProducerLimits;
 import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,10 +52,12 @@ class SequenceErrorsTest {
   private final MemoryPartitions.Led leadership = node.lead("scans");
   private int leaderEpoch = 5;
   private long ageMillis;
+  private boolean lacksGrant;
 
   @BeforeEach
   void connect() {
     node.memoryPartitions.savesAtOnce = false;
+    node.listener.authorizeWith(new Grants());
     var hello = new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java");
     java.ask(3, hello, ApiVersionsResponseData.class);
     other.ask(
@@ -225,6 +232,24 @@ class SequenceErrorsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsOneBehindABatchWhoseRefusalWasInDoubt(boolean isDenied) {
+    for (int round = 0; round < 40; round++) {
+      refuseInDoubt(3, isDenied);
+      assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsItsProducerCalledUnknownAtAnEarlierFeatureLevel(boolean isDenied) {
+    node.cluster.apply(new Change.FeatureLevel(1, 1, 0));
+    refuseInDoubt(0, isDenied);
+
+    assertThat(answer(other, 0, 1, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+  }
+
   @Test
   void unknownProducerThatHasGoneBackToItsBatchMayStartThere() {
     for (int round = 0; round < 8; round++) {
@@ -358,6 +383,37 @@ class SequenceErrorsTest {
       retries.foundGap(partitionId, 3, 4, 0);
     }
     return isResent;
+  }
+
+  private void refuseInDoubt(int sequence, boolean isDenied) {
+    node.cluster.reachesController = false;
+    node.cluster.outOfTouch = true;
+    lacksGrant = isDenied;
+    var record = new SimpleRecord(node.loop.wallMillis(), new byte[isDenied ? 1 : 2 << 20]);
+    var records =
+        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, sequence, record);
+    other.send(12, produce("scans", records.buffer()));
+    node.runMillis(3_000);
+    assertThat(errorOf(other.answer(ProduceResponseData.class))).isEqualTo(NOT_ENOUGH_REPLICAS);
+    lacksGrant = false;
+  }
+
+  private final class Grants implements KafkaAuthorizer {
+    @Override
+    public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
+      return true;
+    }
+
+    @Override
+    public boolean allows(
+        ClientContext client, AclOperation operation, ResourceType type, String name) {
+      return !lacksGrant;
+    }
+
+    @Override
+    public boolean mayLackGrants() {
+      return lacksGrant;
+    }
   }
 
   private void turnAway(int sequence) {

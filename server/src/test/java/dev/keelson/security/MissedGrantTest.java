@@ -12,12 +12,10 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.PasswordAuthorizer;
 import dev.keelson.http.SimHttp;
 import dev.keelson.kafka.KafkaListener;
-import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.SimKafka;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
-import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.security.SaslAuthorizer;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
@@ -163,18 +161,73 @@ class MissedGrantTest {
     assertThat(answersTo(listener, 11, metadata("scans"))).isOne();
   }
 
+  @Test
+  void soDoesOneThatKeepsPausing() {
+    addLoneStream();
+    cutOff();
+    for (int pause = 0; pause < 3; pause++) {
+      cluster.runFor(millis(2_500));
+      standStill();
+    }
+
+    assertThat(get(READ, "ann")).isEqualTo(403);
+  }
+
+  @Test
+  void butALongPauseIsAlwaysDoubted() {
+    addLoneStream();
+    cutOff();
+    standStill();
+    cluster.runFor(seconds(4));
+    node.pause();
+    cluster.runFor(seconds(4));
+    node.resume();
+
+    assertThat(get(READ, "ann")).isEqualTo(503);
+  }
+
+  @Test
+  void soIsEachPauseWhileTheControllerIsThere() {
+    for (int pause = 0; pause < 3; pause++) {
+      standStill();
+      assertThat(node.core().cluster().isOutOfTouch()).isTrue();
+      cluster.runFor(seconds(4));
+      assertThat(node.core().cluster().isOutOfTouch()).isFalse();
+    }
+  }
+
   /** The node sees the same as if the other two had died. */
   @Test
   @KnownBug(id = "W6", failsWith = "403")
   void nodeThatGoesOnServingWhileCutOffDoesNotRefuseANewRight() {
     addLoneStream();
     cutOff();
+    letAnnReadLone();
+
+    assertThat(get(READ, "ann")).isIn(200, 503);
+  }
+
+  @Test
+  @KnownBug(id = "W6", failsWith = "final denials")
+  void norOverKafka() {
+    addLoneStream();
+    KafkaListener listener =
+        listenerThatAllows(
+            (operation, type, name) -> accounts.allows("ann", operation, type, name));
+    cutOff();
+    letAnnReadLone();
+
+    int answers = answersTo(listener, 11, metadata("lone"));
+
+    boolean isAllowed = accounts.allows("ann", AclOperation.DESCRIBE, ResourceType.TOPIC, "lone");
+    assertThat(isAllowed ? 0 : answers).as("final denials").isZero();
+  }
+
+  private void letAnnReadLone() {
     var lone = new ResourcePattern(ResourceType.TOPIC, "lone", PatternType.LITERAL);
     var read = new AccessControlEntry("User:ann", "*", AclOperation.READ, AclPermissionType.ALLOW);
     cluster.submit(controller, StoredAccounts.put(new AclBinding(lone, read)));
     cluster.runFor(seconds(5));
-
-    assertThat(get(READ, "ann")).isIn(200, 503);
   }
 
   private void addLoneStream() {
@@ -212,7 +265,16 @@ class MissedGrantTest {
     return http.connect(node, authorizer).get(path, "Authorization: Basic " + claim).status();
   }
 
+  private interface Rights {
+    boolean allow(AclOperation operation, ResourceType type, String name);
+  }
+
   private KafkaListener listenerThatAllowsOnlyLone() {
+    return listenerThatAllows(
+        (operation, _, name) -> name.equals("lone") && operation == AclOperation.DESCRIBE);
+  }
+
+  private KafkaListener listenerThatAllows(Rights rights) {
     KafkaListener listener = listener();
     listener.authorizeWith(
         new KafkaAuthorizer() {
@@ -224,7 +286,7 @@ class MissedGrantTest {
           @Override
           public boolean allows(
               ClientContext client, AclOperation operation, ResourceType type, String name) {
-            return name.equals("lone") && operation == AclOperation.DESCRIBE;
+            return rights.allow(operation, type, name);
           }
 
           @Override
@@ -236,17 +298,7 @@ class MissedGrantTest {
   }
 
   private KafkaListener listener() {
-    return new KafkaListener(
-        node.loop(),
-        node.core().partitions(),
-        node.core().cluster(),
-        BrokerSettings.DEFAULT,
-        new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
-        48 << 20,
-        HeapAccount.unlimited(),
-        Runnable::run,
-        Runnable::run,
-        List.of());
+    return SimKafka.listenerOn(node);
   }
 
   /** Sends the requests in turn on a new connection, and counts those that are answered. */

@@ -101,6 +101,8 @@ public final class ClusterMember implements Cluster {
   private boolean isCutOff;
   private volatile long checkedAtNanos;
   private volatile long inTouchFromNanos;
+  private volatile long doubtedPauseNanos = PAUSE_NANOS;
+  private long roundAtLastDoubt = -1;
 
   private boolean awaitingController = true;
 
@@ -222,7 +224,7 @@ public final class ClusterMember implements Cluster {
   @Override
   public boolean isOutOfTouch() {
     long nowNanos = loop.nanos();
-    return nowNanos - checkedAtNanos > PAUSE_NANOS || nowNanos < inTouchFromNanos;
+    return nowNanos - checkedAtNanos > doubtedPauseNanos || nowNanos < inTouchFromNanos;
   }
 
   @Override
@@ -352,12 +354,18 @@ public final class ClusterMember implements Cluster {
     return metadata;
   }
 
+  /**
+   * While the controller stays silent, only the first short pause casts doubt. Otherwise a node
+   * that keeps pausing would never refuse anything for good.
+   */
   private void noteIfOutOfTouch() {
     long nowNanos = loop.nanos();
-    if (nowNanos - checkedAtNanos > PAUSE_NANOS
+    if (nowNanos - checkedAtNanos > doubtedPauseNanos
         || (partitions.isCutOff() && neighbours().isEmpty())) {
       inTouchFromNanos = nowNanos + CATCH_UP_NANOS;
+      roundAtLastDoubt = barrier.confirmedRound();
     }
+    doubtedPauseNanos = barrier.isUnansweredSince(roundAtLastDoubt) ? CATCH_UP_NANOS : PAUSE_NANOS;
     checkedAtNanos = nowNanos;
   }
 

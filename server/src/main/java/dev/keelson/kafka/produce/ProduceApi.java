@@ -444,10 +444,9 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         switch (scan) {
           case RecordScan.Unsound(Refusal refusal) -> refuse(refusal);
           case RecordScan.Sound _ when refusing || shouldGoElsewhere(batch) -> {
+            expectRetry();
             refuse(Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER));
             addLeaderHint(partitionId, answer);
-            producer.turnedAway(
-                partitionId, RetryDetector.position(batch.producerEpoch(), batch.baseSequence()));
           }
           case RecordScan.Sound sound -> {
             Refusal refusal = settings().recordRules().admit(batch, sound, wallMillis);
@@ -505,9 +504,21 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         }
       }
 
+      /** Later batches may meet the gap before it is known whether this refusal is final. */
+      private void expectRetry() {
+        if (partitionId >= 0 && RecordBatches.checkFraming(bytes, Integer.MAX_VALUE) == null) {
+          DefaultRecordBatch batch = RecordBatches.view(bytes);
+          producer.turnedAway(
+              partitionId, RetryDetector.position(batch.producerEpoch(), batch.baseSequence()));
+        }
+      }
+
       private void refuse(Refusal refusal) {
         isRefusedBySettings |= refusal.error() == Errors.MESSAGE_TOO_LARGE;
         meetsSettings |= isRefusedBySettings;
+        if (isRefusedBySettings || refusal.error() == Errors.NOT_ENOUGH_REPLICAS) {
+          expectRetry();
+        }
         failed = true;
         call.published(true);
         answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());

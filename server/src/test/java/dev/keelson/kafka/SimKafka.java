@@ -1,0 +1,26 @@
+package dev.keelson.kafka;
+
+import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.replicas.DataFolder;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.sim.SimNode;
+import java.util.List;
+
+/** Kafka's protocol on a simulated node. */
+public final class SimKafka {
+  private SimKafka() {}
+
+  public static KafkaListener listenerOn(SimNode node) {
+    return new KafkaListener(
+        node.loop(),
+        node.core().partitions(),
+        node.core().cluster(),
+        BrokerSettings.DEFAULT,
+        new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
+        48 << 20,
+        HeapAccount.unlimited(),
+        Runnable::run,
+        Runnable::run,
+        List.of());
+  }
+}
