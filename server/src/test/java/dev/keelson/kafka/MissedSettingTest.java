@@ -90,6 +90,23 @@ class MissedSettingTest {
     }
   }
 
+  @Test
+  void norDoesANodeWhoseOnlyPeerKeepsPausing() {
+    Simulation cluster = withStreamOnNodes4And5();
+    var http = new SimHttp(cluster);
+    cluster.cutOff(List.of(cluster.node(4), cluster.node(5)));
+    cluster.runFor(seconds(10));
+    assertThat(http.connect(cluster.node(5)).call(PUBLISH, LARGE).status()).isEqualTo(413);
+    for (int pause = 0; pause < 3; pause++) {
+      cluster.runFor(seconds(2));
+      cluster.node(4).pause();
+      cluster.runFor(seconds(2));
+      cluster.node(4).resume();
+    }
+
+    assertThat(http.connect(cluster.node(5)).call(PUBLISH, LARGE).status()).isEqualTo(413);
+  }
+
   /** Nodes 4 and 5 see the same as in {@link #norADevice}. */
   @Test
   @KnownBug(id = "W6", failsWith = "413")

@@ -99,9 +99,9 @@ public final class ClusterMember implements Cluster {
   private long historyId;
   private boolean caughtUp;
   private boolean isCutOff;
-  private volatile long checkedAtNanos;
+  private volatile long inTouchAtNanos;
   private volatile long inTouchFromNanos;
-  private volatile long doubtedPauseNanos = PAUSE_NANOS;
+  private volatile long doubtedGapNanos = PAUSE_NANOS;
   private long roundAtLastDoubt = -1;
 
   private boolean awaitingController = true;
@@ -224,7 +224,7 @@ public final class ClusterMember implements Cluster {
   @Override
   public boolean isOutOfTouch() {
     long nowNanos = loop.nanos();
-    return nowNanos - checkedAtNanos > doubtedPauseNanos || nowNanos < inTouchFromNanos;
+    return nowNanos - inTouchAtNanos > doubtedGapNanos || nowNanos < inTouchFromNanos;
   }
 
   @Override
@@ -355,18 +355,23 @@ public final class ClusterMember implements Cluster {
   }
 
   /**
-   * While the controller stays silent, only the first short pause casts doubt. Otherwise a node
-   * that keeps pausing would never refuse anything for good.
+   * While the controller stays silent, only the first short pause or time alone casts doubt.
+   * Otherwise a node that keeps pausing would never refuse anything for good, nor would its only
+   * peer.
    */
   private void noteIfOutOfTouch() {
     long nowNanos = loop.nanos();
-    if (nowNanos - checkedAtNanos > doubtedPauseNanos
-        || (partitions.isCutOff() && neighbours().isEmpty())) {
+    boolean isAlone = partitions.isCutOff() && neighbours().isEmpty();
+    if (nowNanos - inTouchAtNanos > doubtedGapNanos
+        || (isAlone && doubtedGapNanos == PAUSE_NANOS)) {
       inTouchFromNanos = nowNanos + CATCH_UP_NANOS;
       roundAtLastDoubt = barrier.confirmedRound();
     }
-    doubtedPauseNanos = barrier.isUnansweredSince(roundAtLastDoubt) ? CATCH_UP_NANOS : PAUSE_NANOS;
-    checkedAtNanos = nowNanos;
+    if (!isAlone) {
+      boolean isSilent = barrier.isUnansweredSince(roundAtLastDoubt);
+      doubtedGapNanos = isSilent ? CATCH_UP_NANOS : PAUSE_NANOS;
+      inTouchAtNanos = nowNanos;
+    }
   }
 
   private void check() {
