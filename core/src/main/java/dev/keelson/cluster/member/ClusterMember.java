@@ -99,8 +99,10 @@ public final class ClusterMember implements Cluster {
   private long historyId;
   private boolean caughtUp;
   private boolean isCutOff;
-  private volatile long checkedAtNanos;
+  private volatile long inTouchAtNanos;
   private volatile long inTouchFromNanos;
+  private volatile long doubtedGapNanos = PAUSE_NANOS;
+  private long roundAtLastDoubt = -1;
 
   private boolean awaitingController = true;
 
@@ -222,7 +224,7 @@ public final class ClusterMember implements Cluster {
   @Override
   public boolean isOutOfTouch() {
     long nowNanos = loop.nanos();
-    return nowNanos - checkedAtNanos > PAUSE_NANOS || nowNanos < inTouchFromNanos;
+    return nowNanos - inTouchAtNanos > doubtedGapNanos || nowNanos < inTouchFromNanos;
   }
 
   @Override
@@ -352,13 +354,24 @@ public final class ClusterMember implements Cluster {
     return metadata;
   }
 
+  /**
+   * While the controller stays silent, only the first short pause or time alone casts doubt.
+   * Otherwise a node that keeps pausing would never refuse anything for good, nor would its only
+   * peer.
+   */
   private void noteIfOutOfTouch() {
     long nowNanos = loop.nanos();
-    if (nowNanos - checkedAtNanos > PAUSE_NANOS
-        || (partitions.isCutOff() && neighbours().isEmpty())) {
+    boolean isAlone = partitions.isCutOff() && neighbours().isEmpty();
+    if (nowNanos - inTouchAtNanos > doubtedGapNanos
+        || (isAlone && doubtedGapNanos == PAUSE_NANOS)) {
       inTouchFromNanos = nowNanos + CATCH_UP_NANOS;
+      roundAtLastDoubt = barrier.confirmedRound();
     }
-    checkedAtNanos = nowNanos;
+    if (!isAlone) {
+      boolean isSilent = barrier.isUnansweredSince(roundAtLastDoubt);
+      doubtedGapNanos = isSilent ? CATCH_UP_NANOS : PAUSE_NANOS;
+      inTouchAtNanos = nowNanos;
+    }
   }
 
   private void check() {
