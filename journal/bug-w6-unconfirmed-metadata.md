@@ -60,6 +60,8 @@ A wrong password stays in doubt for the whole outage, since nothing waits behind
 - Each pause began the 3 s again, so with no controller a node that stood still for 1.3 s in every 3.8 s made no refusal final, and 5 of 320 messages were acknowledged.
   Its only peer was alone during each pause, with the same effect. Now a pause or a time alone of under 3 s casts no new doubt if the controller has been asked since the last doubt, and has not answered. A longer pause always does, so a node that is paused more than it runs can still hold up such a producer.
   `MissedGrantTest.soDoesOneThatKeepsPausing` and the two after it, and `MissedSettingTest.norDoesANodeWhoseOnlyPeerKeepsPausing`.
+  That mends it in part. On real processes the Java client had 295 to 320 acknowledged within 16 s, but librdkafka's large message had no final answer by then in two runs of four.
+  In a traced run both nodes closed their connections at the pauses, and the first refusal that librdkafka got was final, after 2 s on a new connection.
 - A batch whose refusal was put off did not count as one that its client would send again. The batch behind it could be told of a gap, or that its producer was unknown, which librdkafka does not survive.
   `SequenceErrorsTest.norIsOneBehindABatchWhoseRefusalWasInDoubt` and the one after it.
 
