@@ -123,5 +123,8 @@ This is known only by reading. The others have their outcomes above, or on their
 | HTTP clients that read no answers raise the others' p99. | Real, and fixed: [N44](bug-n44-pages-for-clients-that-read-nothing.md). |
 | A recovery is "interrupted" with no further fault. | Real, and fixed: [N45](bug-n45-deletion-interrupts-a-recovery.md). |
 | `keelson feature` answers from unconfirmed metadata. | Real, and fixed: [N46](bug-n46-stale-feature-level.md). |
+
+## Seen once, and not traced
+
 - With no controller and a node that kept pausing, an idempotent librdkafka producer that was denied another topic had 5 of 320 messages stored twice, in one run of five. It was not traced.
   librdkafka raises its epoch after a final error, and may then renumber batches whose answers were lost with a connection.
