@@ -30,9 +30,20 @@ The later fixes were measured in the same way, at 2c24e3b9 in turn with 88ad6d97
 That is another 8% of CPU, and 2 ms more to a consumer. The likely cause is [W3](bug-w3-stale-end-over-http.md)'s round for each fetch. It costs most with librdkafka, which lists idle partitions too:
 four kcat consumers of 2,000 nearly idle partitions took three nodes from 0.85 to 3.4 cores (one run, on a busy machine).
 
+The last fixes cost nothing that this workload shows. It uses Kafka's protocol, so it does not see the check that [a device's first publish](bug-n42-late-publish-takes-a-number.md) now waits for.
+
+| | a0ff3c08 | a45b3752 |
+|---|---|---|
+| slow disk: p99 on its streams, ms | 8.6; 8.9; 7.9 | 8.4; 8.1; 8.4 |
+| slow disk: p99 until a consumer has a message, ms | 12.7; 12.7; 12.3 | 12.4; 12.5; 12.5 |
+| slow disk: messages per CPU-second | 5,042; 5,031; 5,242 | 5,048; 5,130; 5,192 |
+
 The larger cost is in availability: the [changelog](../CHANGELOG.md) lists the new waits.
 
 ## The searches of seeds
+
+At a45b3752, 10,000 ordinary seeds from 9310001 passed, as did 3,000 of `--recoveries` and 1,000 of `--crowds`.
+At a0ff3c08, 30 minutes of `bin/chaos` kept every promise, and the fuzzer of recovery found [N40](bug-n40-forged-length-allocates.md).
 
 At da15868e, 3,000 seeds of `--recoveries` passed. Of 1,000 of `--crowds`, 9200880 ends with a node that is not drained, which was a relative of F5. Of 10,000 ordinary seeds from 9200001 one failed: [N32](bug-n32-large-message-waits.md).
 At 8af307fb, two of 10,000 found a hang that a fix of [L2](bug-l2-old-disk-votes.md) had caused, and that is fixed.

@@ -124,6 +124,16 @@ This is known only by reading. The others have their outcomes above, or on their
 | A recovery is "interrupted" with no further fault. | Real, and fixed: [N45](bug-n45-deletion-interrupts-a-recovery.md). |
 | `keelson feature` answers from unconfirmed metadata. | Real, and fixed: [N46](bug-n46-stale-feature-level.md). |
 
+## Left by the testers of the last fixes
+
+None of these loses a message. The first was seen on real processes, and the others only by reading.
+
+- While a write waits for the disk's last byte ([N43](bug-n43-last-byte-stops-a-node.md)), files that a snapshot set aside are not deleted to make room.
+- Such a file whose deletion has failed is not tried again until a restart.
+- A repair can crawl on one turn if seven moves of leaderless partitions hold the others ([N47](bugs.md#the-bugs)).
+- A request for a grant to delete that began before a recovery can hold up its node's other grants for 25 s.
+- A pause of cleanup that a merge began keeps no offsets of deleted streams, though the status may say that it does.
+
 ## Seen once, and not traced
 
 - With no controller and a node that kept pausing, an idempotent librdkafka producer that was denied another topic had 5 of 320 messages stored twice, in one run of five. It was not traced.

@@ -411,9 +411,13 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     if (steps.isEmpty()) {
       return whole;
     }
-    int fewestPairs = racks.sharedPairs(steps.getFirst().replicas());
+    // The best steps may all keep a full node, and never get a turn. One that is no worse will do.
+    int mostPairs =
+        Math.max(
+            racks.sharedPairs(steps.getFirst().replicas()),
+            racks.sharedPairs(move.from().replicas()));
     return steps.stream()
-        .filter(step -> racks.sharedPairs(step.replicas()) == fewestPairs && busy.hasRoomFor(step))
+        .filter(step -> racks.sharedPairs(step.replicas()) <= mostPairs && busy.hasRoomFor(step))
         .findFirst()
         .orElse(null);
   }

@@ -459,12 +459,13 @@ class ProducerRoomTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nodeThatCameBackWithTooLittleMemoryCanBeDrained(boolean hasRacks) {
+  @ValueSource(strings = {"", "bcabca", "aababc"})
+  void nodeThatCameBackWithTooLittleMemoryCanBeDrained(String racks) {
+    boolean hasRacks = !racks.isEmpty();
     int streams = hasRacks ? 120 : 40;
     var setup = Simulation.setup(3).maxProducers(1_000).keepProducersNanos(seconds(3_600));
     if (hasRacks) {
-      setup.racks(3);
+      setup.racks(id -> racks.substring(id - 1, id));
     }
     cluster = setup.start().withStreams("s", streams);
     for (int i = 0; i < 5 * streams; i++) {
@@ -480,7 +481,8 @@ class ProducerRoomTest {
     }
     cluster.runFor(seconds(30));
     assertThat(cluster.metadata().placements().stream().filter(Placement::isMoving))
-        .as("moves that hang")
+        .filteredOn(move -> move.replicas().contains(3))
+        .as("moves that wait for the small node")
         .hasSizeLessThanOrEqualTo(8);
 
     cluster.submit(new Command.DrainNode(3));
