@@ -133,8 +133,3 @@ None of these loses a message. The first was seen on real processes, and the oth
 - A repair can crawl on one turn if seven moves of leaderless partitions hold the others ([N47](bugs.md#the-bugs)).
 - A request for a grant to delete that began before a recovery can hold up its node's other grants for 25 s.
 - A pause of cleanup that a merge began keeps no offsets of deleted streams, though the status may say that it does.
-
-## Seen once, and not traced
-
-- With no controller and a node that kept pausing, an idempotent librdkafka producer that was denied another topic had 5 of 320 messages stored twice, in one run of five. It was not traced.
-  librdkafka raises its epoch after a final error, and may then renumber batches whose answers were lost with a connection.

@@ -20,10 +20,12 @@ Six began with an upgrade, four from f0c347c and two from a0ff3c08. Four used an
 |---|---|---|---|---|
 | a0ff3c08 | 12 | 195 | 3.2 million | 28.1 million |
 | 04adcf65, bb89875d, 25315c1d and 6d2f3550 | 10 | 161 | 2.6 million | 24.1 million |
-| **3bfc2b78**, the last: three nodes, five nodes, an upgrade from f0c347c and a secured run | 4 | 74 | 1.2 million | 11.0 million |
+| 3bfc2b78: three nodes, five nodes, an upgrade from f0c347c and a secured run | 4 | 74 | 1.2 million | 11.0 million |
 | in all | 26 | 430 | 7.0 million | 63.1 million |
 
-They also checked 769,000 end offsets, 277,000 groups' offsets and settings, and 2,236 streams that were deleted and made again, through 11 recoveries.
+The last four were repeated with new seeds at **48349695**, which has the last change of the code, and passed: 54 faults and 1.3 million acknowledgments.
+
+The 26 runs also checked 769,000 end offsets, 277,000 groups' offsets and settings, and 2,236 streams that were deleted and made again, through 11 recoveries.
 **In these runs no saved message was lost, moved or doubled, and no offset, setting, deletion or revocation was stale.** These promises were broken, in them or beside them:
 
 - **[L15](bug-l15-cut-off-majority.md) loses messages,** in a scripted case at a0ff3c08 and at 25315c1d. A majority that was given up, but only cut off, acknowledged 20 messages, and none is in the stream.
