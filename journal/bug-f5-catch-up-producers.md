@@ -42,7 +42,7 @@ Found by: the author of the fix above, which left them out.
 To wait costs that partition a replica, where a node that runs out of heap at every start is lost to all of them.
 A tester of this fix found that moves which keep such a waiting replica cannot end, and took all the turns, so that not even a drain of its node began. They now queue on that node alone (`nodeThatCameBackWithTooLittleMemoryCanBeDrained`).
 The next tester saw 30 moves at once with racks, since a step could take other turns than the whole move had asked for. A step now asks for its own.
-A third found that the drain then hung where two nodes share a rack, since all the best-spread steps kept the full node. A step that is spread no worse than its partition now will do.
+A third found that the drain then hung where two nodes share a rack, since all the best-spread steps kept the full node. A step that is spread no worse than its partition now will do, or than its target, as a fourth found for the last node of a rack.
 Up to 16 moves can run on a node beside a full one, and more in a repair. A move that keeps a replica which waits for room still hangs until there is room.
 
 **Test.** `ProducerRoomTest.repairKeepsANodeWithinItsHeap` and `recoveryKeepsANodeWithinItsHeap`, whose nodes' heaps hold just the room, and `nodeThatComesBackEmptyAndWithLessMemoryStaysWithinItsRoom`.

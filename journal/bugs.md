@@ -182,3 +182,4 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N47 | [Moves of partitions with no leader hold up the repair of others](bug-n47-leaderless-moves-keep-turns.md) | fixed |
 | N48 | [A leader with a stalled disk and no memory left is excused, because all disks were slow before](bug-n48-excused-disk-blocks-its-streams.md) | fixed |
 | N49 | [librdkafka sends saved messages again under new numbers](bug-n49-librdkafka-renumbers.md) | **open** |
+| N50 | [A node that works never says that it is listening](bug-n50-silent-logger.md) | probably fixed |

@@ -23,7 +23,7 @@ Six began with an upgrade, four from f0c347c and two from a0ff3c08. Four used an
 | 3bfc2b78: three nodes, five nodes, an upgrade from f0c347c and a secured run | 4 | 74 | 1.2 million | 11.0 million |
 | in all | 26 | 430 | 7.0 million | 63.1 million |
 
-The last four were repeated with new seeds at **48349695**, which has the last change of the code, and passed: 54 faults and 1.3 million acknowledgments.
+The last four were repeated with new seeds at **48349695**, and passed: 54 faults and 1.3 million acknowledgments.
 
 The 26 runs also checked 769,000 end offsets, 277,000 groups' offsets and settings, and 2,236 streams that were deleted and made again, through 11 recoveries.
 **In these runs no saved message was lost, moved or doubled, and no offset, setting, deletion or revocation was stale.** These promises were broken, in them or beside them:

@@ -22,6 +22,8 @@ public final class InMemoryMain {
     if (!Boolean.getBoolean("keelson.training")) {
       classPath.replaceJars();
     }
+    // A logger that one thread asks for while another sets the logging up can stay silent for good.
+    var _ = Class.forName("org.slf4j.LoggerFactory").getMethod("getILoggerFactory").invoke(null);
     Thread.ofPlatform()
         .name("keelson-preload")
         .daemon()

@@ -411,11 +411,12 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     if (steps.isEmpty()) {
       return whole;
     }
-    // The best steps may all keep a full node, and never get a turn. One that is no worse will do.
+    // The best steps may all keep a full node, and never get a turn. One will do that is no worse
+    // than where the move begins or ends.
     int mostPairs =
         Math.max(
             racks.sharedPairs(steps.getFirst().replicas()),
-            racks.sharedPairs(move.from().replicas()));
+            Math.max(racks.sharedPairs(move.from().replicas()), racks.sharedPairs(move.to())));
     return steps.stream()
         .filter(step -> racks.sharedPairs(step.replicas()) <= mostPairs && busy.hasRoomFor(step))
         .findFirst()

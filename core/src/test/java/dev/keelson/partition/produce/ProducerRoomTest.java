@@ -459,7 +459,7 @@ class ProducerRoomTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "bcabca", "aababc"})
+  @ValueSource(strings = {"", "bcabca", "aababc", "abcaba"})
   void nodeThatCameBackWithTooLittleMemoryCanBeDrained(String racks) {
     boolean hasRacks = !racks.isEmpty();
     int streams = hasRacks ? 120 : 40;
