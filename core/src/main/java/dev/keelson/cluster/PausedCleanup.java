@@ -53,7 +53,18 @@ public final class PausedCleanup {
 
   private static final int ALL = bitsOf(_ -> true);
 
+  /** The first wire version whose controller can tell that a command is from before a recovery. */
+  private static final int WIRE_VERSION = 3;
+
   private PausedCleanup() {}
+
+  /**
+   * Whether a resumption may be sent to a node that speaks this wire version. An earlier controller
+   * would carry it out however late it came, and so could end the pause of a later recovery.
+   */
+  public static boolean mayBeEndedBy(int wireVersion) {
+    return wireVersion >= WIRE_VERSION;
+  }
 
   public static boolean isOn(Metadata metadata) {
     return metadata.value(KEY) != null || isUnrecorded(metadata);

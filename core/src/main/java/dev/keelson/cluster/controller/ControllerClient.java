@@ -4,11 +4,13 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
@@ -100,7 +102,7 @@ public final class ControllerClient {
           return new ControllerRequest.Submit(id, sinceVersion, repeated, command, actor, basis);
         };
     List<@Nullable Topic> meant = requester.equals(Requester.NONE) ? List.of() : topicsOf(command);
-    start(attempt, requester, command.items(), result -> done.accept(mindNamesakes(meant, result)));
+    start(attempt, requester, command, result -> done.accept(mindNamesakes(meant, result)));
   }
 
   /** The stream of each item, as this node knows it. Empty for other commands. */
@@ -140,15 +142,18 @@ public final class ControllerClient {
 
   /** For requests that do no harm if they are carried out twice. */
   public void send(ControllerRequest request, Consumer<CommandResult> done) {
-    start((_, _) -> request, Requester.NONE, 1, done);
+    start((_, _) -> request, Requester.NONE, null, done);
   }
 
   private void start(
-      Attempt attempt, Requester requester, int items, Consumer<CommandResult> done) {
+      Attempt attempt,
+      Requester requester,
+      @Nullable Command command,
+      Consumer<CommandResult> done) {
     if (inProgress.size() >= MAX_UNANSWERED) {
       loop.schedule(0, () -> done.accept(new CommandResult.Unavailable()));
     } else {
-      var pending = new PendingRequest(attempt, requester, items, done);
+      var pending = new PendingRequest(attempt, requester, command, done);
       inProgress.add(pending);
       pending.callAfresh();
     }
@@ -203,11 +208,20 @@ public final class ControllerClient {
     return nodes.get(loop.random().nextInt(nodes.size()));
   }
 
+  /** A link knows best, since a node that has changed its release may not have registered yet. */
+  private int wireVersionOf(int node) {
+    Node known = cache.metadata().node(node);
+    return known == null || (node != peers.self() && peers.isUp(node))
+        ? peers.wireVersionWith(node)
+        : known.release().wireVersions().max();
+  }
+
   /** One request, through all its retries. */
   private final class PendingRequest {
     private final Attempt attempt;
     private final Requester requester;
     private final int items;
+    private final boolean resumesCleanup;
     private final Consumer<CommandResult> done;
     private final Loop.Timer deadline = loop.schedule(GIVE_UP_NANOS, this::giveUp);
     private final Backoff backoff = new Backoff(loop, FIRST_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
@@ -219,10 +233,15 @@ public final class ControllerClient {
     /** A reply or a timer from an earlier round is ignored. */
     private int round;
 
-    PendingRequest(Attempt attempt, Requester requester, int items, Consumer<CommandResult> done) {
+    PendingRequest(
+        Attempt attempt,
+        Requester requester,
+        @Nullable Command command,
+        Consumer<CommandResult> done) {
       this.attempt = attempt;
       this.requester = requester;
-      this.items = items;
+      items = command == null ? 1 : command.items();
+      resumesCleanup = command != null && PausedCleanup.isPartOfAResumption(command);
       basisVersion = versionAtArrival(requester);
       this.done = done;
     }
@@ -249,8 +268,8 @@ public final class ControllerClient {
         return;
       }
       int node = advised != NOBODY ? advised : whomToAsk(justFailed);
-      if (node == NOBODY) {
-        callLater(NOBODY, NOBODY);
+      if (node == NOBODY || (resumesCleanup && !PausedCleanup.mayBeEndedBy(wireVersionOf(node)))) {
+        callLater(NOBODY, node);
         return;
       }
       calling = true;
@@ -281,7 +300,8 @@ public final class ControllerClient {
         case ControllerReply.Stale(long version, boolean overtaken) -> {
           // No earlier attempt has a newer basis, so none of them can be carried out either.
           mayBeCarriedOut = false;
-          if (overtaken && !requester.isRecent(loop.nanos())) {
+          // Some earlier controllers do not count a recovery as overtaking a resumption.
+          if ((overtaken || resumesCleanup) && !requester.isRecent(loop.nanos())) {
             refuse(Verdict.OVERTAKEN);
           } else {
             awaitVersion(version, () -> renew(version));

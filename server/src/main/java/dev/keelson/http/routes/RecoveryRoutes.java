@@ -5,6 +5,8 @@ import static org.apache.kafka.common.acl.AclOperation.ALTER;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.http.network.Exchange;
@@ -29,6 +31,15 @@ public record RecoveryRoutes(Cluster cluster) {
   }
 
   private void resumeCleanup(Exchange exchange) {
+    LeaderAndEpoch leader = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    Node controller = leader == null ? null : cluster.metadata().node(leader.node());
+    if (controller != null
+        && !PausedCleanup.mayBeEndedBy(controller.release().wireVersions().max())) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "Nothing changed: the controller runs an earlier release, which could end the pause of a later recovery instead. Upgrade node %d, and ask again."
+              .formatted(controller.id()));
+    }
     if (!PausedCleanup.isUnrecorded(cluster.metadata())) {
       endPause(exchange);
       return;
