@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Clusters whose nodes run different releases. */
@@ -93,6 +94,33 @@ class UpgradeTest {
   @Test
   void aNewClusterStartsAtTheHighestLevelOfItsFounders() {
     assertThat(setup(NEW, NEW, NEW).start().metadata().isOn(Feature.COMPACTION)).isTrue();
+  }
+
+  @Test
+  void idsThatAreSkippedBeforeARaiseAreNoDeletions() {
+    Simulation cluster = upgradedTo(Release.ofThisBuild("new")).withStream("later");
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.awaitReady().withStream("still-later");
+    assertThat(cluster.partitionOf("still-later")).isGreaterThan(2_000_000);
+    assertThat(cluster.metadata().mayHaveUsed("later")).isFalse();
+
+    cluster.submit(new Command.SetFeatureLevel(Feature.LEVELS.max()));
+    awaitLevel(cluster, Feature.LEVELS.max());
+    cluster.withStream("raised").nodes().forEach(SimNode::restart);
+    cluster.awaitReady().withStream("last");
+
+    assertThat(cluster.metadata().mayHaveUsed("later")).isFalse();
+  }
+
+  @Test
+  void butADeletionAmongThemIsNotMissed() {
+    Simulation cluster = upgradedTo(Release.ofThisBuild("new")).withStream("later");
+    cluster.nodes().forEach(node -> restartOn(OLD, node));
+    UUID scans = Objects.requireNonNull(cluster.metadata().topic("scans")).id();
+    cluster.submit(new Command.DeleteTopics(List.of(scans)));
+    cluster.nodes().forEach(node -> restartOn(Release.ofThisBuild("new"), node));
+
+    assertThat(cluster.withStream("last").metadata().mayHaveUsed("scans")).isTrue();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.keelson.cluster.controller;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.audit.AuditArchiver;
 import dev.keelson.cluster.audit.AuditRecorder;
@@ -70,7 +71,7 @@ public final class Controller {
   private final CreationThrottle creations;
   private final CoalescedTask step;
   private final AuditArchiver archiver;
-  private final PartitionIds partitionIds = new PartitionIds();
+  private final PartitionIds partitionIds;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
 
   /** The answers to the commands of the last delta. */
@@ -89,7 +90,7 @@ public final class Controller {
       LoadSurvey survey,
       LongPredicate hasLeader,
       Leaders leaders,
-      long rebuildAfterNanos) {
+      ClusterSettings settings) {
     this.loop = loop;
     this.leadership = leadership;
     this.cache = cache;
@@ -98,7 +99,8 @@ public final class Controller {
     this.rollCall = rollCall;
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(node -> health.canTakeReplicas(node) && rollCall.isPresent(node));
-    mover = new ReplicaMover(loop, health, placer, leaders, rebuildAfterNanos);
+    mover = new ReplicaMover(loop, health, placer, leaders, settings.rebuildAfterNanos());
+    partitionIds = new PartitionIds(settings.release());
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
     creations = new CreationThrottle(loop, hasLeader);
@@ -217,6 +219,7 @@ public final class Controller {
     }
     mover.contribute(delta);
     balancer.contribute(delta);
+    partitionIds.end(delta);
     creations.creating(firstNewId, delta.nextPartitionId());
     if (!delta.changes().isEmpty() || !waiting.isEmpty()) {
       partitionIds.claim(delta);

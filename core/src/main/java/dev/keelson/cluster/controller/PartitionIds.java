@@ -4,6 +4,7 @@ import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.schema.Feature;
+import dev.keelson.schema.Release;
 import java.nio.ByteBuffer;
 
 /**
@@ -11,6 +12,9 @@ import java.nio.ByteBuffer;
  * in its log that never committed, and a recovery may still apply it. Its ids must not be another
  * stream's by then. So each controller first commits a claim to ids beyond any that an earlier one
  * can have used, and only then gives them out.
+ *
+ * <p>Below {@link Feature#MORE_SAFEGUARDS} the next controller may know no claims, and give out the
+ * id that follows the last committed one. So there a claim serves only one delta's creations.
  */
 final class PartitionIds {
   private static final String CLAIM = "ids/partitions";
@@ -18,8 +22,15 @@ final class PartitionIds {
   /** More partitions than the metadata has room for, and so than one delta can create. */
   private static final long GAP = 1_000_000;
 
+  /** False on a node that is held to an earlier release's levels, and so acts as that would. */
+  private final boolean makesClaims;
+
   /** The lowest id of the claim that this controller last proposed, or 0. */
   private long proposed;
+
+  PartitionIds(Release release) {
+    makesClaims = release.featureLevels().contains(Feature.MORE_SAFEGUARDS.level());
+  }
 
   /**
    * Whether the delta may create partitions. If so, it takes their ids from the claim. Call this
@@ -33,21 +44,33 @@ final class PartitionIds {
     return true;
   }
 
-  /** Adds this controller's claim, unless that has committed. */
+  /** Call this once all is decided. Ids are skipped only if the delta has created a partition. */
+  void end(MetadataDelta delta) {
+    long skipped = proposed - delta.committed().nextPartitionId();
+    if (skipped > 0 && delta.nextPartitionId() > proposed) {
+      delta.committed().markAsSkipped(skipped).forEach(delta::add);
+    }
+  }
+
+  /** Adds a claim, unless this controller has one that it can use. */
   void claim(MetadataDelta delta) {
     Metadata metadata = delta.committed();
     if (!isClaimed(metadata)) {
-      boolean isFirst = claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
+      boolean isFirst =
+          allClaim(metadata) && claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
       proposed = Math.max(claimIn(metadata), metadata.nextPartitionId()) + (isFirst ? 0 : GAP);
       delta.add(new Change.ValuePut(CLAIM, ByteBuffer.allocate(Long.BYTES).putLong(0, proposed)));
       metadata.firstMarkOfUsedNames().forEach(delta::add);
     }
   }
 
-  /** A controller of an earlier release would ignore a claim. */
   private boolean isClaimed(Metadata metadata) {
-    return !metadata.isOn(Feature.MORE_SAFEGUARDS)
-        || (proposed > 0 && proposed == claimIn(metadata));
+    boolean isUsedUp = !allClaim(metadata) && metadata.nextPartitionId() > proposed;
+    return !makesClaims || (proposed > 0 && proposed == claimIn(metadata) && !isUsedUp);
+  }
+
+  private static boolean allClaim(Metadata metadata) {
+    return metadata.isOn(Feature.MORE_SAFEGUARDS);
   }
 
   private static long claimIn(Metadata metadata) {

@@ -449,7 +449,7 @@ public final class ClusterMember implements Cluster {
               survey,
               partitionId -> gossip.leaders().announced(partitionId) != null,
               lastLeaders(),
-              settings.rebuildAfterNanos());
+              settings);
     }
   }
 

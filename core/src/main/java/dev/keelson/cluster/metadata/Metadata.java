@@ -50,6 +50,9 @@ public final class Metadata {
   private static final String ANY_NAME = USED_NAMES + "any";
   private static final int USED_NAME_HASHES = 1_024;
 
+  /** How many partition ids were skipped before any name was marked. */
+  private static final String SKIPPED_IDS = "ids/skipped";
+
   private final long clusterId;
   private long version;
 
@@ -313,16 +316,27 @@ public final class Metadata {
         : List.of();
   }
 
-  /** Begins the marks. That must come before ids are skipped, which count as deleted. */
+  /** Begins the marks, once every controller will keep them up. */
   public List<Change> firstMarkOfUsedNames() {
-    String key = deletedPartitions > 0 ? ANY_NAME : USED_NAMES;
-    return hasValues(USED_NAMES)
-        ? List.of()
-        : List.of(new Change.ValuePut(key, ByteBuffer.allocate(0)));
+    String key = hasUnmarkedDeletions() ? ANY_NAME : USED_NAMES;
+    return isOn(Feature.MORE_SAFEGUARDS) && !hasValues(USED_NAMES)
+        ? List.of(new Change.ValuePut(key, ByteBuffer.allocate(0)))
+        : List.of();
+  }
+
+  /** What goes with ids that are skipped, which {@link #mayHaveUsed} must not take for deleted. */
+  public List<Change> markAsSkipped(long ids) {
+    ByteBuffer total = ByteBuffer.allocate(Long.BYTES).putLong(0, skippedIds() + ids);
+    return hasValues(USED_NAMES) ? List.of() : List.of(new Change.ValuePut(SKIPPED_IDS, total));
+  }
+
+  private long skippedIds() {
+    ByteBuffer total = value(SKIPPED_IDS);
+    return total == null ? 0 : total.getLong();
   }
 
   private boolean hasUnmarkedDeletions() {
-    return deletedPartitions > 0 && !hasValues(USED_NAMES);
+    return !hasValues(USED_NAMES) && deletedPartitions > skippedIds();
   }
 
   private static String usedNameKey(String name) {

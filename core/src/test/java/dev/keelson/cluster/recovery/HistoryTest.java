@@ -65,6 +65,9 @@ class HistoryTest {
 
   private int level = Feature.LEVELS.max();
 
+  /** The nodes that run this release, though the cluster is still at {@link #level}. */
+  private List<Integer> upgradedNodes = List.of();
+
   private boolean resumesAtOnce = true;
   private Runnable beforeTheCut = () -> {};
   private Simulation cluster = Simulation.ofNodes(5);
@@ -970,16 +973,8 @@ class HistoryTest {
   /** A large checkpoint puts the next off, so none says whose logs those nodes have. */
   @Test
   void nodesThatLostPowerRightAfterACreationGiveItsMessagesToNoOtherStream() {
-    Runnable saveAndLosePower =
-        () -> {
-          nodes(4, 5, 6).forEach(node -> node.disk().thaw());
-          cluster.runFor(seconds(1));
-          cluster.submit(cluster.node(4), creation("payroll", List.of(4, 5, 6)));
-          operator.save("payroll", "salary");
-          nodes(4, 5, 6).forEach(SimNode::cutPower);
-        };
     beforeTheCut = this::enlargeTheMetadataWhileThreeDisksAreFrozen;
-    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), saveAndLosePower, true);
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayrollAndLosePower, true);
     start(4, 5, 6);
     assertThat(nodes(4, 5, 6)).allMatch(node -> node.metadata().topic("payroll") == null);
     cluster.runFor(seconds(10));
@@ -1067,7 +1062,67 @@ class HistoryTest {
     operator.awaitWhole();
   }
 
-  /** A controller that knows no claims gave both streams one id. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void noIdIsGivenTwiceBeforeARaiseIfEitherControllerIsUpgraded(boolean first, boolean successor) {
+    level = IDS_MAY_BE_SHARED;
+    beforeTheCut = () -> upgrade(first, successor);
+    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
+    recover(1);
+    save("public", "notice", 3);
+    startTheRest();
+
+    assertThat(cluster.metadata().featureLevel().current()).isEqualTo(level);
+    assertThat(cluster.metadata().topic("payroll")).as("the stream that had committed").isNotNull();
+    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
+    assertThat(cluster.readAll("public")).isEqualTo(texts("notice", 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, true, true",
+    "1, true, false",
+    "3, true, true",
+    "3, true, false",
+    "3, false, true"
+  })
+  void norDoesAPowerCutThenGiveOneStreamsMessagesToAnother(
+      int atLevel, boolean first, boolean successor) {
+    level = atLevel;
+    beforeTheCut =
+        () -> {
+          upgrade(first, successor);
+          enlargeTheMetadataWhileThreeDisksAreFrozen();
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayrollAndLosePower, true);
+    start(4, 5, 6);
+    assertThat(nodes(4, 5, 6)).allMatch(node -> node.metadata().topic("payroll") == null);
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.readAll("public")).isEmpty();
+    assertThat(nodes(4, 5, 6)).anyMatch(node -> setAsideOn(node).contains("salary"));
+  }
+
+  private void upgrade(boolean theController, boolean theRest) {
+    SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
+    List<SimNode> chosen =
+        cluster.nodes().stream()
+            .filter(node -> node.equals(controller) ? theController : theRest)
+            .toList();
+    upgradedNodes = chosen.stream().map(SimNode::id).toList();
+    for (SimNode node : chosen) {
+      node.restart();
+      cluster.awaitReady().runFor(seconds(3));
+    }
+    cluster.runFor(seconds(60));
+    assertThat(cluster.leaderOf(Cluster.CONTROLLER_PARTITION)).isEqualTo(controller);
+    create("upgraded", List.of(4, 5, 6));
+    // This delta has the claim, if one is due, so that the next is the creation itself.
+    put("last");
+    cluster.runFor(seconds(60));
+  }
+
+  /** Two controllers that know no claims gave both streams one id. */
   @Test
   @KnownBug(id = "L10", failsWith = "the stream that had committed")
   void aStreamWhoseIdsAnEarlierReleaseGaveAwayComesBackWithItsNodes() {
@@ -1148,6 +1203,14 @@ class HistoryTest {
       cluster.submit(new Command.PutValue("large/" + i, ByteBuffer.allocate(16_000), false));
     }
     cluster.runFor(seconds(1));
+  }
+
+  private void savePayrollAndLosePower() {
+    nodes(4, 5, 6).forEach(node -> node.disk().thaw());
+    cluster.runFor(seconds(1));
+    cluster.submit(cluster.node(4), creation("payroll", List.of(4, 5, 6)));
+    operator.save("payroll", "salary");
+    nodes(4, 5, 6).forEach(SimNode::cutPower);
   }
 
   private void savePayroll() {
@@ -1577,7 +1640,10 @@ class HistoryTest {
   private void ofNodes(int count) {
     cluster =
         Simulation.setup(count)
-            .releases(_ -> Release.ofThisBuild("simulated").limitedTo(level))
+            .releases(
+                id ->
+                    Release.ofThisBuild("simulated")
+                        .limitedTo(upgradedNodes.contains(id) ? Feature.LEVELS.max() : level))
             .start();
     operator = new Operator(cluster);
     cluster.runFor(seconds(5));
