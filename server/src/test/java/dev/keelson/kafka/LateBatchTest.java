@@ -4,7 +4,6 @@ import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.loop.Nanos;
 import dev.keelson.socket.ClientProbe;
 import io.netty.buffer.Unpooled;
@@ -58,7 +57,6 @@ class LateBatchTest {
   }
 
   @Test
-  @KnownBug(id = "N37", failsWith = "batches that want no answer")
   void soIsTheFirstOfItsConnectionThatWantsNoAnswer() {
     send(batch("old"), -1);
     send(batch("unanswered"), 0);
@@ -67,6 +65,7 @@ class LateBatchTest {
     node.runMillis(1_000);
 
     assertThat(node.memoryPartitions.publishes).as("batches that want no answer").hasSize(1);
+    assertThat(node.listener.stats().connections()).isZero();
   }
 
   @Test

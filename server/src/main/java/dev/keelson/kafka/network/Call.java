@@ -343,6 +343,7 @@ public final class Call extends Pipeline.Entry {
    */
   public void ifStillAwaited(Runnable then) {
     Loop control = connection.shared.control;
+    connection.looksForClient = true;
     Runnable look =
         () -> {
           boolean isThere = client().isConnected();
@@ -352,6 +353,7 @@ public final class Call extends Pipeline.Entry {
                   () -> {
                     if (isThere) {
                       connection.mayBeLate = false;
+                      connection.looksForClient = false;
                       attempt(then);
                     } else {
                       loop.schedule(connection.canRespond() ? END_OF_SOCKET_NANOS : 0, this::drop);

@@ -47,7 +47,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     OPEN,
     /** No request starts any more. The socket closes after the last answer. */
     CLOSING,
-    /** The client has gone, leaving publishes with acks=0 that have yet to start. */
+    /** The client has gone, and may have left publishes with acks=0 that have yet to start. */
     ORPHANED,
     CLOSED
   }
@@ -91,6 +91,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   /** Whether bytes have come after a silence, and the client has not been looked for since. */
   boolean mayBeLate;
+
+  /** Whether a publish waits for that look. The requests behind it may have acks=0. */
+  boolean looksForClient;
 
   private Habit habit = Habit.NONE;
 
@@ -454,7 +457,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   @Override
   public void onClosed() {
-    if (state == State.OPEN && outlivesClient && !shared.requestBudget.isFull()) {
+    if (state == State.OPEN
+        && (outlivesClient || looksForClient)
+        && !shared.requestBudget.isFull()) {
       state = State.ORPHANED;
       client.closed();
       start();
