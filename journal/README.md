@@ -52,7 +52,7 @@ The pages keep the words of their time. [The glossary](../docs/glossary.md) has 
 | `Ledger`; `Producers` | `PartitionState`, or for groups `GroupStateLog`; `ProducerStates` |
 | `Feeder`; `Pace`; `Window`; `Receipts` | `Replicator`; `CatchUpThrottle`; `CatchUpWindow`; `CatchUpAcks` |
 | `Intake`; `Writer`; `Laggards`; `Rota` | `ProduceRouter`; `LeaderAppender`; part of `ProduceBudget`; `ActiveReplicas` |
-| `Replicas`; `Post`; `Holdings`; `LocalCopy` | `ReplicaHost` and `HostedReplicas`; `PeerRpc`; `ReplicaReconciler`; `MetadataCache` |
+| `Replicas`; `Post`; `Holdings`; `LocalCopy` | `ReplicaHost` and `Shard`; `PeerRpc`; `ReplicaReconciler`; `MetadataCache` |
 | confirm; take over; founders (of a partition); receipt | ReadIndex; TimeoutNow; initial voters; catch-up acknowledgment |
 | the threads disk-spill and disk-upkeep | `disk-flush0` to `disk-flush3`, and `disk-maintenance` |
 | `Leadership`; `Reading`; `Replays` | `LocalLeader`; `FetchRouter`; `ColdReadThrottle` |
@@ -63,3 +63,6 @@ The pages keep the words of their time. [The glossary](../docs/glossary.md) has 
 | `CrowdTest` (of the cluster) | `MassStartTest` |
 | `FormationTest`; `WitnessTest`; `AbsentWitnessTest` | `BootstrapTest`; `RollbackDetectorTest`; `RollbackWithAbsentPeerTest` |
 | `RegivenSeatTest`; `StuckStreamsTest`; `ReadingTest` (of partitions) | `RegivenSlotTest`; `StuckPartitionsTest`; `ForwardedFetchTest` |
+| `MovingTest`; `ReseatingTest`; `ProbationTest`; `OffsetsTest` | `ReassignmentTest`; `ReconfigurationTest`; `RestartWaitTest`, rewritten for [a new rule](bug-l2-old-disk-votes.md); `CommittedOffsetsTest` |
+| `FetchTest`; `ReplaysTest`; `ReadingTest` (of HTTP) | `FetchApiTest`; `ColdReadThrottleTest`; `ReadRoutesTest` |
+| `CrowdedStoreTest`; `PaceTest`; `OrderAcrossLanesTest` | `FullStoreTest`; `CatchUpThrottleTest`; `OrderAcrossShardsTest` |

@@ -1,4 +1,4 @@
-# F12: A slow disk drives producers to nodes that refuse them (partly fixed)
+# F12: A slow disk drives producers to nodes that refuse them
 
 **Found by** the outside audit.
 

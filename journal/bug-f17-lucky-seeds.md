@@ -1,4 +1,4 @@
-# F17: Promises 10, 14 and 17 hold in their tests only at the chosen seeds (partly open)
+# F17: Promises 10, 14 and 17 hold in their tests only at the chosen seeds
 
 **Found by** the outside audit.
 

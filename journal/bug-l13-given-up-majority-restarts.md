@@ -19,8 +19,8 @@ until its metadata comes, or another recovery does. `keelson recover` and `--res
 **Still open.** `GivenUpMajorityTest` has an expected failure for each of two cases. In both, the recovery happens while the old majority is stopped, so it leaves no trace on their disks or in their machines' memory.
 They return, and hear only each other. They then act just as in the run in which the nodes that they miss are dead, and no recovery was made.
 
-- The survivor is the *only* node that they miss, and their machines have not rebooted. The other run is two nodes of three that crash while the third is dead, and those must serve.
-- They miss only nodes that they had themselves replaced or given up, whether or not they have rebooted. The other run is a cluster that restarts long after it has replaced its dead.
+- The survivor is the *only* node that they miss, and their machines have not rebooted. The other run is two nodes of three that crash while the third is dead, and those must serve (`majorityThatWasKilledWaitsEvenForALoneSurvivor`).
+- They miss only nodes that they had themselves replaced or given up, whether or not they have rebooted. The other run is a cluster that restarts long after it has replaced its dead (`nodesThatTheyHadReplacedMayBeTheOnlySurvivors`).
 
 To wait for every missing node was tried. It ends the first case, and stops every cluster that restarts without one node, and every survivor that restarts after its recovery: seven tests of those fail.
 It does not even end the second, in which the partition no longer has a replica on the missing nodes. Every partition would have to wait for every node that the cluster has ever lost.

@@ -1,6 +1,6 @@
 # N31: A group is deleted, and the answer is that there was none
 
-Found by: the check of the promises, on real processes.
+**Found by** the check of the promises, on real processes.
 
 **How it showed.** While coordinators changed, about one `DELETE /v1/groups/NAME` in 700 got 404 and was carried out. With no change, none of 7,195 did. 88ad6d97 does the same.
 

@@ -1,6 +1,6 @@
-# N32: A publish finds no leader though a healthy majority has one (fixed)
+# N32: A publish finds no leader though a healthy majority has one
 
-Found by: a search of seeds, 9204230 at da15868e, one of 10,000.
+**Found by** a search of seeds, 9204230 at da15868e, one of 10,000.
 
 **How it showed.** Nothing was saved through one node for 2.25 s, though two healthy replicas were a majority, and a relay reached their leader. The size of the message played no part.
 It would have lasted as long as the cuts did.

@@ -1,6 +1,6 @@
 # N37: A batch that was given up is stored behind later ones
 
-Found by: a tester of the clients, on real processes.
+**Found by** a tester of the clients, on real processes.
 
 **How it showed.** MirrorMaker was cut off from one node for 32 s. It closed that connection, and wrote the batch and the next one through another node. When the cut healed, its kernel delivered the first attempt, which was stored last.
 A compacted stream in the backup then had an old value as a key's latest, and a deleted key back.

@@ -1,6 +1,6 @@
 # N39: A reader who follows the audit log misses the records that a merge puts back
 
-Found by: a tester of the operator's tools, on real processes.
+**Found by** a tester of the operator's tools, on real processes.
 
 **How it showed.** After a recovery of the controller and the return of the other nodes, `keelson audit --from start` had 11 records, and a running `keelson audit --follow` had 6.
 

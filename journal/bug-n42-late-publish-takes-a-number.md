@@ -1,6 +1,6 @@
 # N42: A late publish takes a new message's number in a stream that was made again
 
-Found by: a tester of the clients, by reading. It was then shown in the simulator, and on real processes: 10 messages of 10 were lost, and none after the fix.
+**Found by** a tester of the clients, by reading. It was then shown in the simulator, and on real processes: 10 messages of 10 were lost, and none after the fix.
 
 **How it showed.** A device gave up an HTTP publish, and had it saved through another node. The stream was deleted and made again, and the device was told to number from 0.
 The first attempt then came out of the network and was stored in the new stream. The device's new message with that number got `"duplicate":true`, and was lost.

@@ -1,6 +1,6 @@
 # N43: A node stops when another program takes its disk's last byte
 
-Found by: a tester of the core, on real processes.
+**Found by** a tester of the core, on real processes.
 
 **How it showed.** `fallocate` filled a busy node's disk at a stroke, and the node stopped with "No space left on device", though flushes are meant to wait for room. That happened in 3 of 24 fillings. Nothing was lost.
 

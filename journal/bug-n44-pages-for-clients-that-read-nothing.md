@@ -1,6 +1,6 @@
 # N44: HTTP clients that read nothing slow the others
 
-Found by: a tester of the core, on real processes.
+**Found by** a tester of the core, on real processes.
 
 **How it showed.** 300 connections each sent 50 reads, and read no answer. The node spent 23 to 26 s of CPU in 10 s, and other publishers' p99 rose from 9 ms to between 19 and 259 ms, on a busy machine.
 

@@ -1,6 +1,6 @@
 # N45: A recovery that has done everything says that it was interrupted
 
-Found by: a tester of the core, on real processes.
+**Found by** a tester of the core, on real processes.
 
 **How it showed.** A recovery was answered 504 with no further fault, and the next plan was empty. Streams were being made and deleted all the while.
 

@@ -1,6 +1,6 @@
 # N46: `keelson feature` states a stale level as the cluster's
 
-Found by: a tester of the operator's tools, by reading.
+**Found by** a tester of the operator's tools, by reading.
 
 **How it showed.** Through a node that was cut off during an upgrade, `feature raise` succeeded with "already at level 3, the highest that every node supports".
 

@@ -1,6 +1,6 @@
 # N47: Moves of partitions with no leader hold up the repair of others
 
-Found by: a tester of the fixes for F5, on real processes.
+**Found by** a tester of the fixes for F5, on real processes.
 
 **How it showed.** One of five nodes died, and another's disk was replaced. The partitions on both were rightly down. But 50 of the dead node's other 64, which had a majority, were never rebuilt.
 Only `keelson recover` got them going again.

@@ -1,6 +1,6 @@
-# N48: A leader with a stalled disk and no memory left is excused, because all disks were slow before (fixed)
+# N48: A leader with a stalled disk and no memory left is excused, because all disks were slow before
 
-Found by: a search of seeds, 9304738 at ad5d9272, one of 10,000.
+**Found by** a search of seeds, 9304738 at ad5d9272, one of 10,000.
 
 **How it showed.** A stream saved nothing for 2.99 s, though both followers were healthy. Nothing was lost. The stalled connection that the failure names was not the cause.
 

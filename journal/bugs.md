@@ -2,7 +2,7 @@
 
 An outside audit of that commit found 70 bugs: losses (L), attacks (X), wrong answers (W), and crashes or hangs (F). [Its other suspicions](leads.md) gave eight more (N). Searches of seeds, the check of the promises and testers of the running system found the rest.
 Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Relatives that were found while a fix was attacked are on that bug's page.
-What is left of those fixed *in part* is in the README's [known issues](../README.md#known-issues).
+What is left of those that are *open* or fixed *in part* is in the README's [known issues](../README.md#known-issues).
 
 ## What the fixes cost together
 
@@ -73,7 +73,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | L11 | [A recovery of the controller destroys streams that lost no disk](bug-l11-recovery-undoes-changes.md) | fixed |
 | L12 | [The plan says that no loss is known](bug-l12-none-known.md) | fixed |
 | L13 | [A majority that was given up restarts](bug-l13-given-up-majority-restarts.md) | **in part** |
-| L13 | [After a recovery, a message is saved on one disk of three](bug-l13-saved-on-one-disk.md) | **in part** |
+| L13 | [After a recovery, a message is saved on one disk of three](bug-l13-saved-on-one-disk.md) | fixed |
 | L14 | [Copies that were set aside cannot repair the survivor](bug-l14-set-aside-cannot-repair.md) | **in part** |
 | L15 | [An old majority that is only cut off acknowledges after a recovery](bug-l15-cut-off-majority.md) | **open** |
 | L16 | [A command that was given up is carried out after later ones](bug-l16-late-commands.md) | **in part** |
@@ -96,7 +96,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | X12 | [Forged records crowd the audit log](bug-x12-forged-audit.md) | fixed |
 | X13 | [A tenant takes a node beyond its memory limit](bug-x13-compressor-memory.md) | fixed |
 | X14 | [One batch ends its partition's compaction](bug-x14-stuck-compaction.md) | fixed |
-| W1 | [A replica that a recovery cut back forgets producers](bug-w1-forgotten-after-recovery.md) | **in part** |
+| W1 | [A replica that a recovery cut back forgets producers](bug-w1-forgotten-after-recovery.md) | fixed |
 | W1 | [A retry is stored twice once its producer is forgotten](bug-w1-forgotten-producers.md) | **in part** |
 | W2 | [A majority that was given up confirms stale offsets](bug-w2-read-index-after-recovery.md) | fixed |
 | W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | fixed, with a delay left |
@@ -126,7 +126,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | F14 | [Partitions that cannot elect delay one that can](bug-f14-elections-behind-stuck-partitions.md) | fixed |
 | F15 | [A stream that is created on lost disks never gets a leader](bug-f15-created-on-lost-disks.md) | fixed |
 | F16 | [One failure stops a partition that grows from one replica](bug-f16-growth-from-one.md) | fixed |
-| F17 | [Promises 10, 14 and 17 hold in their tests only at the chosen seeds (partly open)](bug-f17-lucky-seeds.md) | **in part** |
+| F17 | [Promises 10, 14 and 17 hold in their tests only at the chosen seeds](bug-f17-lucky-seeds.md) | **in part** |
 | F18 | [A clock that is set back keeps secured nodes apart](bug-f18-clock-set-back.md) | fixed |
 | F19 | [Each start adds a segment to each replica](bug-f19-starts-add-segments.md) | **in part** |
 | F20 | [A disk with no free inodes stops the node](bug-f20-no-inodes.md) | fixed |

@@ -8,7 +8,7 @@ An outside audit of f0c347c left suspicions besides its numbered bugs: limits th
 | suspicion | bug | state |
 |---|---|---|
 | A commit's `retention_time_ms` is ignored. | [N1](bug-n1-offsets-expire-early.md) | fixed |
-| The audit log loses records while its stream is stuck, or when a node dies with no controller. | [N2](bug-n2-audit-records-lost.md) | **in part** |
+| The audit log loses records while its stream is stuck, or when a node dies with no controller. | [N2](bug-n2-audit-records-lost.md) | fixed |
 | Mending a missing segment on a full disk stops the node. | [N3](bug-n3-repair-on-a-full-disk.md) | fixed |
 | A stuck shard's mailbox grows without bound. | [N4](bug-n4-stuck-shards-mailbox.md) | fixed |
 | Small batches that unpack to much starve the cleaner. | [N5](bug-n5-one-log-holds-the-cleaner.md) | fixed |
@@ -130,6 +130,6 @@ None of these loses a message. The first was seen on real processes, and the oth
 
 - While a write waits for the disk's last byte ([N43](bug-n43-last-byte-stops-a-node.md)), files that a snapshot set aside are not deleted to make room.
 - Such a file whose deletion has failed is not tried again until a restart.
-- A repair can crawl on one turn if seven moves of leaderless partitions hold the others ([N47](bugs.md#the-bugs)).
+- A repair can crawl on one turn if seven moves of leaderless partitions hold the others ([N47](bug-n47-leaderless-moves-keep-turns.md)).
 - A request for a grant to delete that began before a recovery can hold up its node's other grants for 25 s.
 - A pause of cleanup that a merge began keeps no offsets of deleted streams, though the status may say that it does.
