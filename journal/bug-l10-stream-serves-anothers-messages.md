@@ -14,7 +14,7 @@ Those logs may be old copies, which nothing can tell from those of a power cut. 
 A creation that never committed is then just another stream, and the one that did commit comes back with its nodes by the [usual merge](bug-l11-recovery-undoes-changes.md). To settle the ids afterwards was not enough:
 only one of two streams can keep an id, and a node that lost power before the creation was in its checkpoint cannot tell whose log it has. It then served that log under the other stream's name.
 
-Below feature level 4 there are no claims. There a returning node holds back if one of its partition ids now belongs to another stream, whatever its version.
+An earlier release makes no claims, nor does a node whose `--max-feature-level` is below 4. After two such controllers, a returning node holds back if one of its partition ids now belongs to another stream, whatever its version.
 The merge deletes that stream if it can have saved nothing. Otherwise it gives the absent nodes new slots in it. Either way their logs are set aside whole.
 So it is with the id of a partition that was added to a stream. A node that is older than the fork has only its ids settled, since to merge its metadata would undo later changes.
 
@@ -23,8 +23,18 @@ So it is with the id of a partition that was added to a stream. A node that is o
 
 **Cost.** If most of the controller's disks are lost, and the survivor crashed within a moment of the last change, that change may be dropped though the survivor has it, if it would delete more or move a replica.
 Partition ids, which name files and appear in logs, jump by a million with each new controller. Its first creation takes one more commit, unless it has changed something else before.
-Until the level is raised to 4, a stream whose ids were given away is only set aside, and a node that lost power as above is not protected.
+A stream whose ids an earlier release gave away is only set aside, and a node that lost power as above is not protected.
 
-**Why no fix below level 4.** Until the raise, any node may run an earlier release and become the controller. It ignores a claim, and gives out the next id that it knows, which a deposed controller's last delta may have too.
-Two streams then have one id in two histories, and only one can keep it, since the id names the files and the peers' messages. `aStreamWhoseIdsAnEarlierReleaseGaveAwayComesBackWithItsNodes` shows it, and is expected to fail.
-Claims below level 4 would help only between the last node's upgrade and the raise, and were not written: the ids that they skip count as deleted there, which would make [W9](bugs.md) likelier for every stream.
+## Before the level is raised
+
+At first claims began at feature level 4, which left the bug in a cluster that was upgraded but not yet raised.
+
+**Fix.** An upgraded controller claims ids at every level. Below level 4 its successor may ignore claims, and give out the id that follows the last committed one. So there a claim serves only one delta's creations.
+Two controllers then share no id if either of them is upgraded. The skipped ids are counted in the metadata, or they would pass for deleted streams, and make [W9](bug-w9-librdkafka-dies.md) likelier for every stream.
+
+**Test.** `HistoryTest.noIdIsGivenTwiceBeforeARaiseIfEitherControllerIsUpgraded` and the one after it, and `UpgradeTest.idsThatAreSkippedBeforeARaiseAreNoDeletions` and the one after it.
+
+**Cost.** Below level 4, ids jump by a million with each creation, and a creation takes one more commit.
+
+**No fix is possible** if both controllers run an earlier release. No new code takes part until each has given the same id to another stream. The id names the files and the peers' messages, so only one stream can keep it.
+A node that lost power before its checkpoint named the stream has the same disk whichever of the two it was given. `aStreamWhoseIdsAnEarlierReleaseGaveAwayComesBackWithItsNodes` shows the first, and is expected to fail.

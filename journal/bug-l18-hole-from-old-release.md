@@ -53,6 +53,10 @@ or lately by one whose clock was right. Under a limit on size, nothing tells how
 - The follower's last entry is of an earlier term than the leader's base, and it never heard that it committed. In one world it did, and in the other a later leader replaced it.
   To put it back would, in the second, serve a message that was never saved at the offset of one that was.
 
+Nor can expired messages be kept from coming back, if their retention was lifted while the follower was away. In one world the others had expired them before the retention was lifted.
+In the other they expired them afterwards, being cut off from that news, which is this bug. 0.2.0 commits no expiry and keeps no time of one, so the disks are the same.
+To leave the messages out would, in the second, lose them from a stream that keeps everything. So they come back in both.
+
 Only an upgraded follower sets anything aside. Nor does it if a leader of an earlier build of 0.3.0 has committed the new start first, since that looks like any other deletion.
 
 **Still open.** A follower that keeps its messages stays behind until the level is raised. To let it go on when its partition needs it would turn that stall into messages that are only set aside, so the stall is kept.

@@ -77,7 +77,10 @@ A node of an earlier release that leads a paused stream cleans up nothing else e
 A controller of an earlier release does not end a pause when a setting is given again. That deletes nothing, and the status goes on naming the stream.
 
 **Left.** A leader of an earlier release still deletes if it needs no grant, below feature level 4, or gets one from a controller of an earlier release (`norDoesItDeleteIfItNeedsNoGrant`).
-It goes by the stored settings alone. The first fix changed those, and overwrote the operator's, as told above. If the survivor is of an earlier release too, no new code takes part in the deletion.
+It goes by the stored settings alone. If the survivor is of an earlier release too, no new code takes part in the deletion, so no fix is possible.
+An upgraded survivor could stop it only by storing settings that keep everything. That was the first fix, and it failed, as told above. To put the old settings back at the resumption would not mend it:
+an earlier controller leaves the same stored settings whether or not the operator has lifted a retention meanwhile, so one that was lifted would come back, and delete.
+To refuse the recovery until every node is upgraded would not reach the absent ones, which may return on any release.
 The plan says to upgrade such nodes first. The simulator runs no earlier release, so the test compares the stored retention with the one in force.
 
 ## A pause that reached too far
@@ -91,4 +94,13 @@ After a recovery by an earlier release, streams that were created after the upgr
 
 **Test.** `PausedCleanupStatusTest`, `CommittedOffsetsTest.norDoesThePauseOfAnEarlierRecoveryKeepThem`, and in `HistoryTest` `butNotOfStreamsThatAreCreatedAfterTheUpgrade` and the one after it.
 
-**Left.** A controller of an earlier release overtakes no command, so under it a late resumption still ends the pause of its history.
+## A late resumption under an earlier controller
+
+**How it showed.** By reading. A controller from before wire version 3 carries out a command however late it comes, so a resumption could end the pause of a later recovery.
+Some later ones send it back, but do not say that it was overtaken, and the node then repeated it for a client that still waited.
+
+**Fix.** No attempt at a resumption goes to a node from before wire version 3, and the operator is told which node to upgrade. One that is sent back for any reason counts as overtaken.
+
+**Test.** `ResumptionTest`. The simulator runs no earlier code, so it shows that the command is not sent. On real processes, controllers of 0.2.0 and f0c347c left the pause on, and it ended once they were upgraded.
+
+**Cost.** Disks fill until the controller is an upgraded node. A resumption that has waited over a second must also be given again if its user's account has changed meanwhile.

@@ -29,4 +29,4 @@ The survivor now keeps the log that the plan chose (`aLoggedChangeOfTheForksOwnV
 **Cost.** Such a stream stays even if it is empty, since the controller cannot know that. If most of its nodes had got past the fork, it has no leader until it is recovered or deleted. A stream that they created under the same name is set aside.
 If a merge has taken a change that the next nodes to return do not know, or only a part of one, their changes that would delete more of that stream are not repeated.
 Nor is a lost grant to a user at whom the recovery's last, uncommitted command was aimed.
-A lost deletion is not repeated for a stream that has been given any command since the recovery. Below feature level 4, a stream whose ids the absent nodes gave to another is still deleted if too few of its nodes took part in the recovery.
+A lost deletion is not repeated for a stream that has been given any command since the recovery. A stream whose ids [controllers of an earlier release](bug-l10-stream-serves-anothers-messages.md#before-the-level-is-raised) gave to another too is still deleted if too few of its nodes took part in the recovery.

@@ -14,8 +14,8 @@ A paused node counts its pause as silence. With `acks=0`, and over HTTP with no 
 Only numbers can tell such a batch from a new one with the same bytes.
 Over HTTP the same look would drop the message of a device that sends and hangs up, since no request says whether it wants its answer. [The guarantees](../docs/guarantees.md) promise no order there either.
 
-**Still open.** A connection outlives its client only once it has started a request with `acks=0`. So its very first such message is dropped if it still waits behind a late batch when the client closes.
-That takes a client that mixes `acks` on one connection. `LateBatchTest.soIsTheFirstOfItsConnectionThatWantsNoAnswer` shows it.
+**A rest.** At first a connection outlived its client only once it had started a request with `acks=0`, so its very first such message was dropped with the late batch before it.
+Now it also does so while it looks for its client. `LateBatchTest.soIsTheFirstOfItsConnectionThatWantsNoAnswer` shows it.
 
 **Test.** `LateBatchTest`.
 

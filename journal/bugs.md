@@ -69,7 +69,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | L7 | [A deleted stream goes on acknowledging](bug-l7-deleted-stream-acknowledges.md) | fixed |
 | L8 | [HTTP answers 200 and stores other bytes](bug-l8-http-bytes.md) | fixed |
 | L9 | [A topic that was refused appears with the defaults](bug-l9-refused-topic.md) | **in part** |
-| L10 | [One stream serves another's messages](bug-l10-stream-serves-anothers-messages.md) | fixed at feature level 4 |
+| L10 | [One stream serves another's messages](bug-l10-stream-serves-anothers-messages.md) | fixed, except between two controllers of an earlier release |
 | L11 | [A recovery of the controller destroys streams that lost no disk](bug-l11-recovery-undoes-changes.md) | fixed |
 | L12 | [The plan says that no loss is known](bug-l12-none-known.md) | fixed |
 | L13 | [A majority that was given up restarts](bug-l13-given-up-majority-restarts.md) | **in part** |
@@ -157,8 +157,8 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N22 | [Replacing a disk makes the healthy nodes run out of memory](bug-n22-large-batches-in-copies.md) | fixed |
 | N23 | [`tail --follow` skips messages of a partition that was down at its start](bug-n23-tail-skips.md) | fixed |
 | N24 | [A restart makes the other two nodes sick](bug-n24-restart-makes-peers-sick.md) | **in part** |
-| N25 | [A recovery undoes a change that the survivor has in its log](bug-n25-recovery-undoes-the-last-change.md) | fixed, except on a leader or a controller of an earlier release |
-| N26 | [A merge undoes a change that the recovery applied](bug-n26-merge-undoes-what-a-recovery-applied.md) | fixed at feature level 4 |
+| N25 | [A recovery undoes a change that the survivor has in its log](bug-n25-recovery-undoes-the-last-change.md) | fixed, except on a leader of an earlier release |
+| N26 | [A merge undoes a change that the recovery applied](bug-n26-merge-undoes-what-a-recovery-applied.md) | fixed, except between two controllers of an earlier release |
 | N27 | [A recovery gives up a node that has only moved](bug-n27-moved-node-given-up.md) | fixed |
 | N28 | [A node that starts on its own disk says that it is empty](bug-n28-starting-node-called-empty.md) | fixed |
 | N29 | [`recover` gives up nodes without a warning if it asks an old node](bug-n29-no-warning-against-an-old-node.md) | fixed |
@@ -169,7 +169,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N34 | [Streams with some names are not backed up, or are renamed](bug-n34-mirrormaker-and-names.md) | **in part** |
 | N35 | [A group that was behind skips messages after a move or a switch to the backup](bug-n35-mirrored-group-skips.md) | fixed by a step in the guides |
 | N36 | [A renewal of certificates brings the former administrator back](bug-n36-former-administrator-returns.md) | fixed |
-| N37 | [A batch that was given up is stored behind later ones](bug-n37-late-batch.md) | fixed, except for a first `acks=0` message behind it |
+| N37 | [A batch that was given up is stored behind later ones](bug-n37-late-batch.md) | fixed |
 | N38 | [A password is changed to one that is never printed](bug-n38-password-is-never-printed.md) | fixed |
 | N39 | [A reader who follows the audit log misses the records that a merge puts back](bug-n39-follower-skips-restored-records.md) | fixed |
 | N40 | [A forged length of a segment runs a node out of heap](bug-n40-forged-length-allocates.md) | fixed |
