@@ -34,6 +34,6 @@ That a clean hang-up loses nothing is shown by `ProduceTest.acksZeroGetsNoAnswer
 **`RecoverIT.allFoldersAreMovedAndThenTwoDisksAreLost`** took the leader from one description, which named none. Since [W3](bug-w3-stale-end-over-http.md), a description leaves out a leader that a majority has not just confirmed. The test now asks until one is named.
 
 **`AuditIT`**, at a load of over 100, found 620 lines for 600 creations. Each topic was `done` once, and 20 lines said `unknown` of an earlier attempt, as the guide says they may.
-That the client had lost its connection and asked again is inferred: the nodes' logs were not kept. The test now requires 600 different topics that are `done`, and allows no other result but `unknown`.
+That the client had lost its connection and asked again is inferred: the nodes' logs were not kept. The likely cause is [mended](bug-n2-audit-records-lost.md), and the test allows no such line.
 
 **`LoopTouchesNoFileIT`**, at the same load, deleted its stream just after an emptied node had become ready, and was told that this was pending on that node. That is a true answer, and the test is not about time. It now asks again until the deletion holds, as the guide says to.
