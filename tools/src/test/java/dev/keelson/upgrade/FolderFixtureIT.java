@@ -26,6 +26,9 @@ class FolderFixtureIT {
   /** A copied folder needs a recovery, after which a partition goes on at an offset like this. */
   private static final String JUMPED = "1\\d{3}0{6}";
 
+  /** Its feature level is too low for a jump, so its offsets must stay exactly as they were. */
+  private static final String BEFORE_JUMPS = "0.2.0.tar.gz";
+
   @TempDir Path folder;
 
   @TestFactory
@@ -64,10 +67,9 @@ class FolderFixtureIT {
 
   /** A partition's checksum covers the offset of each message. */
   private static boolean isSameButForAJump(String found, String kept) {
-    return found.equals(kept)
-        || found
-            .replaceFirst(" to " + JUMPED + ",", " to the end,")
-            .equals(kept.replaceFirst(" to \\d+,", " to the end,"));
+    return found
+        .replaceFirst(" to " + JUMPED + ",", " to the end,")
+        .equals(kept.replaceFirst(" to \\d+,", " to the end,"));
   }
 
   private void check(Path archive) throws Exception {
@@ -77,8 +79,11 @@ class FolderFixtureIT {
     try (SecureCluster cluster = FolderFixture.startOnCopy(work)) {
 
       var facts = FolderFixture.factsOf(cluster);
+      boolean jumps = !archive.endsWith(BEFORE_JUMPS);
       for (String fact : Files.readAllLines(work.resolve(FolderFixture.FACTS))) {
-        assertThat(facts).as(fact).anyMatch(found -> isSameButForAJump(found, fact));
+        assertThat(facts)
+            .as(fact)
+            .anyMatch(found -> jumps ? isSameButForAJump(found, fact) : found.equals(fact));
       }
       ClientAccess user =
           cluster.access(
@@ -89,7 +94,7 @@ class FolderFixtureIT {
         assertThat(FolderFixture.publishAsDevice(cluster, sequence)).contains("\"duplicate\":true");
       }
       assertThat(FolderFixture.publishAsDevice(cluster, 2))
-          .containsPattern("\"offset\":(2|" + JUMPED + ")\\b");
+          .containsPattern("\"offset\":" + (jumps ? JUMPED : "2") + "\\b");
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
     }
   }

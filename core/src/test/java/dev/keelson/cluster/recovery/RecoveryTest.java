@@ -20,6 +20,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.raft.Raft;
 import dev.keelson.schema.Release;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
@@ -28,6 +29,8 @@ import dev.keelson.store.disk.SimDisk.Kind;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions that have lost their majority. The simulator fails any run in which a log forks. */
 class RecoveryTest {
@@ -328,14 +331,18 @@ class RecoveryTest {
     return log == null ? 0 : log.endOffset();
   }
 
-  @Test
-  void anOldMajorityThatRestartsTogetherDoesNotForkTheLog() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldMajorityThatRestartsTogetherDoesNotForkTheLog(boolean survivorSavesAlone) {
     int incarnation = others.getFirst().store().incarnation();
     loseTheOthersAfter(() -> operator.save("scans", "lost"));
     operator.recover(survivor);
-    saveOnTheSurvivorAlone("parcel 2");
-    List<Integer> all = List.of(survivor.id(), 1, 2);
-    cluster.submit(survivor, reassignment(all));
+    String[] saved = {"parcel 1"};
+    if (survivorSavesAlone) {
+      saveOnTheSurvivorAlone("parcel 2");
+      saved = new String[] {"parcel 1", "parcel 2"};
+      cluster.submit(survivor, reassignment(List.of(survivor.id(), 1, 2)));
+    }
 
     survivor.host().setLagNanos(millis(100)); // Time enough to elect before the metadata comes.
     others.forEach(SimNode::start);
@@ -347,7 +354,7 @@ class RecoveryTest {
     operator.awaitWhole();
 
     survivor.crash();
-    assertThat(cluster.readAll("scans")).startsWith("parcel 1", "parcel 2").doesNotContain("lost");
+    assertThat(cluster.readAll("scans")).startsWith(saved).doesNotContain("lost");
     assertThat(others.getFirst().store().incarnation()).isEqualTo(incarnation);
   }
 
@@ -451,13 +458,13 @@ class RecoveryTest {
   }
 
   /** Below feature level 3 the returning nodes' changes are not merged. */
-  @Test
-  void replicasThatALostChangeDeletedDoNotReturnAsEmptyVoters() {
-    cluster = Simulation.setup(3).releases(_ -> Release.ofThisBuild("test").limitedTo(2)).start();
-    operator = new Operator(cluster);
-    survivor = cluster.node(3);
-    others = cluster.nodes().subList(0, 2);
-    cluster.withStream("scans").withStream("returns");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replicasThatALostChangeDeletedDoNotReturnAsEmptyVoters(boolean isAtLevelTwo) {
+    if (isAtLevelTwo) {
+      form(Simulation.setup(3).releases(_ -> Release.ofThisBuild("test").limitedTo(2)));
+    }
+    cluster.withStream("returns");
     operator.save("returns", "kept");
     var id = requireNonNull(cluster.metadata().topic("returns")).id();
     loseTheOthersAfter(
@@ -595,6 +602,22 @@ class RecoveryTest {
   }
 
   @Test
+  void aLoneSurvivorWhoseWaitIsLimitedDoesNotWaitForEverAfterAReboot() {
+    form(Simulation.setup(3).restartWaitNanos(seconds(30)));
+    loseTheOthersAfter(() -> {});
+    survivor.cutPower();
+    survivor.start();
+    cluster.runFor(seconds(1));
+    operator.recover(survivor);
+    saveOnTheSurvivorAlone("parcel 2");
+
+    survivor.cutPower();
+    survivor.start();
+
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 1", "parcel 2");
+  }
+
+  @Test
   void aLoneSurvivorThatRebootsCanBeRecoveredAgain() {
     loseTheOthersAfter(() -> {});
     survivor.cutPower();
@@ -664,6 +687,13 @@ class RecoveryTest {
     others.forEach(SimNode::cutPower);
     survivor.host().rejoin();
     cluster.runFor(seconds(1));
+  }
+
+  private void form(Setup setup) {
+    cluster = setup.start().withStream("scans");
+    operator = new Operator(cluster);
+    survivor = cluster.node(3);
+    others = cluster.nodes().subList(0, 2);
   }
 
   /** Only a stream that has been given one replica calls that saved. */

@@ -76,7 +76,8 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
 
   /**
    * Whether the restart rule makes one of these nodes wait. It must have reason to, and must name,
-   * as its status would, a node of the partition that it really cannot hear.
+   * as its status would, a node of the partition that it really cannot hear. A node that it has
+   * reached before it may need for its log, but no longer in order to take part.
    */
   boolean awaitsAbsentReplica(FaultsInForce faults) {
     return nodes.stream()
@@ -84,9 +85,11 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
         .anyMatch(
             node -> {
               List<Integer> awaited = node.replicas().awaitedBy(placement.partitionId());
+              boolean takesNoPart = node.core().isWaitingAfterRestart(placement.partitionId());
               return awaitsController(node, faults)
                   || awaitsBestLog(node, faults)
                   || replicasKnownTo(node)
+                      .filter(peer -> !(takesNoPart && faults.hasReached(node, peer)))
                       .anyMatch(peer -> awaited.contains(peer.id()) && !faults.canHear(node, peer));
             });
   }

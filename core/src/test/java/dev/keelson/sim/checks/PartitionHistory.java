@@ -47,6 +47,9 @@ public final class PartitionHistory {
   private final Set<List<Long>> termsLed = new HashSet<>();
   private final List<WrittenEntry> membershipChanges = new ArrayList<>();
 
+  /** Changes from one voter to three that no replica but their author has appended yet. */
+  private final Set<WrittenEntry> unsentGrowths = new HashSet<>();
+
   /**
    * The last entry that each member has fsynced. It is kept after the member is gone, since a
    * leader may still count that acknowledgment.
@@ -153,7 +156,21 @@ public final class PartitionHistory {
     if (!known.previous().equals(previous) || !known.hasContentOf(entry)) {
       throw LOGS_MATCH.broken("%s has another %s of %s".formatted(node, known, this));
     }
+    if (unsentGrowths.remove(known)) {
+      requireOnOnlyVotersDisk(known, node);
+    }
     return known;
+  }
+
+  /** One voter and three have no majority in common, so the one must not be able to forget this. */
+  private void requireOnOnlyVotersDisk(WrittenEntry growth, SimNode receiver) {
+    long voter = votersAt(growth.previous()).getFirst();
+    SimNode node = receiver.simulation.node(ReplicaSlot.nodeOf(voter));
+    WatchedLog log = node.isRunning() ? node.log(partitionId) : null;
+    if (log != null && node.processId() == growth.author && log.durableIndex() < growth.index) {
+      throw MEMBERSHIP_CHANGES_SINGLY.broken(
+          "%s has %s of %s before the only voter's disk".formatted(receiver, growth, this));
+    }
   }
 
   /** An overruled node brings its term ceiling along, so its side's terms can be used again. */
@@ -185,6 +202,9 @@ public final class PartitionHistory {
     } else if (written.kind == Entry.Kind.MEMBERSHIP) {
       checkMembershipChange(written);
       membershipChanges.add(written);
+      if (votersAt(previous).size() == 1 && votersAt(written).size() > 2) {
+        unsentGrowths.add(written);
+      }
       history.reached(Moment.MEMBERSHIP_CHANGE, node, partitionId);
     } else if (written.kind == Entry.Kind.DATA) {
       written.publish = history.publishIn(entry.payload());

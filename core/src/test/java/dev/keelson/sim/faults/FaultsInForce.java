@@ -17,8 +17,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which nodes and links are healthy, and since when, going by what has been done to them. It never
- * asks a node for its opinion of itself or of its peers.
+ * Which nodes and links are healthy, and since when, going by what has been done to them. It asks a
+ * node only whether its doubts have ended, which the final checks demand of it.
  */
 public final class FaultsInForce {
   /** What the nemesis does to a node that cannot be seen on its disk, host or loop. */
@@ -172,6 +172,11 @@ public final class FaultsInForce {
   /** Whether the two are healthy, and can hear each other. */
   public boolean canHear(SimNode node, SimNode other) {
     return steadyForNanos(node, other) >= 0;
+  }
+
+  /** Whether the node's present process has had time to get the other's report on its logs. */
+  public boolean hasReached(SimNode node, SimNode other) {
+    return of(node).reached.get(other.id());
   }
 
   private boolean canBeInformed(SimNode node, long forNanos) {
