@@ -33,7 +33,8 @@ public sealed interface Command {
    *     controller to choose
    * @param onFirstUse whether it is created only because a client has named it. That is refused,
    *     with {@link Verdict#INVALID_SETTINGS}, if the last request to create the topic was refused,
-   *     and with {@link Verdict#NOT_FOUND} if a topic that kept more was deleted.
+   *     and with {@link Verdict#NOT_FOUND} if a topic that kept more was deleted, or if a recovery
+   *     may have left the topic out.
    */
   record NewTopic(
       String name,

@@ -47,9 +47,10 @@ final class RecoverCommand implements Callable<Integer> {
   private static final String PAUSED_CLEANUP =
       """
       This recovery pauses retention and compaction, since it may bring back settings that had been
-      replaced. Disks fill meanwhile. Start the nodes that can return, check the streams' settings,
-      and then run 'keelson recover --resume-cleanup'. Upgrade any node of an earlier release first:
-      it may go on deleting in the partitions that it leads.""";
+      replaced. Disks fill meanwhile, and no stream is created on first use. Start the nodes that can
+      return before anything creates a missing stream again. Check the streams' settings, and then
+      run 'keelson recover --resume-cleanup'. Upgrade any node of an earlier release first: it may
+      go on deleting in the partitions that it leads.""";
 
   @Mixin ApiOptions api = new ApiOptions();
 

@@ -11,6 +11,7 @@ import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,7 @@ record CommandOrder(MetadataDelta delta) {
   private static final int MAX_RECORDED_TARGETS = 500;
 
   private static final String ACCOUNT = "account/";
+  private static final String QUOTAS = "quotas/";
 
   /** Stands for the accounts of all users. No user has this name. */
   private static final String ALL_ACCOUNTS = account("/");
@@ -56,7 +58,13 @@ record CommandOrder(MetadataDelta delta) {
     }
     Set<Integer> targets = new HashSet<>();
     receipts.forEach(each -> targets.addAll(Objects.requireNonNull(each.footprint()).targets()));
-    return name -> targets.contains(hash(name));
+    return name -> isAimedAt(name, targets);
+  }
+
+  /** What is revoked from everyone is revoked from each user. */
+  private static boolean isAimedAt(String name, Set<Integer> targets) {
+    return targets.contains(hash(name))
+        || (name.startsWith(ACCOUNT) && targets.contains(hash(account(AccountKeys.EVERYONE))));
   }
 
   /** Gives the last commands of {@code other} receipts here too, if they were aimed at a stream. */
@@ -119,11 +127,9 @@ record CommandOrder(MetadataDelta delta) {
     // A request of thousands of commands pushes out receipts by itself, and has not been waiting.
     anyMayHaveChanged |= isForgotten && !isUnderWay;
     boolean overtaken =
-        anyMayHaveChanged ? !targets.isEmpty() : targets.stream().anyMatch(changed::contains);
-    // What is revoked from everyone is revoked from each user.
-    boolean isChangedForEveryone = changed.contains(hash(account(AccountKeys.EVERYONE)));
-    overtaken |=
-        isChangedForEveryone && namesIn(command).anyMatch(name -> name.startsWith(ACCOUNT));
+        anyMayHaveChanged
+            ? !targets.isEmpty()
+            : namesIn(command).anyMatch(name -> isAimedAt(name, changed));
     // After a recovery or a merge, the settings may not be those that the operator has checked.
     boolean hasHistoryChanged =
         recoveredAt > basis.version() || changed.contains(hash(ALL_ACCOUNTS));
@@ -132,8 +138,7 @@ record CommandOrder(MetadataDelta delta) {
         anyMayHaveChanged
             || isForgotten
             || hasHistoryChanged
-            || changed.contains(hash(account(actor.user())))
-            || isChangedForEveryone;
+            || isAimedAt(account(actor.user()), changed);
     return overtaken || rightsMayDiffer
         ? new ControllerReply.Stale(delta.versionSoFar(), overtaken)
         : null;
@@ -159,7 +164,7 @@ record CommandOrder(MetadataDelta delta) {
       case Command.DeclareDead(int node) -> Stream.of("node/" + node);
       case Command.PutValue put -> Stream.of(valueAt(put.key()));
       case Command.DeleteValue(String key) -> Stream.of(valueAt(key));
-      case Command.AlterQuotas alter -> Stream.of("quotas/" + alter.user());
+      case Command.AlterQuotas alter -> Stream.of(QUOTAS + alter.user());
       case Command.SetFeatureLevel _ -> Stream.of("level/");
       // A recovery's orders name the placements for which they were planned.
       case Command.Recover _, Command.Report _ -> Stream.empty();
@@ -172,7 +177,11 @@ record CommandOrder(MetadataDelta delta) {
 
   static String valueAt(String key) {
     String user = AccountKeys.userOf(key);
-    return user == null ? "value/" + key : account(user);
+    if (user != null) {
+      return account(user);
+    }
+    String limited = Quota.userOf(key);
+    return limited == null ? "value/" + key : QUOTAS + limited;
   }
 
   private static String account(String user) {

@@ -256,7 +256,7 @@ final class ControllerLogic {
       return Verdict.BEING_DELETED;
     } else if (topic.onFirstUse() && refusedTopics.contains(topic.name())) {
       return Verdict.INVALID_SETTINGS;
-    } else if (topic.onFirstUse() && deletedTopics.contains(topic.name())) {
+    } else if (topic.onFirstUse() && (deletedTopics.contains(topic.name()) || mayLackTopics())) {
       return Verdict.NOT_FOUND;
     } else if (replicas > 0 && topic.settings().objection(replicas) != null) {
       return Verdict.INVALID_SETTINGS;
@@ -278,6 +278,11 @@ final class ControllerLogic {
         topic.partitions(),
         replicas,
         topic.placedOn());
+  }
+
+  /** Whether a merge may yet bring topics back, until the operator says that all is there. */
+  private boolean mayLackTopics() {
+    return PausedCleanup.isOn(delta.committed()) && !History.lineageOf(delta.committed()).isEmpty();
   }
 
   /** How many replicas the topic gets, if it is valid and the cluster is not tiny. */

@@ -1,5 +1,7 @@
 package dev.keelson.cluster.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -60,6 +62,12 @@ public enum Quota {
     return PREFIX + user + "/" + ordinal();
   }
 
+  /** Whose limit the key holds, or null if it holds none. */
+  public static @Nullable String userOf(String key) {
+    int end = key.startsWith(PREFIX) ? key.lastIndexOf('/') : -1;
+    return end < PREFIX.length() ? null : key.substring(PREFIX.length(), end);
+  }
+
   public static boolean areAnySet(Metadata metadata) {
     return metadata.hasValues(PREFIX);
   }
@@ -81,8 +89,7 @@ public enum Quota {
   public static SortedMap<String, Map<Quota, Double>> allLimits(Metadata metadata) {
     var all = new TreeMap<String, Map<Quota, Double>>();
     for (String key : metadata.values(PREFIX).keySet()) {
-      all.computeIfAbsent(
-          key.substring(PREFIX.length(), key.lastIndexOf('/')), user -> limitsOf(metadata, user));
+      all.computeIfAbsent(requireNonNull(userOf(key)), user -> limitsOf(metadata, user));
     }
     return all;
   }

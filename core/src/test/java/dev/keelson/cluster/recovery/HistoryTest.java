@@ -13,6 +13,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -29,6 +30,7 @@ import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -46,6 +48,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -1286,6 +1289,33 @@ class HistoryTest {
   }
 
   @Test
+  void norDoesAProducerTakeItsNameMeanwhile() {
+    resumesAtOnce = false;
+    ofNodes(7);
+    loseTheController(
+        () -> {
+          create("scans", List.of(4, 5, 6));
+          save("scans", "parcel", 3);
+        });
+
+    createOnFirstUse("scans");
+    start(4, 5, 6);
+    cluster.runFor(seconds(20));
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+
+    cluster.submit(PausedCleanup.RESUME);
+    createOnFirstUse("notes");
+    assertThat(cluster.metadata().topic("notes")).isNotNull();
+  }
+
+  private void createOnFirstUse(String name) {
+    SimNode via = cluster.node(7);
+    var command = new Command.CreateTopics(List.of(NewTopic.onFirstUse(name, 1)));
+    via.core().cluster().submit(Operator.ACTOR, Requester.NONE, command, _ -> {});
+    cluster.runFor(seconds(2));
+  }
+
+  @Test
   void aRetentionThatWasLiftedDeletesNothing() {
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
@@ -1449,6 +1479,35 @@ class HistoryTest {
 
     assertThat(cluster.metadata().values("u/")).containsOnlyKeys("u/bob/1");
     assertThat(cluster.metadata().values("a/")).containsOnlyKeys(EVE_MAY_NOT);
+  }
+
+  @Test
+  void norDoesARightThatIsRevokedFromEveryone() {
+    ofNodes(7);
+    loseTheController(() -> put(EVE_MAY));
+    String ofEveryone = EVE_MAY.replace("eve", AccountKeys.EVERYONE);
+    put(ofEveryone);
+    cluster.submit(new Command.DeleteValue(ofEveryone));
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(cluster.metadata().values("a/")).isEmpty();
+  }
+
+  @Test
+  void aQuotaThatIsSetAgainAfterTheRecoveryStays() {
+    ofNodes(7);
+    Map<Quota, Double> limits = Map.of(Quota.PRODUCER_BYTE_RATE, 1e6);
+    var limit = new Command.AlterQuotas("eve", limits, List.of());
+    cluster.submit(limit);
+    loseTheController(
+        () ->
+            cluster.submit(new Command.AlterQuotas("eve", Map.of(), List.copyOf(limits.keySet()))));
+    cluster.submit(limit);
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(Quota.limitsOf(cluster.metadata(), "eve")).isEqualTo(limits);
   }
 
   @Test

@@ -53,7 +53,7 @@ public final class AutoTopicCreator {
   private static final Refusal DELETED =
       new Refusal(
           Errors.UNKNOWN_TOPIC_OR_PARTITION,
-          "A deleted topic of that name kept more than the defaults do. Create it by name.");
+          "A deleted topic of that name kept more than the defaults do, or cleanup is paused after a recovery. Create it by name.");
 
   private final Loop loop;
   private final Cluster cluster;
