@@ -2,6 +2,7 @@ package dev.keelson.cluster;
 
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.MAX_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
@@ -13,6 +14,7 @@ import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.CleanupPolicy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,30 +152,33 @@ public final class PausedCleanup {
 
   /** The policy that the stream's replicas go by. */
   public static CleanupPolicy policyOf(Topic topic, Metadata metadata) {
-    CleanupPolicy policy = topic.settings().cleanupPolicy();
+    return settingsInForce(topic, metadata).cleanupPolicy();
+  }
+
+  /** The stream's settings, with no limit in place of each that is paused. */
+  public static TopicSettings settingsInForce(Topic topic, Metadata metadata) {
     int paused =
         isUnrecorded(metadata)
             ? pausedIn(topic, Map.of(KEY, bytesOf(History.idOf(metadata)))::get)
             : pausedIn(topic, metadata::value);
     if (paused == 0) {
-      return policy;
+      return topic.settings();
     }
     Predicate<TopicSetting> isPaused = setting -> (paused & bitOf(setting)) != 0;
     // The stream still counts as compacted, since its log may have been.
     Predicate<TopicSetting> isEndless =
-        lag -> policy.compacts() && (isPaused.test(CLEANUP_POLICY) || isPaused.test(lag));
-    return new CleanupPolicy(
-        policy.deletes(),
-        policy.compacts(),
-        isPaused.test(RETENTION_MS) ? -1 : policy.retentionMillis(),
-        isPaused.test(RETENTION_BYTES) ? -1 : policy.retentionBytes(),
-        isEndless.test(DELETE_RETENTION_MS) ? Long.MAX_VALUE : policy.deleteRetentionMillis(),
-        isEndless.test(MIN_COMPACTION_LAG_MS) ? Long.MAX_VALUE : policy.minCompactionLagMillis(),
-        policy.maxCompactionLagMillis(),
-        policy.minDirtyRatio(),
-        policy.segmentMillis(),
-        policy.segmentBytes(),
-        policy.usesReserve());
+        lag -> topic.settings().compacts() && (isPaused.test(CLEANUP_POLICY) || isPaused.test(lag));
+    var edits = new ArrayList<SettingEdit>();
+    Stream.of(RETENTION_MS, RETENTION_BYTES)
+        .filter(isPaused)
+        .forEach(limit -> edits.add(SettingEdit.set(limit, -1)));
+    Stream.of(DELETE_RETENTION_MS, MIN_COMPACTION_LAG_MS)
+        .filter(isEndless)
+        .forEach(lag -> edits.add(SettingEdit.set(lag, Long.MAX_VALUE)));
+    if (isEndless.test(MIN_COMPACTION_LAG_MS)) {
+      edits.add(SettingEdit.set(MAX_COMPACTION_LAG_MS, Long.MAX_VALUE));
+    }
+    return topic.settings().with(edits);
   }
 
   /** The names of the streams that keep more than their settings say. */

@@ -3,6 +3,7 @@ package dev.keelson.kafka.configs;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Placer;
@@ -135,7 +136,9 @@ public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData>
     }
     Topic topic = requireNonNull(cluster.metadata().topic(asked.resourceName()));
     Placement first = requireNonNull(cluster.metadata().placement(topic.partitionId(0)));
-    return ShownConfig.ofTopic(topic.settings(), first.slots().size());
+    // MirrorMaker gives these to a backup, which would delete by a setting that is paused here.
+    return ShownConfig.ofTopic(
+        PausedCleanup.settingsInForce(topic, cluster.metadata()), first.slots().size());
   }
 
   /** Most settings are the same for most topics, so a response holds each of them only once. */
