@@ -4,6 +4,9 @@ import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +23,7 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -99,6 +103,17 @@ class OffsetApisTest {
     assertThat(list(ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP).offset()).isEqualTo(1);
     assertThat(list(ListOffsetsRequest.LATEST_TIERED_TIMESTAMP))
         .isEqualTo(new ListOffsetsPartitionResponse());
+  }
+
+  /** The log finds the offsets that a recovery has skipped under the time 0. */
+  @Test
+  void looksBeyondABatchThatHasNoRecords() {
+    ByteBuffer gap = Payload.batch(BatchFilter.gap(0, 1_000));
+    RecordBatches.view(gap).setMaxTimestamp(TimestampType.CREATE_TIME, 0);
+    scans.save(gap);
+    scans.save(stampedAt(20));
+
+    assertThat(list(0).offset()).isEqualTo(1_000);
   }
 
   @Test

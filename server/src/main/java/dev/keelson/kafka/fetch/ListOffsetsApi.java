@@ -231,8 +231,8 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
                   batch.baseOffset() + sound.foundIndex(),
                   batch.partitionLeaderEpoch());
               narrow(search, sound.foundTimeMillis());
-            } else if (startOffset > batch.baseOffset()) {
-              // The batch's only matches are deleted, so the next batch that matches is wanted.
+            } else {
+              // The batch is empty or its matches are deleted, so the next that matches is wanted.
               readOn(search, batch.nextOffset());
               return;
             }
