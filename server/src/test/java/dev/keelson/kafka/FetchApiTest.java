@@ -134,6 +134,53 @@ class FetchApiTest {
   }
 
   @Test
+  void whatWasReadAheadIsNotSentOnceTheRightIsRevoked() {
+    fillTheReadAhead();
+    node.allowOnly();
+    assertThatNothingMoreIsSent(Errors.TOPIC_AUTHORIZATION_FAILED);
+  }
+
+  @Test
+  void whatWasReadAheadIsNotSentOnceItIsDeleted() {
+    fillTheReadAhead();
+    first.trimBefore(4, _ -> {});
+    assertThatNothingMoreIsSent(Errors.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void butAReaderIsStillLedAcrossAJumpThatPrecedesTheStart() {
+    List.of("a", "b").forEach(value -> first.save(batch(value)));
+    first.trimBefore(1, _ -> {});
+    first.startsAfterAJump = true;
+
+    consumer.send(12, fetch("scans", 0));
+    node.runMillis(10);
+
+    assertThat(answer().getFirst().records().sizeInBytes()).isPositive();
+  }
+
+  /** So much is staged that the next fetch visits no partition. */
+  private void fillTheReadAhead() {
+    openSession();
+    List.of("a", "b", "c", "d").forEach(value -> first.save(batch(value)));
+    first.onDisk = true;
+    consumer.send(12, next(at(0, 0)).setMaxBytes(1));
+    first.finishDiskReads();
+    assertThat(answeredValues()).containsExactly("a");
+    first.finishDiskReads();
+    node.runMillis(2);
+  }
+
+  private void assertThatNothingMoreIsSent(Errors error) {
+    consumer.send(12, next(at(0, 1)).setMaxBytes(1));
+    node.runMillis(10);
+    assertThat(answeredValues()).isEmpty();
+    consumer.send(12, next());
+    node.runMillis(10);
+    assertThat(answer()).extracting(PartitionData::errorCode).contains(error.code());
+  }
+
+  @Test
   void consumerThatComesBackAfterItsReadAheadWasLetGoLosesNothing() {
     replayFirstOfThree();
     node.runMillis(3_000);

@@ -6,6 +6,8 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.TrafficCounters;
+import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -128,6 +130,7 @@ final class MemoryPartitions implements Partitions {
     boolean onDisk;
     boolean deposed;
     boolean losesPlaceInTrim;
+    boolean startsAfterAJump;
 
     /** If not null, ReadIndex rounds wait here for the test to end them. */
     @Nullable List<Consumer<Boolean>> rounds;
@@ -200,6 +203,11 @@ final class MemoryPartitions implements Partitions {
 
     @Override
     public void read(long offset, int maxBytes, Consumer<ReadResult> done) {
+      if (offset < startOffset && startsAfterAJump) {
+        ByteBuffer gap = Payload.batch(BatchFilter.gap(offset, startOffset));
+        done.accept(new ReadResult.Batches(List.of(gap), startOffset, endOffset));
+        return;
+      }
       if (offset < startOffset || offset > endOffset) {
         done.accept(new ReadResult.OutOfRange(startOffset, endOffset));
         return;

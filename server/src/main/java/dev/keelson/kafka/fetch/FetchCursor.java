@@ -89,6 +89,9 @@ final class FetchCursor {
   private long nextOffset = -1;
   private int stagedBytes;
 
+  /** It is beyond {@link #stagedOffset} for a reader that is led across a recovery's jump. */
+  private long startWhenStaged = -1;
+
   // The staged batches are those that are kept, and then a run of the node's BorrowedBatches.
   private @Nullable KeptBatches kept;
   private int firstBorrowed;
@@ -184,6 +187,14 @@ final class FetchCursor {
     }
   }
 
+  /** Lets go of what has been deleted or forbidden since it was read. A visit gives the error. */
+  void unstageIfWithdrawn(Call call) {
+    long start = leadership == null ? -1 : leadership.startOffset();
+    if (stagedBytes > 0 && (start > Math.max(stagedOffset, startWhenStaged) || !mayRead(call))) {
+      unstage();
+    }
+  }
+
   int stagedBytes() {
     return stagedBytes;
   }
@@ -238,6 +249,9 @@ final class FetchCursor {
       startOffset = serving.startOffset();
       poll.report(this);
     }
+    if (stagedBytes == 0) {
+      startWhenStaged = startOffset;
+    }
     if (nextOffset == endOffset) {
       unservedSinceNanos = SERVED;
       cold = false;
@@ -280,7 +294,7 @@ final class FetchCursor {
         leadership != null && !leadership.isOver() && leadership.epoch() >= clientEpoch
             ? null
             : reroute();
-    if (!topicName.isEmpty() && !call.may(AclOperation.READ, ResourceType.TOPIC, topicName)) {
+    if (!mayRead(call)) {
       unstage();
       fail(Errors.TOPIC_AUTHORIZATION_FAILED);
       return null;
@@ -299,6 +313,10 @@ final class FetchCursor {
       case Routing.Unsettled unsettled -> holdOrFail(unsettled.error());
     }
     return leadership;
+  }
+
+  private boolean mayRead(Call call) {
+    return topicName.isEmpty() || call.may(AclOperation.READ, ResourceType.TOPIC, topicName);
   }
 
   private Routing.Route reroute() {

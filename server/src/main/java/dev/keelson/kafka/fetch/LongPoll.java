@@ -281,6 +281,7 @@ final class LongPoll {
     urgent = false;
     List<FetchCursor> listed = current.listed() == null ? toReport : current.listed();
     boolean prompt = current.startNanos() - notBeforeNanos < PROMPT_NANOS;
+    toReport.forEach(cursor -> cursor.unstageIfWithdrawn(current.call()));
     boolean replays = chooseBatches(Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
     replaying = replays && prompt;
     if (!toReport.isEmpty()) {
