@@ -62,7 +62,7 @@ final class AuditCommand implements Callable<Integer> {
     while (true) {
       page.path("records").forEach(record -> print(record, out));
       boolean isAtEnd = page.path("records").isEmpty();
-      // An error here is a closed pipe, as in 'keelson audit | head'.
+      // The exit code for an output that has failed is decided in Keelson.main.
       if (out.checkError() || System.out.checkError() || (!follow && (isAtEnd || from == null))) {
         return 0;
       }

@@ -5,6 +5,9 @@ import dev.keelson.cli.init.InitCommand;
 import dev.keelson.cli.train.TrainCommand;
 import dev.keelson.command.RootCommand;
 import dev.keelson.command.ServerCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -45,7 +48,21 @@ import picocli.CommandLine.Command;
     })
 public final class Keelson extends RootCommand {
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    int exitCode = commandLine().execute(args);
+    if (exitCode == 0 && System.out.checkError() && !isOutputAPipe()) {
+      System.err.println("keelson: the output could not be written.");
+      exitCode = 1;
+    }
+    System.exit(exitCode);
+  }
+
+  /** A pipe fails only when its reader has had enough, as in 'keelson tail | head'. */
+  private static boolean isOutputAPipe() {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/self/fd/1")).toString().startsWith("pipe:");
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** The parser, for running commands within a process. */

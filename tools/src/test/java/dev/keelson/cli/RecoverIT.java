@@ -118,6 +118,9 @@ class RecoverIT {
     assertThat(kept + Ran.program(new byte[0], command).output())
         .as("with a segment under two names")
         .isEqualTo("parcel 1\nparcel 2\nparcel 3\n");
+    assertThat(Ran.program("", "sh", "-c", String.join(" ", command) + " >/dev/full").exitCode())
+        .as("the exit code when the messages cannot be written")
+        .isEqualTo(1);
     command.add("--json");
     assertThat(Ran.program(new byte[0], command).output())
         .containsPattern("\"offset\":2,.*\"value\":\"parcel 3\"");
