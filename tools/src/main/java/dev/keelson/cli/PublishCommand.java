@@ -42,7 +42,7 @@ final class PublishCommand implements Callable<Integer> {
   @Parameters(index = "1..*", paramLabel = "MESSAGE", description = "One message.")
   List<String> messages = List.of();
 
-  @Option(names = "--partition", paramLabel = "N", description = "Needed if there are several.")
+  @Option(names = "--partition", paramLabel = "N", description = "Default: 0.")
   @Nullable Integer partition;
 
   @Option(

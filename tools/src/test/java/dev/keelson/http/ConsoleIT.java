@@ -242,6 +242,7 @@ class ConsoleIT {
     page.getByLabel("Partitions in all").fill("4");
     tab.press("Add 3 partitions");
     assertThat(page.locator(".figures dd").first()).hasText("4");
+    assertThat(page.locator(".figures dt")).hasText(new String[] {"Partitions", "Offsets", "Size"});
     tab.photograph("settings");
     JsonNode notes = API.get("/v1/streams/notes");
     Assertions.assertThat(notes.path("settings").toString())

@@ -6,7 +6,7 @@ import { number } from './format.js';
 import { MessageBrowser } from './messages.js';
 import { StreamPartitions, streamBadge } from './partitions.js';
 import { StreamSettings } from './settings.js';
-import { messagesIn, sizeOf } from './streams.js';
+import { offsetsIn, sizeOf } from './streams.js';
 import { figures, link, loaded, pageTitle, tabLinks } from './widgets.js';
 
 const TABS = { partitions: 'Partitions', messages: 'Messages', settings: 'Settings' };
@@ -38,7 +38,7 @@ export function streamPage(name, wantedTab, query) {
     view: () => [
       pageTitle('streams', 'Streams', name, stream.value && [
         streamBadge(stream.value),
-        figures([['Partitions', number(stream.value.partitions.length)], ['Messages', messagesIn(stream.value)], ['Size', sizeOf(stream.value)]]),
+        figures([['Partitions', number(stream.value.partitions.length)], ['Offsets', offsetsIn(stream.value)], ['Size', sizeOf(stream.value)]]),
       ]),
       h('nav', { class: 'tabs', 'aria-label': 'This stream' },
         tabLinks(Object.entries(TABS).map(([each, label]) => [label, link(['streams', name, each]), each === current]))),

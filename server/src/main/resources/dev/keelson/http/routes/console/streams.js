@@ -16,11 +16,8 @@ function total({ partitions }, figure, format) {
 const policyOf = stream => stream.settings['cleanup.policy'] ?? 'delete';
 export const isCompacted = stream => policyOf(stream).includes('compact');
 
-/** Messages are counted by their offsets, and compaction leaves gaps among those. */
-export function messagesIn(stream) {
-  const offsets = total(stream, log => log.endOffset - log.startOffset, number);
-  return !isCompacted(stream) ? offsets : stream.partitions.every(partition => partition.log) ? `≤ ${offsets}` : '–';
-}
+/** There are no more messages than this. Compaction and recoveries leave gaps among the offsets. */
+export const offsetsIn = stream => total(stream, log => log.endOffset - log.startOffset, number);
 
 const retentionOf = stream =>
   [isCompacted(stream) && 'compacted', policyOf(stream).includes('delete') && quantity(stream.retentionMillis, TIME_UNITS)].filter(Boolean).join(', ');
@@ -32,7 +29,7 @@ const COLUMNS = [
   { title: 'State', cell: streamBadge },
   { title: 'Partitions', kind: 'number', cell: stream => number(stream.partitions.length) },
   { title: 'Retention', kind: 'number wide', cell: retentionOf },
-  { title: 'Messages', kind: 'number wide', cell: messagesIn },
+  { title: 'Offsets', kind: 'number wide', cell: offsetsIn },
   { title: 'Size', kind: 'number wide', cell: sizeOf },
 ];
 
