@@ -237,6 +237,41 @@ class KafkaConnectionTest {
     node.runMillis(20_000);
   }
 
+  /** A starved node loses its links again and again, and its changes are slow too. */
+  @Test
+  void nodeThatKeepsComingBackAnswersASlowChange() {
+    var admin = node.connect();
+    node.cluster.verdictAfterNanos = Nanos.seconds(20);
+    admin.send(7, creation("parcels"));
+
+    for (int time = 0; time < 6; time++) {
+      node.memoryPartitions.cutOff();
+      node.runMillis(3_000);
+      node.memoryPartitions.cutOff = false;
+      node.runMillis(500);
+    }
+
+    assertThat(admin.hasAnswer()).isTrue();
+    assertThat(admin.answer(CreateTopicsResponseData.class).topics().find("parcels").errorCode())
+        .isZero();
+    assertThat(admin.isOpen()).isFalse();
+  }
+
+  @Test
+  void butNotOneThatTakesOverHalfAMinute() {
+    var admin = node.connect();
+    node.cluster.verdictAfterNanos = Nanos.seconds(40);
+    admin.send(7, creation("parcels"));
+
+    node.memoryPartitions.cutOff();
+    node.runMillis(1_000);
+    node.memoryPartitions.cutOff = false;
+    node.runMillis(29_100);
+
+    assertThat(admin.isOpen()).isFalse();
+    node.runMillis(10_000);
+  }
+
   private static CreateTopicsRequestData creation(String name) {
     var request = new CreateTopicsRequestData();
     var topic = new CreateTopicsRequestData.CreatableTopic().setName(name);

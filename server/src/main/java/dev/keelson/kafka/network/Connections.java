@@ -28,7 +28,12 @@ public final class Connections {
   private static final long CLOSE_UNUSED_AFTER_NANOS = Nanos.millis(25);
 
   /** Enough for a node that was only starved, or cut off for a moment, to be back. */
-  private static final long AWAIT_CHANGE_NANOS = Nanos.seconds(5);
+  private static final long AWAIT_PEERS_NANOS = Nanos.seconds(5);
+
+  private static final long LOOK_FOR_PEERS_NANOS = Nanos.millis(50);
+
+  /** By then Kafka's clients have given their request up. */
+  private static final long AWAIT_CHANGE_NANOS = Nanos.seconds(30);
 
   final Loop control;
   final List<Poller> pollers;
@@ -41,6 +46,7 @@ public final class Connections {
   final PerLoop<PublishLine> publishLines;
   final ShardSeats seats;
 
+  private final Partitions partitions;
   private final Set<KafkaConnection> open = new LinkedHashSet<>();
 
   /** See {@code KafkaListener} for the limit and the account. */
@@ -54,6 +60,7 @@ public final class Connections {
       HeapAccount account) {
     this.control = control;
     this.pollers = pollers;
+    this.partitions = partitions;
     this.dispatcher = dispatcher;
     this.quotas = quotas;
     Loops loops = control.loops();
@@ -99,7 +106,8 @@ public final class Connections {
 
   /**
    * A client that loses its connection repeats its change, and may then be told that what it has
-   * created exists already. So a change that is under way gets some time for its answer.
+   * created exists already. So a change that is under way gets time for its answer, unless the node
+   * stays cut off.
    */
   private void closeUnused(KafkaConnection connection) {
     if (connection.unansweredChanges == 0) {
@@ -107,6 +115,20 @@ public final class Connections {
     } else {
       connection.socket().execute(connection::closeAfterAnswers);
       control.schedule(AWAIT_CHANGE_NANOS, connection.socket()::close);
+      closeIfItStaysCutOff(connection, 0);
+    }
+  }
+
+  /** Looks are counted, so the time for which this node stands still is left out. */
+  private void closeIfItStaysCutOff(KafkaConnection connection, long cutOffNanos) {
+    if (cutOffNanos >= AWAIT_PEERS_NANOS) {
+      connection.socket().close();
+    } else if (!connection.isClosed()) {
+      control.schedule(
+          LOOK_FOR_PEERS_NANOS,
+          () ->
+              closeIfItStaysCutOff(
+                  connection, partitions.isCutOff() ? cutOffNanos + LOOK_FOR_PEERS_NANOS : 0));
     }
   }
 
