@@ -3,6 +3,7 @@ package dev.keelson.kafka;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.produce;
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,12 +11,14 @@ import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.SimHttp;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ResponseHeaderData;
@@ -129,20 +132,89 @@ class MissedSettingTest {
     cluster.runFor(seconds(10));
     var operator = new SimHttp(cluster).connect(cluster.node(1));
     assertThat(operator.call(CONFIGURE, "{\"maxMessageBytes\":100000}").status()).isLessThan(300);
-    KafkaListener listener = SimKafka.listenerOn(cluster.node(4));
-    var channel = new EmbeddedChannel();
-    byte[] frame = TestKafkaListener.frame(produce("scans", batch(LARGE)), 12, 1);
+    SimNode node = cluster.node(4);
 
-    cluster.node(4).loop().execute(() -> listener.serve(channel));
-    cluster.node(4).loop().execute(() -> channel.writeInbound(Unpooled.wrappedBuffer(frame)));
+    EmbeddedChannel connection = publishOnNewConnection(node, SimKafka.listenerOn(node), LARGE);
     cluster.runFor(seconds(3));
 
+    assertThat(answerOn(connection)).isIn(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
+  }
+
+  @Test
+  @KnownBug(id = "W6", failsWith = "final refusals")
+  void refusalReachesAProducerThatLosesItsConnectionAtEachPause() {
+    assertThat(answersBetweenPauses(LARGE)).as("final refusals").contains(Errors.MESSAGE_TOO_LARGE);
+  }
+
+  @Test
+  void messageThatFitsIsSavedBetweenThosePauses() {
+    assertThat(answersBetweenPauses("x")).hasSize(5).containsOnly(Errors.NONE);
+  }
+
+  /** Why a new connection waits for a controller that the node has already found to be away. */
+  @Test
+  void limitThatIsRaisedAsTheControllerReturnsHoldsForANewConnection() {
+    Simulation cluster = withStreamOnNodes4And5();
+    SimNode node = cluster.node(4);
+    KafkaListener listener = SimKafka.listenerOn(node);
+    cluster.cutOff(List.of(node, cluster.node(5)));
+    cluster.runFor(seconds(10));
+    EmbeddedChannel first = publishOnNewConnection(node, listener, LARGE);
+    cluster.runFor(seconds(3));
+    assertThat(answerOn(first)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    var operator = new SimHttp(cluster).connect(cluster.node(1));
+    assertThat(operator.call(CONFIGURE, "{\"maxMessageBytes\":100000}").status()).isLessThan(300);
+
+    cluster.network().heal();
+    EmbeddedChannel second = publishOnNewConnection(node, listener, LARGE);
+    cluster.runFor(seconds(3));
+
+    assertThat(answerOn(second)).isIn(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
+  }
+
+  /**
+   * With no controller, the leader's only peer stands still for 1.3 s in every 3.8 s, and the
+   * leader hangs up each time. Its producer is back 1.5 s after the pause, and sends its message
+   * again.
+   */
+  private static List<Errors> answersBetweenPauses(String value) {
+    Simulation cluster = withStreamOnNodes4And5();
+    List<SimNode> nodes = List.of(cluster.node(4), cluster.node(5));
+    List<KafkaListener> listeners = nodes.stream().map(SimKafka::listenerOn).toList();
+    cluster.cutOff(nodes);
+    cluster.runFor(seconds(10));
+    var answers = new ArrayList<Errors>();
+    for (int pause = 0; pause < 5; pause++) {
+      cluster.runFor(millis(1_500));
+      int leader = nodes.indexOf(cluster.leaderOf("scans"));
+      var connection = publishOnNewConnection(nodes.get(leader), listeners.get(leader), value);
+      cluster.runFor(seconds(1));
+      nodes.get(1 - leader).pause();
+      cluster.runFor(millis(1_300));
+      nodes.get(1 - leader).resume();
+      assertThat(connection.isOpen()).as("the node has kept the connection").isFalse();
+      if (!connection.outboundMessages().isEmpty()) {
+        answers.add(answerOn(connection));
+      }
+    }
+    return answers;
+  }
+
+  private static EmbeddedChannel publishOnNewConnection(
+      SimNode node, KafkaListener listener, String value) {
+    var channel = new EmbeddedChannel();
+    byte[] frame = TestKafkaListener.frame(produce("scans", batch(value)), 12, 1);
+    node.loop().execute(() -> listener.serve(channel));
+    node.loop().execute(() -> channel.writeInbound(Unpooled.wrappedBuffer(frame)));
+    return channel;
+  }
+
+  private static Errors answerOn(EmbeddedChannel channel) {
     ByteBuf answer = channel.readOutbound();
     var in = new ByteBufferAccessor(ByteBuffer.wrap(ByteBufUtil.getBytes(answer.skipBytes(4))));
     answer.release();
     assertThat(new ResponseHeaderData(in, (short) 1).correlationId()).isOne();
-    assertThat(errorOf(new ProduceResponseData(in, (short) 12)))
-        .isIn(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
+    return errorOf(new ProduceResponseData(in, (short) 12));
   }
 
   private static Simulation withStreamOnNodes4And5() {
