@@ -16,10 +16,11 @@ The command line repeats only reads and numbered publishes. Three other false an
 
 - A recovery or a raise of the feature level that had been carried out got 503 if many answers were waiting to be written.
 - The audit log said `refused` of a DeleteRecords whose leader had lost its place. It says `unknown`.
-- A node that was cut off for a moment, or only starved, hung up on a change that was under way. The client then repeated it, and could hear that its new stream exists already. Such a connection now gets 5 s for its answer.
+- A node that was cut off for a moment, or only starved, hung up on a change that was under way. The client then repeated it, and could hear that its new stream exists already. Such a connection now stays open for its answer, until the node has been cut off for 5 s on end, and for 30 s at most.
+  At first it was closed after 5 s, even if the node was back by then. With three nodes starved on one core, the creation of 600 topics in `AuditIT` took longer, and its client was told that they existed.
 
 A client that repeats a request by itself, after it has lost its connection, can still hear "not found" or "exists". That is true when it is said, and Kafka's requests have no id by which to know a repeat.
 
-**Test.** `RepeatedRequestTest`, `BusyWorkersTest`, `LateDeleteRecordsTest.deletionWhoseLeaderLosesItsPlaceIsAuditedAsUnknown`, `GroupApisTest.deletionThatMeetsAChangeOfCoordinatorIsNotToldThatThereWasNoGroup`, and `KafkaConnectionTest.nodeThatIsCutOffForAMomentAnswersAChangeBeforeItHangsUp`.
+**Test.** `RepeatedRequestTest`, `BusyWorkersTest`, `LateDeleteRecordsTest.deletionWhoseLeaderLosesItsPlaceIsAuditedAsUnknown`, `GroupApisTest.deletionThatMeetsAChangeOfCoordinatorIsNotToldThatThereWasNoGroup`, and `KafkaConnectionTest.nodeThatIsCutOffForAMomentAnswersAChangeBeforeItHangsUp` and `nodeThatKeepsComingBackAnswersASlowChange`.
 
-**Cost.** A deletion that meets a change of coordinator can end as unknown, also if there was no such group. A node that is cut off holds an administrator's request for up to 5 s. One more byte in a refusal between nodes, which earlier releases ignore.
+**Cost.** A deletion that meets a change of coordinator can end as unknown, also if there was no such group. A node that is cut off holds an administrator's request for up to 5 s, and one that keeps coming back for up to 30 s. One more byte in a refusal between nodes, which earlier releases ignore.

@@ -62,6 +62,9 @@ A wrong password stays in doubt for the whole outage, since nothing waits behind
   `MissedGrantTest.soDoesOneThatKeepsPausing` and the two after it, and `MissedSettingTest.norDoesANodeWhoseOnlyPeerKeepsPausing`.
   That mends it in part. On real processes the Java client had 295 to 320 acknowledged within 16 s, but librdkafka's large message had no final answer by then in two runs of four.
   In a traced run both nodes closed their connections at the pauses, and the first refusal that librdkafka got was final, after 2 s on a new connection.
+  So a producer that is back less than 2 s before each pause can go without an answer. `MissedSettingTest.refusalReachesAProducerThatLosesItsConnectionAtEachPause` shows it.
+  We tried having the node wait once for each outage, and not once for each connection. That ended the stall, but a client that connected just as the controller came back was refused by a limit that had been raised
+  (`limitThatIsRaisedAsTheControllerReturnsHoldsForANewConnection`). A wrong answer is worse than a wait, so that was not kept. To remember each refused batch's wait across connections might do, and was not tried.
 - A batch whose refusal was put off did not count as one that its client would send again. The batch behind it could be told of a gap, or that its producer was unknown, which librdkafka does not survive.
   `SequenceErrorsTest.norIsOneBehindABatchWhoseRefusalWasInDoubt` and the one after it.
 
