@@ -20,7 +20,7 @@ Changes that need no command were still reported after their answers, and lost t
 - The answer to `keelson init` waits for its record.
 - ElectLeaders changes nothing. It only waits for hand-backs that happen anyway.
 
-`AuditIT` once found 20 `unknown` records beside its 600, on an overloaded machine. The client had lost its connection and asked again, by all signs because the starved node had [hung up](bug-n31-deleted-group-is-not-found.md). That is mended, and the test allows no such record.
+`AuditIT` once found 20 `unknown` records beside its 600, on an overloaded machine. The client had lost its connection and asked again, because the starved node had [hung up](bug-n31-deleted-group-is-not-found.md). That is mended, and the test allows no such record.
 
 **Test.** `AuditLogTest.everyChangeKeepsItsRecordWhileTheTopicIsDown`, `usersWaitForTheTopicAndLeaveRoomForItsRepair`, `anAdministratorsRecordsNeverOutgrowASnapshot`, `aDeletionKeepsItsRecordIfItsNodeDiesWhileThereIsNoController`
 and `aDeletionWhoseRecordNobodyCanSaveIsRefused`. The first three replace a test that required the loss.
