@@ -4,6 +4,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -90,13 +91,15 @@ public final class NodeAuditLog implements AuditLog {
   /**
    * The recent records are taken first. Any that had left the metadata by then were saved in the
    * topic before that, so a later read of the topic to its true end leaves no gap between the two.
+   * After a recovery, the topic may also have records that belong between two recent ones.
    */
   @Override
   public void readAfter(long id, int limit, Consumer<@Nullable List<AuditRecord>> done) {
     var all = RecentRecords.all(cluster.metadata());
     List<AuditRecord> recent = page(RecentRecords.after(id, cluster.metadata()).values(), limit);
     Topic topic = cluster.metadata().topic(TOPIC);
-    if (topic == null || (!all.isEmpty() && RecentRecords.idOf(all.firstKey()) <= id)) {
+    boolean isRecent = !all.isEmpty() && RecentRecords.idOf(all.firstKey()) <= id;
+    if (topic == null || (isRecent && History.idOf(cluster.metadata()) == 0)) {
       done.accept(recent);
     } else {
       new TopicRead(

@@ -110,6 +110,30 @@ class AuditLogTest {
   }
 
   @Test
+  void whatWasArchivedWhileARecoverysSurvivorWasAwayIsRead() {
+    submit(put(0));
+    cluster.runFor(seconds(2));
+    cluster.node(3).crash();
+    cluster.runFor(seconds(2));
+    IntStream.range(1, 1_000).forEach(i -> submit(put(i)));
+    cluster.runFor(seconds(2));
+    List<String> before = targets(readAll(via));
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recover(cluster.node(3));
+    cluster.node(1).start();
+    cluster.node(2).start();
+    operator.awaitWhole();
+
+    var missing = new HashSet<>(before);
+    targets(readAll(via)).forEach(missing::remove);
+    assertThat(missing.size()).as("records that are not read").isZero();
+  }
+
+  @Test
   void everyChangeKeepsItsRecordWhileTheTopicIsDown() {
     SimNode holder = loseTheTopic();
     for (int i = 0; i < 2_000; i++) {
