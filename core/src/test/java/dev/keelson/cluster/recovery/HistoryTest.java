@@ -1298,19 +1298,39 @@ class HistoryTest {
           save("scans", "parcel", 3);
         });
 
-    createOnFirstUse("scans");
+    askToCreate(NewTopic.onFirstUse("scans", 1));
     start(4, 5, 6);
     cluster.runFor(seconds(20));
     assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
 
     cluster.submit(PausedCleanup.RESUME);
-    createOnFirstUse("notes");
+    askToCreate(NewTopic.onFirstUse("notes", 1));
     assertThat(cluster.metadata().topic("notes")).isNotNull();
   }
 
-  private void createOnFirstUse(String name) {
+  @Test
+  @KnownBug(id = "N51", failsWith = "the stream that has the messages")
+  void norDoesAnApplicationThatCreatesItByName() {
+    resumesAtOnce = false;
+    ofNodes(7);
+    var lacking = new ArrayList<UUID>();
+    loseTheController(
+        () -> {
+          create("scans", List.of(4, 5, 6));
+          save("scans", "parcel", 3);
+          lacking.add(topic("scans").id());
+        });
+
+    askToCreate(NewTopic.named("scans"));
+    start(4, 5, 6);
+    cluster.runFor(seconds(20));
+
+    assertThat(topic("scans").id()).as("the stream that has the messages").isIn(lacking);
+  }
+
+  private void askToCreate(NewTopic topic) {
     SimNode via = cluster.node(7);
-    var command = new Command.CreateTopics(List.of(NewTopic.onFirstUse(name, 1)));
+    var command = new Command.CreateTopics(List.of(topic));
     via.core().cluster().submit(Operator.ACTOR, Requester.NONE, command, _ -> {});
     cluster.runFor(seconds(2));
   }
