@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
@@ -291,6 +293,34 @@ class GroupApisTest {
     leave(joined.memberId());
 
     assertThat(commit("bob", "scanner-7", -1)).isEqualTo(Errors.NONE);
+  }
+
+  /** After NOT_COORDINATOR it would keep its partitions, and never read them. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 9})
+  void librdkafkaIsToldToFetchOffsetsAgainWhileThereIsNoCoordinator(int version) {
+    this.version = version;
+    assertThat(fetchErrorWithNoCoordinator("librdkafka"))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
+  @Test
+  void javaIsToldToLookForAnother() {
+    version = 7;
+    assertThat(fetchErrorWithNoCoordinator("apache-kafka-java")).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  private Errors fetchErrorWithNoCoordinator(String software) {
+    var hello = new ApiVersionsRequestData().setClientSoftwareName(software);
+    ApiVersionsResponseData _ = ask(hello.setClientSoftwareVersion("2"));
+    commit("", -1);
+    // A node that led nothing would close the connection.
+    var here = List.of(List.of(node.id()));
+    rig.cluster.withTopics(List.of(new NewTopic("lone", 1, 1, TopicSettings.DEFAULT, here)));
+    rig.otherNodes().forEach(SimNode::crash);
+    rig.cluster.runFor(Nanos.seconds(2));
+    return Errors.forCode(
+        version >= 8 ? fetchGroups(null, GROUP).getFirst().errorCode() : fetch().errorCode());
   }
 
   @Test

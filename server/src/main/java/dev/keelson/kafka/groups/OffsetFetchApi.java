@@ -176,7 +176,7 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
         request.groupId(),
         request,
         (short) Math.min(call.version(), LAST_VERSION_FOR_ONE_GROUP),
-        error -> failed(request, error),
+        error -> failed(request, retriable(call, error)),
         response -> {
           if (request.topics() == null) {
             response.topics().removeIf(topic -> !maySee(call, topic));
@@ -187,6 +187,15 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
           }
           done.accept(response);
         });
+  }
+
+  /**
+   * Told that the coordinator is elsewhere or away, librdkafka never fetches the offsets again, and
+   * so never reads its partitions. It may as well ask this node again, since any node forwards.
+   */
+  private static Errors retriable(Call call, Errors error) {
+    boolean isAway = error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
+    return isAway && !call.client().isJava() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error;
   }
 
   /** The error goes on each partition too, because version 1 has no other place for it. */
