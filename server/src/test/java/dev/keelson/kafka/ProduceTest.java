@@ -14,6 +14,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.produce.ProducerSession;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
 import dev.keelson.record.CraftedBatches;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
@@ -233,6 +234,24 @@ class ProduceTest {
     assertThat(errorAfter(new Outcome.OutOfSequence(0)))
         .as("sent again, with nothing before it")
         .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  /** librdkafka counts up from the base offset, whatever it is. Java's client looks for -1. */
+  @Test
+  void duplicateWhoseOffsetIsForgottenIsNotGivenTheOffsetsOfOthers() {
+    assertThat(offsetOfDuplicate("librdkafka", -1) + Partitions.MAX_BATCH_BYTES).isNegative();
+    assertThat(offsetOfDuplicate("librdkafka", 0)).isZero();
+    assertThat(offsetOfDuplicate("apache-kafka-java", -1)).isEqualTo(-1);
+  }
+
+  private long offsetOfDuplicate(String software, long known) {
+    var producer = node.connect();
+    var hello = new ApiVersionsRequestData().setClientSoftwareName(software);
+    producer.ask(3, hello, ApiVersionsResponseData.class);
+    node.memoryPartitions.savesAtOnce = false;
+    producer.send(12, produce("scans", batch("a")));
+    node.memoryPartitions.publishes.getLast().done().accept(new Outcome.Duplicate(known));
+    return only(producer.answer(ProduceResponseData.class)).baseOffset();
   }
 
   @Test

@@ -57,6 +57,12 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   private static final int FIRST_VERSION_WITH_HINTS = 10;
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
+  /**
+   * For a duplicate whose offset is forgotten. The Java client looks for -1, but librdkafka would
+   * count up from that, and give the batch's other messages the offsets 0, 1 and so on.
+   */
+  private static final long FAR_BELOW_ZERO = Integer.MIN_VALUE;
+
   private final Loop loop;
   private final LongSupplier wallMillis;
   private final Partitions partitions;
@@ -535,7 +541,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         if (outcome instanceof Outcome.Saved(long offset, long appendMillis)) {
           answer.setBaseOffset(offset).setLogAppendTimeMs(appendMillis);
         } else if (outcome instanceof Outcome.Duplicate(long offset, _)) {
-          answer.setBaseOffset(offset);
+          answer.setBaseOffset(offset >= 0 || call.client().isJava() ? offset : FAR_BELOW_ZERO);
         } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
           addLeaderHint(partitionId, answer);
         } else if (error == Errors.KAFKA_STORAGE_ERROR) {
