@@ -344,8 +344,7 @@ public final class Exchange {
     if (!streaming) {
       answer(problem.response(), problem);
     } else if (end() && connection != null) {
-      String event = "event: problem\ndata: " + new String(problem.json(), UTF_8) + "\n\n";
-      connection.endEvents(event.getBytes(UTF_8));
+      connection.endEvents(Response.problemEvent(new String(problem.json(), UTF_8)));
     }
   }
 

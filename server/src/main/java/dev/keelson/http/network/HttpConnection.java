@@ -138,6 +138,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   private @Nullable Exchange exchange;
   private boolean keepAlive;
   private boolean headOnly;
+  private boolean isEventSource;
   private boolean expectsContinue;
   private boolean openToAnyone;
   private boolean bodyUnread;
@@ -270,6 +271,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     declaredBytes = HttpUtil.getContentLength(head, 0L);
     keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HttpVersion.HTTP_1_1);
     headOnly = head.method().equals(HttpMethod.HEAD);
+    isEventSource = isFromEventSource(head);
     bodyUnread = declaredBytes > 0 || head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
     expectsContinue = HttpUtil.is100ContinueExpected(head);
     Request request = shared.router().match(head);
@@ -279,6 +281,13 @@ public final class HttpConnection implements LoopSocket.Handler {
     // the connection has closed.
     enter(new AwaitingAuthorization(request), NO_DEADLINE);
     admit(request, this::admitted, this::refuse);
+  }
+
+  /** A browser's EventSource always sends these two headers. */
+  private static boolean isFromEventSource(HttpRequest head) {
+    return head.method().equals(HttpMethod.GET)
+        && head.headers().containsValue(HttpHeaderNames.ACCEPT, "text/event-stream", true)
+        && head.headers().containsValue(HttpHeaderNames.CACHE_CONTROL, "no-cache", true);
   }
 
   private void admitted(HttpAuthorizer.Admitted user) {
@@ -473,9 +482,11 @@ public final class HttpConnection implements LoopSocket.Handler {
   /** Releases {@code room} when the answer has been written. */
   void reply(Response response, HttpBudget.@Nullable Reservation room) {
     releaseUnstarted();
-    FullHttpResponse message = response.message();
+    // An EventSource comes back when its events end, but gives up at any status other than 200.
+    boolean isEvent = isEventSource && response.saysTryAgain();
+    FullHttpResponse message = (isEvent ? response.asProblemEvent() : response).message();
     ByteBuf content = headOnly ? Unpooled.EMPTY_BUFFER : message.content();
-    boolean last = !keepAlive || bodyUnread || !shared.keepsAlive().getAsBoolean();
+    boolean last = isEvent || !keepAlive || bodyUnread || !shared.keepsAlive().getAsBoolean();
     HttpUtil.setKeepAlive(message, !last);
     send(Response.encodeHead(message), content, room, last ? this::finish : this::awaitHead);
   }

@@ -54,6 +54,21 @@ public final class Response {
     return this;
   }
 
+  boolean saysTryAgain() {
+    return message.status().equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
+        || message.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS);
+  }
+
+  /** This problem, as a stream of one event. */
+  Response asProblemEvent() {
+    byte[] event = problemEvent(message.content().toString(UTF_8));
+    return new Response(HttpResponseStatus.OK, "text/event-stream", event);
+  }
+
+  static byte[] problemEvent(String json) {
+    return ("event: problem\ndata: " + json + "\n\n").getBytes(UTF_8);
+  }
+
   /** The status line and the headers as they are sent, with the empty line that ends them. */
   static ByteBuf encodeHead(HttpResponse head) {
     var text = new StringBuilder(128).append("HTTP/1.1 ").append(head.status()).append("\r\n");

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class ReadRoutesTest {
   private static final String MESSAGES = "/v1/streams/scans/messages";
   private static final String EVENTS = "Accept: text/event-stream";
+  private static final String BROWSER = "Cache-Control: no-cache";
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private final SimHttp http = new SimHttp(cluster);
@@ -124,6 +125,37 @@ class ReadRoutesTest {
 
     assertThat(reader.get(MESSAGES).status()).isEqualTo(503);
     assertThat(cluster.nanos() - beganNanos).isLessThan(millis(100));
+  }
+
+  /** An EventSource comes back when its events end, but gives up at any status other than 200. */
+  @Test
+  void butABrowserIsToldInAnEventSoThatItComesBack() {
+    follower.host().isolate();
+    cluster.runFor(seconds(5));
+
+    reader.send(SimHttpClient.request("GET " + MESSAGES, "", EVENTS, BROWSER, "Last-Event-ID: -1"));
+
+    reader.awaitText("urn:keelson:unavailable");
+    assertThat(reader.received())
+        .startsWith("HTTP/1.1 200")
+        .contains("text/event-stream", "event: problem\ndata: {")
+        .endsWith("}\n\n");
+    cluster.runFor(seconds(5));
+    assertThat(reader.isOpen()).isFalse();
+    assertThat(http.connect(follower).get(MESSAGES, EVENTS).status()).isEqualTo(503);
+    assertThat(http.connect(follower).get(MESSAGES, BROWSER).status()).isEqualTo(503);
+  }
+
+  @Test
+  void soIsOneWhoseSignInMustWait() {
+    HttpAuthorizer busy = (_, _, done) -> done.accept(new HttpAuthorizer.Busy());
+
+    assertThat(http.connect(follower, busy).get(MESSAGES, EVENTS, BROWSER).status()).isEqualTo(200);
+  }
+
+  @Test
+  void refusalThatIsFinalStopsABrowser() {
+    assertThat(reader.get("/v1/streams/nowhere/messages", EVENTS, BROWSER).status()).isEqualTo(404);
   }
 
   @Test
