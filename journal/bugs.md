@@ -183,3 +183,6 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N48 | [A leader with a stalled disk and no memory left is excused, because all disks were slow before](bug-n48-excused-disk-blocks-its-streams.md) | fixed |
 | N49 | [librdkafka sends saved messages again under new numbers](bug-n49-librdkafka-renumbers.md) | **open** |
 | N50 | [A node that works never says that it is listening](bug-n50-silent-logger.md) | probably fixed |
+| N58 | [A librdkafka consumer never reads again after an outage of its coordinator](bug-n58-librdkafka-never-reads-again.md) | fixed |
+| N59 | [librdkafka reports a retried batch at the offsets of other messages](bug-n59-librdkafka-counts-up-from-no-offset.md) | fixed |
+| N60 | [A browser's events stop for good after a 503](bug-n60-browser-gives-up.md) | fixed |

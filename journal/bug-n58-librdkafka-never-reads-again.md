@@ -1,0 +1,13 @@
+# N58: A librdkafka consumer never reads again after an outage of its coordinator
+
+Found by: a tester of the clients, on real processes.
+
+**How it showed.** Two replicas of a group's partition were down for 12 s while a consumer fetched its offsets. It had read 0 of 30 messages a minute after the cluster was healthy, and still held its partitions.
+
+**Cause.** A node that finds no coordinator for 5 s answers `NOT_COORDINATOR`. librdkafka does not repeat an OffsetFetch that gets this, or `COORDINATOR_NOT_AVAILABLE`. It waits for the next rebalance, and none comes, since the group keeps its generation.
+
+**Fix.** Any client but Java's gets `COORDINATOR_LOAD_IN_PROGRESS` in place of those two, on which it asks the same node again. That is right, since any node forwards.
+
+**Test.** `GroupApisTest.librdkafkaIsToldToFetchOffsetsAgainWhileThereIsNoCoordinator`. On real processes the consumer now reads 30 of 30, with `assign` and with `subscribe`.
+
+**Cost.** That answer does not send such a client to look for another node.
