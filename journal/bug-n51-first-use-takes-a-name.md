@@ -14,4 +14,5 @@
 
 **What is left.** A creation by name still takes the place of the missing stream, whether the operator gives it, or Streams, Connect or a device does at its start. So does the first use of a group, if the recovery lacks the groups' own topic.
 The missing stream's messages are then set aside, and `keelson recover --read` prints them. The plan warns of this. `HistoryTest.norDoesAnApplicationThatCreatesItByName` is expected to fail.
-The controller cannot tell a name that the absent nodes know from a new one. ATTEMPT
+The controller cannot tell a name that the absent nodes know from a new one. Refusing every creation during the pause was tried, and does pass that test. It was not kept: a recovered cluster could create nothing, not even the groups' topic,
+until cleanup was resumed. That presses the operator to resume before the settings are checked, which deletes for good what here is only set aside.
