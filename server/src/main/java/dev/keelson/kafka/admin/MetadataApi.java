@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -88,16 +89,35 @@ public final class MetadataApi implements Api<MetadataRequestData> {
             metadataWaiters.awaitLeaders(
                 call,
                 askedAtNanos -> hasSettledLeaders(wanted, askedAtNanos),
-                () ->
-                    answers.answer(
-                        call,
-                        sizeOf(wanted),
-                        () ->
-                            plan(
-                                call,
-                                request,
-                                wanted,
-                                topic -> describe(call, topic, creatable)))));
+                () -> answer(call, request, wanted, creatable)));
+  }
+
+  /** Java's clients ask only the nodes that were last listed, and prefer an open connection. */
+  private void answer(
+      Call call, MetadataRequestData request, Set<TopicKey> wanted, Set<String> creatable) {
+    boolean sendsAway = sizeOf(wanted) <= SlowResponses.ITEMS_PER_CYCLE && mayBeOnOtherSide(wanted);
+    if (sendsAway) {
+      call.closeAfterAnswers();
+    }
+    answers.answer(
+        call,
+        sizeOf(wanted),
+        () ->
+            plan(
+                call,
+                request,
+                sendsAway ? cluster.metadata().nodes() : routing.liveNodes(),
+                wanted,
+                topic -> describe(call, topic, creatable)));
+  }
+
+  /** Whether this node sees no majority, either of all nodes or of any of the partitions. */
+  private boolean mayBeOnOtherSide(Set<TopicKey> wanted) {
+    return !wanted.isEmpty()
+        && 2 * routing.liveNodes().size() <= cluster.metadata().nodes().size()
+        && partitionsOf(wanted)
+            .noneMatch(
+                id -> mayHaveLeader(Objects.requireNonNull(cluster.metadata().placement(id))));
   }
 
   private void listAll(Call call, MetadataRequestData request) {
@@ -108,6 +128,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
             plan(
                 call,
                 request,
+                routing.liveNodes(),
                 List.copyOf(cluster.metadata().topics()),
                 topic -> listed(call, topic)));
   }
@@ -115,12 +136,15 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   /** A long list is not looked through, since that is done again at each change of a leader. */
   private boolean hasSettledLeaders(Set<TopicKey> wanted, long askedAtNanos) {
     return sizeOf(wanted) > SlowResponses.ITEMS_PER_CYCLE
-        || wanted.stream()
-            .map(topic -> routing.topic(topic.name(), topic.id()))
-            .filter(Objects::nonNull)
-            .flatMapToLong(
-                topic -> IntStream.range(0, topic.partitions()).mapToLong(topic::partitionId))
-            .noneMatch(id -> routing.isChangingLeader(id, askedAtNanos));
+        || partitionsOf(wanted).noneMatch(id -> routing.isChangingLeader(id, askedAtNanos));
+  }
+
+  private LongStream partitionsOf(Set<TopicKey> wanted) {
+    return wanted.stream()
+        .map(topic -> routing.topic(topic.name(), topic.id()))
+        .filter(Objects::nonNull)
+        .flatMapToLong(
+            topic -> IntStream.range(0, topic.partitions()).mapToLong(topic::partitionId));
   }
 
   private Set<String> creatableAmong(Set<TopicKey> wanted) {
@@ -146,9 +170,10 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   private <T> SlowResponses.Work plan(
       Call call,
       MetadataRequestData request,
+      Collection<Node> nodes,
       Collection<T> topics,
       Function<T, @Nullable MetadataResponseTopic> describer) {
-    MetadataResponseData response = describeNodes();
+    MetadataResponseData response = describeNodes(nodes);
     if (request.includeClusterAuthorizedOperations()) {
       response.setClusterAuthorizedOperations(DescribeClusterApi.authorizedOperations(call));
     }
@@ -179,12 +204,12 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   }
 
   /** Any node can pass a command to the controller, so each node names itself as the controller. */
-  private MetadataResponseData describeNodes() {
+  private MetadataResponseData describeNodes(Collection<Node> nodes) {
     var response =
         new MetadataResponseData()
             .setClusterId(routing.clusterId())
             .setControllerId(cluster.self());
-    for (Node node : routing.liveNodes()) {
+    for (Node node : nodes) {
       response
           .brokers()
           .add(
