@@ -183,14 +183,14 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N48 | [A leader with a stalled disk and no memory left is excused, because all disks were slow before](bug-n48-excused-disk-blocks-its-streams.md) | fixed |
 | N49 | [librdkafka sends saved messages again under new numbers](bug-n49-librdkafka-renumbers.md) | **open** |
 | N50 | [A node that works never says that it is listening](bug-n50-silent-logger.md) | fixed |
-| N58 | [A librdkafka consumer never reads again after an outage of its coordinator](bug-n58-librdkafka-never-reads-again.md) | fixed |
-| N59 | [librdkafka reports a retried batch at the offsets of other messages](bug-n59-librdkafka-counts-up-from-no-offset.md) | fixed |
-| N60 | [A browser's events stop for good after a 503](bug-n60-browser-gives-up.md) | fixed |
 | N51 | [After a recovery, a producer takes the name of a stream that is about to come back](bug-n51-first-use-takes-a-name.md) | **in part** |
 | N52 | [A backup deletes by a retention that a recovery has brought back](bug-n52-backup-copies-a-paused-retention.md) | fixed |
 | N53 | [A command whose output cannot be written exits with 0](bug-n53-lost-output-exits-with-0.md) | fixed |
 | N54 | [A merge gives back a right that was revoked from everyone, or lifts a quota](bug-n54-merge-allows-again.md) | fixed |
 | N55 | [A search from time 0 finds nothing behind a recovery's jump](bug-n55-search-by-time-ends-at-a-gap.md) | fixed |
 | N57 | [A replay gets what was read ahead, after it was forbidden or deleted](bug-n57-read-ahead-outlives-a-right.md) | fixed |
+| N58 | [A librdkafka consumer never reads again after an outage of its coordinator](bug-n58-librdkafka-never-reads-again.md) | fixed |
+| N59 | [librdkafka reports a retried batch at the offsets of other messages](bug-n59-librdkafka-counts-up-from-no-offset.md) | fixed |
+| N60 | [A browser's events stop for good after a 503](bug-n60-browser-gives-up.md) | fixed |
 | N62 | [After a recovery, the audit log is read with a gap](bug-n62-audit-log-has-a-gap.md) | fixed |
 | N63 | [The console counts a recovery's jump as messages](bug-n63-console-counts-offsets.md) | fixed |
