@@ -6,7 +6,8 @@
 
 **Cause.** DescribeConfigs gave the stored settings, and not those by which the replicas went.
 
-**Fix.** One function says which settings are in force, for the replicas and for DescribeConfigs. A paused limit is shown as none, and a paused compaction as never due.
+**Fix.** One function says which settings are in force, for the replicas and for DescribeConfigs. A paused retention is shown as 999999999999999999, and a paused compaction as never due.
+The first fix showed -1. A tester of it took that for the setting that the recovery had lost, resumed, and lost 100 messages to the old one. The plan and the status now also name the command for the check.
 
 **Test.** `PausedSettingsTest`.
 

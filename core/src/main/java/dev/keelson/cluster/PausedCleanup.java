@@ -152,11 +152,18 @@ public final class PausedCleanup {
 
   /** The policy that the stream's replicas go by. */
   public static CleanupPolicy policyOf(Topic topic, Metadata metadata) {
-    return settingsInForce(topic, metadata).cleanupPolicy();
+    return settingsInForce(topic, metadata, -1).cleanupPolicy();
   }
 
-  /** The stream's settings, with no limit in place of each that is paused. */
-  public static TopicSettings settingsInForce(Topic topic, Metadata metadata) {
+  /**
+   * The settings that are safe to copy. A paused retention is a number that nobody would set: -1
+   * could be the very value that the recovery has lost, and would pass the operator's check.
+   */
+  public static TopicSettings settingsToShow(Topic topic, Metadata metadata) {
+    return settingsInForce(topic, metadata, 999_999_999_999_999_999L);
+  }
+
+  private static TopicSettings settingsInForce(Topic topic, Metadata metadata, long noLimit) {
     int paused =
         isUnrecorded(metadata)
             ? pausedIn(topic, Map.of(KEY, bytesOf(History.idOf(metadata)))::get)
@@ -170,8 +177,8 @@ public final class PausedCleanup {
         lag -> topic.settings().compacts() && (isPaused.test(CLEANUP_POLICY) || isPaused.test(lag));
     var edits = new ArrayList<SettingEdit>();
     Stream.of(RETENTION_MS, RETENTION_BYTES)
-        .filter(isPaused)
-        .forEach(limit -> edits.add(SettingEdit.set(limit, -1)));
+        .filter(limit -> isPaused.test(limit) && topic.settings().number(limit) >= 0)
+        .forEach(limit -> edits.add(SettingEdit.set(limit, noLimit)));
     Stream.of(DELETE_RETENTION_MS, MIN_COMPACTION_LAG_MS)
         .filter(isEndless)
         .forEach(lag -> edits.add(SettingEdit.set(lag, Long.MAX_VALUE)));

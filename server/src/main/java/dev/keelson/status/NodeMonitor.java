@@ -198,7 +198,7 @@ public final class NodeMonitor {
       all.add(
           new Notice(
               false,
-              "since a recovery, retention and compaction are paused in %s: check the settings, and run 'keelson recover --resume-cleanup'"
+              "since a recovery, retention and compaction are paused in %s: check the settings with 'keelson stream describe', and run 'keelson recover --resume-cleanup'"
                   .formatted(Words.list(paused, "and"))));
     } else if (PausedCleanup.isOn(cluster.metadata())) {
       all.add(

@@ -25,10 +25,10 @@ class PausedSettingsTest {
   private final TestKafkaListener node = new TestKafkaListener();
 
   @Test
-  void aRetentionThatIsPausedIsShownAsNone() {
+  void aRetentionThatIsPausedIsShownAsANumberThatNobodyWouldSet() {
     addAndPause(TopicSettings.DEFAULT);
 
-    assertThat(shown(RETENTION_MS)).isEqualTo("-1");
+    assertThat(shown(RETENTION_MS)).isEqualTo("999999999999999999");
   }
 
   @Test

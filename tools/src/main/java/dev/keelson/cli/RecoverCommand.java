@@ -48,9 +48,10 @@ final class RecoverCommand implements Callable<Integer> {
       """
       This recovery pauses retention and compaction, since it may bring back settings that had been
       replaced. Disks fill meanwhile, and no stream is created on first use. Start the nodes that can
-      return before anything creates a missing stream again. Check the streams' settings, and then
-      run 'keelson recover --resume-cleanup'. Upgrade any node of an earlier release first: it may
-      go on deleting in the partitions that it leads.""";
+      return before anything creates a missing stream again. Check the streams' settings with
+      'keelson stream describe', since Kafka's tools show stand-ins for the paused ones. Then run
+      'keelson recover --resume-cleanup'. Upgrade any node of an earlier release first: it may go on
+      deleting in the partitions that it leads.""";
 
   @Mixin ApiOptions api = new ApiOptions();
 

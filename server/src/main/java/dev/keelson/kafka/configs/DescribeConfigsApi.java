@@ -138,7 +138,7 @@ public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData>
     Placement first = requireNonNull(cluster.metadata().placement(topic.partitionId(0)));
     // MirrorMaker gives these to a backup, which would delete by a setting that is paused here.
     return ShownConfig.ofTopic(
-        PausedCleanup.settingsInForce(topic, cluster.metadata()), first.slots().size());
+        PausedCleanup.settingsToShow(topic, cluster.metadata()), first.slots().size());
   }
 
   /** Most settings are the same for most topics, so a response holds each of them only once. */
