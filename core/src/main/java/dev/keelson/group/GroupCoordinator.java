@@ -356,7 +356,10 @@ final class GroupCoordinator {
     boolean fromNonMember =
         request.generationIdOrMemberEpoch() < 0 && group.isEmpty() && !mayHaveLeft;
     Errors error = fromNonMember ? Errors.NONE : group.mayCommit(request, envelope.version());
-    if (error != Errors.NONE) {
+    if (error == Errors.FENCED_INSTANCE_ID && request.memberId().isEmpty()) {
+      // librdkafka drops its ID when its session ends, and then commits. Being fenced is fatal.
+      reply.refuse(Errors.UNKNOWN_MEMBER_ID);
+    } else if (error != Errors.NONE) {
       reply.refuse(error);
     } else if (!mayMoveBack && offsets.mayHaveBeenOvertaken(request, via)) {
       // A client that is still waiting looks up the coordinator, and commits there.

@@ -136,6 +136,16 @@ class RebalanceTest {
     assertThat(rig.await(north.commit(1))).isEqualTo(Errors.FENCED_INSTANCE_ID);
   }
 
+  /** librdkafka does this when its session ends, and does not survive being fenced. */
+  @Test
+  void staticMemberThatHasDroppedItsIdIsNotFenced() {
+    north.instance = "north";
+    rig.form(north);
+    north.memberId = "";
+
+    assertThat(rig.await(north.commit(1))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
   private void beatFor(ScriptedConsumer consumer, int durationSeconds) {
     for (int second = 0; second < durationSeconds; second++) {
       var _ = consumer.heartbeat();
