@@ -196,3 +196,4 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N62 | [After a recovery, the audit log is read with a gap](bug-n62-audit-log-has-a-gap.md) | fixed |
 | N63 | [The console counts a recovery's jump as messages](bug-n63-console-counts-offsets.md) | fixed |
 | N64 | [A restore brings back a right that was revoked](bug-n64-restore-copies-rules.md) | fixed by a step in the guides |
+| N65 | [A static librdkafka member dies as fenced after an outage](bug-n65-static-member-is-fenced.md) | fixed |

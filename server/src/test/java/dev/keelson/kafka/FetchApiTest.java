@@ -389,6 +389,21 @@ class FetchApiTest {
   }
 
   @Test
+  void norIsWhatAFetchHasGatheredWhileItWaits() {
+    first.save(batch("deleted"));
+    consumer.send(12, fetch("scans", 0).setMinBytes(10_000).setMaxWaitMs(500));
+    node.runMillis(10);
+
+    node.cluster.deleteTopic("scans");
+    MemoryPartitions.Led namesake = node.lead("scans");
+    List.of("new", "newer").forEach(value -> namesake.save(batch(value)));
+    first.end();
+    node.runMillis(600);
+
+    assertThat(answeredValues()).containsExactly("new", "newer");
+  }
+
+  @Test
   void offsetBeyondThePartitionIsOutOfRange() {
     consumer.send(12, fetch("scans", 9));
 

@@ -303,6 +303,9 @@ final class FetchCursor {
       case null -> {}
       case Routing.Here here -> {
         leadership = here.leadership();
+        if (stagedBytes > 0 && partitionId != leadership.partitionId()) {
+          unstage(); // It was read from a deleted topic of the same name.
+        }
         partitionId = leadership.partitionId();
         leadership.watchOnAnyLoop(watcher);
       }
