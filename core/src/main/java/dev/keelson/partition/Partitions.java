@@ -22,7 +22,8 @@ public interface Partitions {
    *
    * @param producerKey whose sequence numbers the batch carries. The caller derives it from the
    *     user and the producer ID, so that one user cannot continue another's sequence.
-   * @param batch one valid Kafka record batch (magic 2), from position to limit. It is copied.
+   * @param batch one valid Kafka record batch (magic 2), from position to limit. It is copied. A
+   *     numbered batch with no records is answered, and not stored.
    * @param done called once, within half a minute
    */
   void publish(

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Partitions in a list, which save at once unless the test takes over. */
@@ -30,6 +31,7 @@ final class MemoryPartitions implements Partitions {
 
   final List<Publish> publishes = new ArrayList<>();
   boolean savesAtOnce = true;
+  Outcome answerToQuestions = new Outcome.OutOfSequence(0);
   boolean cutOff;
   boolean sick;
   final Set<Integer> justFailed = new HashSet<>();
@@ -55,7 +57,9 @@ final class MemoryPartitions implements Partitions {
       Consumer<Outcome> done) {
     publishes.add(new Publish(partitionId, producerKey, sender, RecordBatches.copy(batch), done));
     LeaderHandle leadership = leadership(partitionId);
-    if (savesAtOnce && leadership != null) {
+    if (batch.remaining() == DefaultRecordBatch.RECORD_BATCH_OVERHEAD) {
+      done.accept(answerToQuestions);
+    } else if (savesAtOnce && leadership != null) {
       leadership.append(batch, done);
     } else if (savesAtOnce) {
       done.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));

@@ -41,7 +41,10 @@ public final class PartitionState {
     /** Some of its predecessors are missing, and may be on their way. */
     record Early(int expected) implements SequenceCheck {}
 
-    /** It begins with messages that are in the log, and goes on past them. */
+    /**
+     * It begins with messages that are in the log, and goes on past them. Or it only asks about
+     * messages, and they are not all there.
+     */
     record Overlap(int expected) implements SequenceCheck {}
 
     record Fenced() implements SequenceCheck {}
@@ -423,6 +426,19 @@ public final class PartitionState {
     if (key == Partitions.NO_PRODUCER) {
       return SequenceCheck.NEXT;
     }
+    SequenceCheck check = checkSequence(key, payload);
+    if (!Payload.isQuestion(payload)) {
+      return check;
+    }
+    // A question is neither appended, nor kept waiting for its predecessors.
+    return switch (check) {
+      case SequenceCheck.Next _ -> new SequenceCheck.Overlap(Payload.sequence(payload));
+      case SequenceCheck.Early(int expected) -> new SequenceCheck.Overlap(expected);
+      default -> check;
+    };
+  }
+
+  private SequenceCheck checkSequence(long key, ByteBuffer payload) {
     indexUncommitted();
     short epoch = Payload.producerEpoch(payload);
     int sequence = Payload.sequence(payload) & SEQUENCE_MASK;

@@ -121,6 +121,11 @@ public final class Payload {
         + 1;
   }
 
+  /** A batch with no records only asks where its producer stands. No client can publish one. */
+  static boolean isQuestion(ByteBuffer payload) {
+    return payload.remaining() == HEADER_BYTES;
+  }
+
   static short producerEpoch(ByteBuffer payload) {
     return payload.getShort(payload.position() + PRODUCER_EPOCH);
   }

@@ -22,6 +22,7 @@ import dev.keelson.record.RecordBatches;
 import dev.keelson.record.RecordRules;
 import dev.keelson.record.RecordScan;
 import dev.keelson.record.Refusal;
+import dev.keelson.record.SequenceQuestion;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -196,15 +197,55 @@ public final class PublishRoutes {
                         .formatted(bytes, topic.name(), maxBytes))
                 .with("maxBytes", maxBytes);
       }
-      if (refusal != null) {
-        topics.refuseBySettings(exchange, topic, refusal);
-        return;
-      }
       messages = packed.messagesInBody();
-      if (congestion.get().isOpen()) {
+      if (refusal != null) {
+        refuseUnlessSaved(packed, saved, refusal);
+      } else if (congestion.get().isOpen()) {
         publish(packed, saved);
       } else {
         congestion.get().queue(() -> exchange.attempt(() -> publish(packed, saved)));
+      }
+    }
+
+    /** The settings may have admitted an earlier attempt. */
+    private void refuseUnlessSaved(Packed packed, int saved, Problem refusal) {
+      if (producer.isNameless()) {
+        topics.refuseBySettings(exchange, topic, refusal);
+        return;
+      }
+      exchange.requireStillAllowed();
+      spareBody(saved);
+      SequenceQuestion.about(partitionId, producer.key(), RecordBatches.view(packed.batch()))
+          .ask(partitions, answer -> exchange.attempt(() -> judge(answer, saved, refusal)));
+    }
+
+    private void judge(Outcome answer, int saved, Problem refusal) {
+      switch (answer) {
+        case Outcome.Duplicate(long offset, _) -> acknowledge(saved == 0 ? offset : -1, messages);
+        case Outcome.OutOfSequence(int expected) when expected > producer.sequence() + saved ->
+            resumeAt(expected, saved);
+        // A final refusal would seem to hold for the saved messages too.
+        case Outcome.OutOfSequence(int expected) when expected > producer.sequence() ->
+            throw new Problem(
+                    Problem.Kind.SEQUENCE_GAP,
+                    "The messages before %d were saved earlier, and the rest are not stored. %s"
+                        .formatted(expected, refusal.getMessage()))
+                .with("expected", expected);
+        case Outcome.OutOfSequence _ -> topics.refuseBySettings(exchange, topic, refusal);
+        case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
+        case Outcome.Saved _, Outcome.Unknown _ ->
+            throw Problem.unavailable(
+                "No leader could say whether an earlier attempt was saved. Send it again with the"
+                    + " same Sequence.");
+      }
+    }
+
+    private void spareBody(int saved) {
+      if (messages - saved == 1 || producer.isNameless()) {
+        // There can be no second round.
+        exchange.body().drop();
+      } else {
+        exchange.body().keepWhileThereIsRoom();
       }
     }
 
@@ -217,12 +258,7 @@ public final class PublishRoutes {
     private void publish(Packed packed, int saved) {
       exchange.requireStillAllowed();
       int bytes = packed.batch().remaining();
-      if (messages - saved == 1 || producer.isNameless()) {
-        // There can be no second round.
-        exchange.body().drop();
-      } else {
-        exchange.body().keepWhileThereIsRoom();
-      }
+      spareBody(saved);
       partitions.publish(
           partitionId,
           producer.key(),

@@ -23,6 +23,7 @@ import dev.keelson.record.RecordBatches;
 import dev.keelson.record.RecordRules;
 import dev.keelson.record.RecordScan;
 import dev.keelson.record.Refusal;
+import dev.keelson.record.SequenceQuestion;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -451,8 +452,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           case RecordScan.Sound sound -> {
             Refusal refusal = settings().recordRules().admit(batch, sound, wallMillis);
             if (refusal != null) {
-              isRefusedBySettings = true;
-              refuse(refusal);
+              refuseUnlessSaved(refusal);
               return;
             }
             messages = batch.countOrNull();
@@ -514,11 +514,72 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       }
 
       private void refuse(Refusal refusal) {
-        isRefusedBySettings |= refusal.error() == Errors.MESSAGE_TOO_LARGE;
-        meetsSettings |= isRefusedBySettings;
-        if (isRefusedBySettings || refusal.error() == Errors.NOT_ENOUGH_REPLICAS) {
+        if (refusal.error() == Errors.MESSAGE_TOO_LARGE) {
+          refuseUnlessSaved(refusal);
+          return;
+        }
+        if (refusal.error() == Errors.NOT_ENOUGH_REPLICAS) {
           expectRetry();
         }
+        fail(refusal);
+      }
+
+      /** The topic's settings refuse the batch, but may have admitted an earlier attempt. */
+      private void refuseUnlessSaved(Refusal refusal) {
+        expectRetry();
+        DefaultRecordBatch batch =
+            RecordBatches.checkFraming(bytes, Partitions.MAX_BATCH_BYTES) == null
+                ? RecordBatches.view(bytes)
+                : null;
+        if (acks == 0
+            || batch == null
+            || !batch.hasProducerId()
+            || RecordBatches.checkHeader(batch) != null) {
+          failBySettings(refusal);
+          return;
+        }
+        long key = producer.keyOf(batch.producerId(), sha256);
+        var question = SequenceQuestion.about(partitionId, key, batch);
+        bytes = NO_BYTES;
+        open++;
+        question.ask(
+            partitions,
+            outcome -> {
+              judge(outcome, refusal);
+              countDown();
+            });
+      }
+
+      private void judge(Outcome outcome, Refusal refusal) {
+        switch (outcome) {
+          case Outcome.Duplicate(long offset, _) -> {
+            Errors error = producer.errorFor(outcome, partitionId, 0, 0, false, loop.nanos());
+            call.published(false);
+            answer.setErrorCode(error.code()).setBaseOffset(offset);
+          }
+          case Outcome.OutOfSequence _ -> failBySettings(refusal);
+          // Its client has raised the epoch, and so has given the batch up or renumbered it.
+          case Outcome.Refused(Outcome.Reason reason) when reason == Outcome.Reason.FENCED ->
+              failBySettings(refusal);
+          case Outcome.Refused(Outcome.Reason reason) when reason == Outcome.Reason.NO_LEADER -> {
+            fail(Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER));
+            addLeaderHint(partitionId, answer);
+          }
+          case Outcome.Refused _, Outcome.Saved _, Outcome.Unknown _ ->
+              fail(
+                  new Refusal(
+                      Errors.NOT_ENOUGH_REPLICAS,
+                      "No leader could say whether an earlier attempt was saved. Try again."));
+        }
+      }
+
+      private void failBySettings(Refusal refusal) {
+        isRefusedBySettings = true;
+        meetsSettings = true;
+        fail(refusal);
+      }
+
+      private void fail(Refusal refusal) {
         failed = true;
         call.published(true);
         answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());
