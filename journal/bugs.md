@@ -191,7 +191,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N53 | [A command whose output cannot be written exits with 0](bug-n53-lost-output-exits-with-0.md) | fixed |
 | N54 | [A merge gives back a right that was revoked from everyone, or lifts a quota](bug-n54-merge-allows-again.md) | fixed |
 | N55 | [A search from time 0 finds nothing behind a recovery's jump](bug-n55-search-by-time-ends-at-a-gap.md) | fixed |
-| N56 | [The retry of a saved message is refused by the stream's settings](bug-n56-saved-retry-refused.md) | in part |
+| N56 | [The retry of a saved message is refused by the stream's settings](bug-n56-saved-retry-refused.md) | **in part** |
 | N57 | [A replay gets what was read ahead, after it was forbidden or deleted](bug-n57-read-ahead-outlives-a-right.md) | fixed |
 | N62 | [After a recovery, the audit log is read with a gap](bug-n62-audit-log-has-a-gap.md) | fixed |
 | N63 | [The console counts a recovery's jump as messages](bug-n63-console-counts-offsets.md) | fixed |
