@@ -28,6 +28,8 @@ public record SequenceQuestion(
   }
 
   /**
+   * Asks, and stores nothing.
+   *
    * @param done gets {@link Outcome.Duplicate} if all of the batch is saved, and {@link
    *     Outcome.OutOfSequence} if not, even where the batch's own number is expected. Any other
    *     outcome leaves that open.
