@@ -188,6 +188,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N53 | [A command whose output cannot be written exits with 0](bug-n53-lost-output-exits-with-0.md) | fixed |
 | N54 | [A merge gives back a right that was revoked from everyone, or lifts a quota](bug-n54-merge-allows-again.md) | fixed |
 | N55 | [A search from time 0 finds nothing behind a recovery's jump](bug-n55-search-by-time-ends-at-a-gap.md) | fixed |
+| N56 | [The retry of a saved message is refused by the stream's settings](bug-n56-saved-retry-refused.md) | **in part** |
 | N57 | [A replay gets what was read ahead, after it was forbidden or deleted](bug-n57-read-ahead-outlives-a-right.md) | fixed |
 | N58 | [A librdkafka consumer never reads again after an outage of its coordinator](bug-n58-librdkafka-never-reads-again.md) | fixed |
 | N59 | [librdkafka reports a retried batch at the offsets of other messages](bug-n59-librdkafka-counts-up-from-no-offset.md) | fixed |
