@@ -244,6 +244,20 @@ class ProduceTest {
     assertThat(offsetOfDuplicate("apache-kafka-java", -1)).isEqualTo(-1);
   }
 
+  @Test
+  void norIsOneThatTheSettingsNoLongerAdmit() {
+    var producer = node.connect();
+    var hello = new ApiVersionsRequestData().setClientSoftwareName("librdkafka");
+    producer.ask(3, hello, ApiVersionsResponseData.class);
+    node.memoryPartitions.answerToQuestions = new Outcome.Duplicate(-1);
+    var large = RecordBatches.buildIdempotent(7, 0, new SimpleRecord(new byte[2 << 20]));
+
+    producer.send(12, produce("scans", large));
+    node.runBackground();
+
+    assertThat(only(producer.answer(ProduceResponseData.class)).baseOffset()).isLessThan(-1);
+  }
+
   private long offsetOfDuplicate(String software, long known) {
     var producer = node.connect();
     var hello = new ApiVersionsRequestData().setClientSoftwareName(software);

@@ -561,7 +561,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           case Outcome.Duplicate(long offset, _) -> {
             Errors error = producer.errorFor(outcome, partitionId, 0, 0, false, loop.nanos());
             call.published(false);
-            answer.setErrorCode(error.code()).setBaseOffset(offset);
+            answer.setErrorCode(error.code()).setBaseOffset(ofDuplicate(offset));
           }
           case Outcome.OutOfSequence _ -> failBySettings(refusal);
           // Its client has raised the epoch, and so has given the batch up or renumbered it.
@@ -577,6 +577,10 @@ public final class ProduceApi implements Api<ProduceRequestData> {
                       Errors.NOT_ENOUGH_REPLICAS,
                       "No leader could say whether an earlier attempt was saved. Try again."));
         }
+      }
+
+      private long ofDuplicate(long offset) {
+        return offset >= 0 || call.client().isJava() ? offset : FAR_BELOW_ZERO;
       }
 
       private void failBySettings(Refusal refusal) {
@@ -602,7 +606,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         if (outcome instanceof Outcome.Saved(long offset, long appendMillis)) {
           answer.setBaseOffset(offset).setLogAppendTimeMs(appendMillis);
         } else if (outcome instanceof Outcome.Duplicate(long offset, _)) {
-          answer.setBaseOffset(offset >= 0 || call.client().isJava() ? offset : FAR_BELOW_ZERO);
+          answer.setBaseOffset(ofDuplicate(offset));
         } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
           addLeaderHint(partitionId, answer);
         } else if (error == Errors.KAFKA_STORAGE_ERROR) {
