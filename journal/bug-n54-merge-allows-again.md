@@ -6,8 +6,10 @@
 
 **Cause.** A merge leaves alone what a command has been aimed at since the recovery. It did not count a command for all users as one for each, and it looked for a quota under another name than its command has.
 
-**Fix.** Merges and late commands now share one rule for whom a command is aimed at, and a quota has one name.
+**Fix.** Merges and late commands now share one rule for whom a command is aimed at, and a command names each quota that it sets or removes.
+At first it named all of its user's quotas, and a tester of the fix saw the merge drop another one.
 
-**Test.** `HistoryTest.norDoesARightThatIsRevokedFromEveryone` and `aQuotaThatIsSetAgainAfterTheRecoveryStays`.
+**Test.** `HistoryTest.norDoesARightThatIsRevokedFromEveryone` and `aQuotaThatIsSetAgainAfterTheRecoveryStays`, with `andAnotherQuotaOfThatUserIsMergedBesideIt`.
 
-**Cost.** After a change to the rules of all users, a merge brings back no user and no right that the recovery lacks.
+**Cost.** A removal that names no user or several, or a change to the rules for `*`, counts for every user, since its receipt says no more. The same tester saw that one which matched nothing is enough.
+A later merge then brings back no user and no right that the recovery lacks.

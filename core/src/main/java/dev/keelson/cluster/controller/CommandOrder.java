@@ -11,7 +11,6 @@ import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
-import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +30,6 @@ record CommandOrder(MetadataDelta delta) {
   private static final int MAX_RECORDED_TARGETS = 500;
 
   private static final String ACCOUNT = "account/";
-  private static final String QUOTAS = "quotas/";
 
   /** Stands for the accounts of all users. No user has this name. */
   private static final String ALL_ACCOUNTS = account("/");
@@ -164,7 +162,12 @@ record CommandOrder(MetadataDelta delta) {
       case Command.DeclareDead(int node) -> Stream.of("node/" + node);
       case Command.PutValue put -> Stream.of(valueAt(put.key()));
       case Command.DeleteValue(String key) -> Stream.of(valueAt(key));
-      case Command.AlterQuotas alter -> Stream.of(QUOTAS + alter.user());
+      case Command.AlterQuotas(var user, var limits, var removed) ->
+          Stream.concat(
+              Stream.of("quotas/" + user),
+              Stream.concat(limits.keySet().stream(), removed.stream())
+                  .sorted()
+                  .map(quota -> valueAt(quota.key(user))));
       case Command.SetFeatureLevel _ -> Stream.of("level/");
       // A recovery's orders name the placements for which they were planned.
       case Command.Recover _, Command.Report _ -> Stream.empty();
@@ -177,11 +180,7 @@ record CommandOrder(MetadataDelta delta) {
 
   static String valueAt(String key) {
     String user = AccountKeys.userOf(key);
-    if (user != null) {
-      return account(user);
-    }
-    String limited = Quota.userOf(key);
-    return limited == null ? "value/" + key : QUOTAS + limited;
+    return user == null ? "value/" + key : account(user);
   }
 
   private static String account(String user) {

@@ -1,7 +1,5 @@
 package dev.keelson.cluster.metadata;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -62,12 +60,6 @@ public enum Quota {
     return PREFIX + user + "/" + ordinal();
   }
 
-  /** Whose limit the key holds, or null if it holds none. */
-  public static @Nullable String userOf(String key) {
-    int end = key.startsWith(PREFIX) ? key.lastIndexOf('/') : -1;
-    return end < PREFIX.length() ? null : key.substring(PREFIX.length(), end);
-  }
-
   public static boolean areAnySet(Metadata metadata) {
     return metadata.hasValues(PREFIX);
   }
@@ -89,7 +81,8 @@ public enum Quota {
   public static SortedMap<String, Map<Quota, Double>> allLimits(Metadata metadata) {
     var all = new TreeMap<String, Map<Quota, Double>>();
     for (String key : metadata.values(PREFIX).keySet()) {
-      all.computeIfAbsent(requireNonNull(userOf(key)), user -> limitsOf(metadata, user));
+      all.computeIfAbsent(
+          key.substring(PREFIX.length(), key.lastIndexOf('/')), user -> limitsOf(metadata, user));
     }
     return all;
   }

@@ -1531,6 +1531,21 @@ class HistoryTest {
   }
 
   @Test
+  void andAnotherQuotaOfThatUserIsMergedBesideIt() {
+    ofNodes(7);
+    loseTheController(() -> limitEve(Quota.CONSUMER_BYTE_RATE));
+    limitEve(Quota.PRODUCER_BYTE_RATE);
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(Quota.limitsOf(cluster.metadata(), "eve")).hasSize(2);
+  }
+
+  private void limitEve(Quota quota) {
+    cluster.submit(new Command.AlterQuotas("eve", Map.of(quota, 1e6), List.of()));
+  }
+
+  @Test
   void aRetentionThatIsSetAgainAfterTheRecoveryIsNotShortenedByTheAbsentNodes() {
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
