@@ -6,8 +6,8 @@ Found by: a tester of the clients, on real processes.
 
 **Cause.** A duplicate whose offset is no longer known got `DUPLICATE_SEQUENCE_NUMBER` with the offset -1. The Java client looks for -1. librdkafka takes the error as a success, and counts up from whatever offset it is given.
 
-**Fix.** Any client but Java's gets the offset -2³¹, from which no batch counts up to 0.
+**Fix.** Any client but Java's gets the offset -2³¹, from which no batch counts up to 0. So does the duplicate that [N56](bug-n56-saved-retry-refused.md)'s question finds.
 
 **Test.** `ProduceTest.duplicateWhoseOffsetIsForgottenIsNotGivenTheOffsetsOfOthers`. On real processes, librdkafka's Python client now reports no offset for those messages.
 
-**Cost.** A program must take any negative offset as unknown, and not only -1.
+**Cost.** A program must take any negative offset as unknown, and not only -1. Java's clients before 2.4 give no name, so they report that offset as one that they know.

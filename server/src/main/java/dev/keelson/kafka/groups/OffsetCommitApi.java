@@ -72,8 +72,7 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters 
     // librdkafka gives an ID even to a consumer that never joins, so there it shows no membership.
     if (request.generationIdOrMemberEpoch() < 0
         && call.version() >= FIRST_VERSION_WITH_EPOCHS
-        && call.client().isNamed()
-        && !call.client().isJava()) {
+        && call.client().mayBeLibrdkafka()) {
       request.setMemberId("").setGroupInstanceId(null);
     }
     relay.send(

@@ -192,10 +192,11 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
   /**
    * Told that the coordinator is elsewhere or away, librdkafka never fetches the offsets again, and
    * so never reads its partitions. It may as well ask this node again, since any node forwards.
+   * Other clients need that error to leave a node that is cut off.
    */
   private static Errors retriable(Call call, Errors error) {
     boolean isAway = error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
-    return isAway && !call.client().isJava() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error;
+    return isAway && call.client().mayBeLibrdkafka() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error;
   }
 
   /** The error goes on each partition too, because version 1 has no other place for it. */

@@ -115,9 +115,9 @@ public final class ClientContext {
     return java;
   }
 
-  /** Whether it has said what software it is, as every current library does. */
-  public boolean isNamed() {
-    return named;
+  /** Whether it has said what software it is, as librdkafka does, and is not Kafka's own client. */
+  public boolean mayBeLibrdkafka() {
+    return named && !java;
   }
 
   void introduce(String softwareName) {

@@ -97,7 +97,7 @@ public final class ProducerSession {
    * not relied on to go back to its oldest batch.
    */
   boolean mayStartAnywhere() {
-    return client.isNamed() && !client.isJava();
+    return client.mayBeLibrdkafka();
   }
 
   /** Whether so many resends of a batch are a sign that the client has no earlier one to send. */
