@@ -198,3 +198,4 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N63 | [The console counts a recovery's jump as messages](bug-n63-console-counts-offsets.md) | fixed |
 | N64 | [A restore brings back a right that was revoked](bug-n64-restore-copies-rules.md) | fixed by a step in the guides |
 | N65 | [A static librdkafka member dies as fenced after an outage](bug-n65-static-member-is-fenced.md) | fixed |
+| N66 | [A merge hides the audit records that were made since the recovery](bug-n66-merge-hides-audit-records.md) | fixed |

@@ -5,11 +5,13 @@ import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Verdict;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Adds audit records to one delta. */
 public final class AuditRecorder {
@@ -63,13 +65,33 @@ public final class AuditRecorder {
     if (delta.topic(AuditLog.TOPIC) == null) {
       lastId = Math.max(lastId, record.id());
       delta.add(new Change.ValuePut(RecentRecords.keyOf(record.id()), encoded));
-      Actor who = record.actor();
-      String protocol = who.protocol().endsWith(COPY) ? who.protocol() : who.protocol() + COPY;
-      var marked = new Actor(who.user(), who.address(), protocol, who.node(), who.ordinary());
-      add(new AuditRecord(0, record.timeMillis(), marked, record.action(), record.items()));
+      addCopy(record);
     } else {
       add(record);
     }
+  }
+
+  /**
+   * Call this when a merge brings the audit topic. A record that {@code theirs} never had, and that
+   * is older than their last, would pass there for a second copy. So it is added at the end again.
+   */
+  public void repeatWhatTheyOvertook(Metadata theirs, Predicate<String> isOnlyOurs) {
+    var last = RecentRecords.all(theirs).lastEntry();
+    if (last != null) {
+      lastId = Math.max(lastId, RecentRecords.idOf(last.getKey()));
+      for (var ours : RecentRecords.all(delta.committed()).headMap(last.getKey()).entrySet()) {
+        if (isOnlyOurs.test(ours.getKey())) {
+          addCopy(AuditRecord.decode(ours.getValue().duplicate()));
+        }
+      }
+    }
+  }
+
+  private void addCopy(AuditRecord record) {
+    Actor who = record.actor();
+    String protocol = who.protocol().endsWith(COPY) ? who.protocol() : who.protocol() + COPY;
+    var marked = new Actor(who.user(), who.address(), protocol, who.node(), who.ordinary());
+    add(new AuditRecord(0, record.timeMillis(), marked, record.action(), record.items()));
   }
 
   /** Gives the record its id, and splits it if it is long. One with no items is left out. */

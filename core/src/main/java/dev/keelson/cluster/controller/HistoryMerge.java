@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.AccountKeys;
+import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
@@ -93,6 +94,9 @@ final class HistoryMerge {
       }
     }
     new CommandOrder(delta).adoptLastCommands(theirs, altered);
+    if (ours.topic(AuditLog.TOPIC) == null && delta.topic(AuditLog.TOPIC) != null) {
+      audit.repeatWhatTheyOvertook(theirs, key -> !isAsAtFork(History.valueFact(key)));
+    }
     var keys = new TreeSet<>(theirs.values("").keySet());
     keys.addAll(ours.values("").keySet());
     keys.removeIf(PausedCleanup::owns); // Their operator knew nothing of this recovery.

@@ -134,6 +134,24 @@ class AuditLogTest {
   }
 
   @Test
+  void soIsWhatTheSurvivorRecordedWhileTheOthersWentOn() {
+    cluster.history.mayHaveRivals = true;
+    SimNode survivor = cluster.node(3);
+    cluster.cutOff(List.of(survivor));
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recover(survivor);
+    submitAndCarryOn(survivor, new Command.PutValue("since", ByteBuffer.allocate(0), false));
+    cluster.runFor(seconds(2));
+    IntStream.range(0, 1_000).forEach(i -> submit(put(i)));
+    cluster.runFor(seconds(2));
+    cluster.network().heal();
+    operator.awaitWhole();
+
+    assertThat(targets(readAll(survivor)).contains("since")).isTrue();
+  }
+
+  @Test
   void everyChangeKeepsItsRecordWhileTheTopicIsDown() {
     SimNode holder = loseTheTopic();
     for (int i = 0; i < 2_000; i++) {
