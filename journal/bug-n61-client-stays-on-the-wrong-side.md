@@ -7,12 +7,14 @@
 **Cause.** Metadata lists only the nodes that the one who answers can see. Java's clients then ask only those, and prefer a connection that is open.
 A node that is alone hangs up, but two that lead a partition do not.
 
-**Fix.** If a node sees no majority of the nodes, and none of any partition that it is asked about, it lists all nodes, answers, and closes the connection.
+**A fix was tried, and undone.** A node that saw no majority, either of the nodes or of any partition that it was asked about, listed all nodes and closed the connection. None of the ten producers then stalled.
+But a node cannot tell a split from dead nodes, and a tester of that fix found two worse stalls with half of the nodes really down:
 
-**Test.** `UnconfirmedAnswersTest.smallerSideSendsAwayAClientThatItCannotServe`.
+- librdkafka asks about its leaderless topics alone, so it lost the connection of its healthy ones each second. Their p99 went from 0.02 s to between 4 and 9 s, and messages with `acks=0` were dropped.
+- Java's producers waited on the silent nodes, and took up to 45 s to go on once a majority was back. Without the fix they take under 1 s.
 
-**Cost.** While most nodes really are down, such clients connect again for each refresh, and try the dead nodes too.
+To name an unseen replica as the leader also frees the clients, as the first tester showed. But when that node is dead it brings [W7](bug-w7-broken-partitions-look-well.md) back, which is a wrong answer.
 
-**What is left.** A client stays where it is if its side serves some of its partitions, if that is the larger side, or if it asks for all topics or for over 500 partitions. Its other partitions wait until the split ends.
-A node cannot tell a split from dead nodes. To send those clients away would disturb healthy partitions in every outage, and to name an unseen leader would bring [W7](bug-w7-broken-partitions-look-well.md) back. Neither was built.
-`UnconfirmedAnswersTest.whichIsToldOfTheNodesThatMayServeTheRest` is expected to fail.
+**The way out.** End the split. Nothing that was acknowledged is lost meanwhile.
+
+**Test.** `UnconfirmedAnswersTest.smallerSideOfASplitTellsAClientOfTheOther` is expected to fail.

@@ -193,7 +193,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N58 | [A librdkafka consumer never reads again after an outage of its coordinator](bug-n58-librdkafka-never-reads-again.md) | fixed |
 | N59 | [librdkafka reports a retried batch at the offsets of other messages](bug-n59-librdkafka-counts-up-from-no-offset.md) | fixed |
 | N60 | [A browser's events stop for good after a 503](bug-n60-browser-gives-up.md) | fixed |
-| N61 | [A Java client stays on the side of a split that cannot serve it](bug-n61-client-stays-on-the-wrong-side.md) | **in part** |
+| N61 | [A Java client stays on the side of a split that cannot serve it](bug-n61-client-stays-on-the-wrong-side.md) | **open** |
 | N62 | [After a recovery, the audit log is read with a gap](bug-n62-audit-log-has-a-gap.md) | fixed |
 | N63 | [The console counts a recovery's jump as messages](bug-n63-console-counts-offsets.md) | fixed |
 | N64 | [A restore brings back a right that was revoked](bug-n64-restore-copies-rules.md) | fixed by a step in the guides |

@@ -317,34 +317,15 @@ class UnconfirmedAnswersTest {
    * The others may only be cut off from this node, and Java asks only the nodes that are listed.
    */
   @Test
-  void smallerSideSendsAwayAClientThatItCannotServe() {
-    node.lead("scans").end();
-    node.cluster.down.addAll(List.of(2, 3));
-
-    assertThat(ask(12, metadata("scans"), MetadataResponseData.class).brokers()).hasSize(3);
-    assertThat(client.isOpen()).isFalse();
-  }
-
-  @Test
-  void butKeepsOneThatItServesInPart() {
-    askTheSmallerSideForTwoTopics();
-
-    assertThat(client.isOpen()).isTrue();
-  }
-
-  @Test
   @KnownBug(id = "N61", failsWith = "the nodes that the client may ask")
-  void whichIsToldOfTheNodesThatMayServeTheRest() {
-    assertThat(askTheSmallerSideForTwoTopics().brokers())
-        .as("the nodes that the client may ask")
-        .hasSize(3);
-  }
-
-  private MetadataResponseData askTheSmallerSideForTwoTopics() {
+  void smallerSideOfASplitTellsAClientOfTheOther() {
     node.lead("scans").end();
     node.lead("notes");
     node.cluster.down.addAll(List.of(2, 3));
-    return ask(12, metadata("scans", "notes"), MetadataResponseData.class);
+
+    assertThat(ask(12, metadata("scans"), MetadataResponseData.class).brokers())
+        .as("the nodes that the client may ask")
+        .hasSize(3);
   }
 
   @Test

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -89,35 +88,16 @@ public final class MetadataApi implements Api<MetadataRequestData> {
             metadataWaiters.awaitLeaders(
                 call,
                 askedAtNanos -> hasSettledLeaders(wanted, askedAtNanos),
-                () -> answer(call, request, wanted, creatable)));
-  }
-
-  /** Java's clients ask only the nodes that were last listed, and prefer an open connection. */
-  private void answer(
-      Call call, MetadataRequestData request, Set<TopicKey> wanted, Set<String> creatable) {
-    boolean sendsAway = sizeOf(wanted) <= SlowResponses.ITEMS_PER_CYCLE && mayBeOnOtherSide(wanted);
-    if (sendsAway) {
-      call.closeAfterAnswers();
-    }
-    answers.answer(
-        call,
-        sizeOf(wanted),
-        () ->
-            plan(
-                call,
-                request,
-                sendsAway ? cluster.metadata().nodes() : routing.liveNodes(),
-                wanted,
-                topic -> describe(call, topic, creatable)));
-  }
-
-  /** Whether this node sees no majority, either of all nodes or of any of the partitions. */
-  private boolean mayBeOnOtherSide(Set<TopicKey> wanted) {
-    return !wanted.isEmpty()
-        && 2 * routing.liveNodes().size() <= cluster.metadata().nodes().size()
-        && partitionsOf(wanted)
-            .noneMatch(
-                id -> mayHaveLeader(Objects.requireNonNull(cluster.metadata().placement(id))));
+                () ->
+                    answers.answer(
+                        call,
+                        sizeOf(wanted),
+                        () ->
+                            plan(
+                                call,
+                                request,
+                                wanted,
+                                topic -> describe(call, topic, creatable)))));
   }
 
   private void listAll(Call call, MetadataRequestData request) {
@@ -128,7 +108,6 @@ public final class MetadataApi implements Api<MetadataRequestData> {
             plan(
                 call,
                 request,
-                routing.liveNodes(),
                 List.copyOf(cluster.metadata().topics()),
                 topic -> listed(call, topic)));
   }
@@ -136,15 +115,12 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   /** A long list is not looked through, since that is done again at each change of a leader. */
   private boolean hasSettledLeaders(Set<TopicKey> wanted, long askedAtNanos) {
     return sizeOf(wanted) > SlowResponses.ITEMS_PER_CYCLE
-        || partitionsOf(wanted).noneMatch(id -> routing.isChangingLeader(id, askedAtNanos));
-  }
-
-  private LongStream partitionsOf(Set<TopicKey> wanted) {
-    return wanted.stream()
-        .map(topic -> routing.topic(topic.name(), topic.id()))
-        .filter(Objects::nonNull)
-        .flatMapToLong(
-            topic -> IntStream.range(0, topic.partitions()).mapToLong(topic::partitionId));
+        || wanted.stream()
+            .map(topic -> routing.topic(topic.name(), topic.id()))
+            .filter(Objects::nonNull)
+            .flatMapToLong(
+                topic -> IntStream.range(0, topic.partitions()).mapToLong(topic::partitionId))
+            .noneMatch(id -> routing.isChangingLeader(id, askedAtNanos));
   }
 
   private Set<String> creatableAmong(Set<TopicKey> wanted) {
@@ -170,10 +146,9 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   private <T> SlowResponses.Work plan(
       Call call,
       MetadataRequestData request,
-      Collection<Node> nodes,
       Collection<T> topics,
       Function<T, @Nullable MetadataResponseTopic> describer) {
-    MetadataResponseData response = describeNodes(nodes);
+    MetadataResponseData response = describeNodes();
     if (request.includeClusterAuthorizedOperations()) {
       response.setClusterAuthorizedOperations(DescribeClusterApi.authorizedOperations(call));
     }
@@ -204,12 +179,12 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   }
 
   /** Any node can pass a command to the controller, so each node names itself as the controller. */
-  private MetadataResponseData describeNodes(Collection<Node> nodes) {
+  private MetadataResponseData describeNodes() {
     var response =
         new MetadataResponseData()
             .setClusterId(routing.clusterId())
             .setControllerId(cluster.self());
-    for (Node node : nodes) {
+    for (Node node : routing.liveNodes()) {
       response
           .brokers()
           .add(

@@ -258,13 +258,8 @@ public final class Call extends Pipeline.Entry {
   /** Answers, starts no further request, and closes the connection once the answer has gone. */
   public void replyAndClose(ApiMessage response) {
     // In this order, or the answer could let the next request start before the other message came.
-    closeAfterAnswers();
-    reply(response);
-  }
-
-  /** Starts no further request, and closes the connection once all are answered. */
-  public void closeAfterAnswers() {
     tellConnection(connection::closeAfterAnswers);
+    reply(response);
   }
 
   /** Starts no later request on this connection until this one is answered. */
