@@ -38,3 +38,13 @@ With three nodes and 14 busy loops on one core it failed four runs of five, with
 and [hung up on the change](bug-n31-deleted-group-is-not-found.md) 5 s later. With that mended, five runs of five passed. The test allows no such line.
 
 **`LoopTouchesNoFileIT`**, at the same load, deleted its stream just after an emptied node had become ready, and was told that this was pending on that node. That is a true answer, and the test is not about time. It now asks again until the deletion holds, as the guide says to.
+
+## `ConsumerProtocolIT.groupChangesProtocolAndBack…`
+
+Once, on a busy machine, ten messages of one partition were read twice just after the third reader had joined. The test took it that auto-commit makes every consumer commit before it gives up a partition.
+That is false of a classic Java consumer with the cooperative assignor (4.4.0). It commits before it joins, reads on while it waits for its assignment, and then revokes without another commit.
+
+A copy of the test that published all through the rebalances failed 8 runs of 8, once with the same ten messages. Each time the cooperative reader had read them first.
+No commit was refused. In one trace it committed offset 966, read 966 to 969, and revoked the partition. Only then did the next owner start, at 966, as it should.
+
+So the test was wrong. That reader now commits in `onPartitionsRevoked`, and a refusal of that commit fails the test. The others still rely on auto-commit, and every message must still be read exactly once. With that, the copy passed 8 runs of 8.

@@ -207,6 +207,7 @@ class ConsumerProtocolIT {
     final Set<TopicPartition> partitions = ConcurrentHashMap.newKeySet();
     final CompletableFuture<Void> polling;
     final AtomicInteger changes = new AtomicInteger();
+    private Runnable beforeRevoking = () -> {};
     private volatile boolean stopping;
 
     Reader(String name, Map<String, String> own) {
@@ -221,6 +222,11 @@ class ConsumerProtocolIT {
 
     private void poll(String topic, Map<String, Object> settings) {
       try (var consumer = new KafkaConsumer<>(settings, TEXT, TEXT)) {
+        // A cooperative classic consumer commits by itself only before it joins, and then reads on
+        // until it is told what to give up. The other kinds stop reading first.
+        if (settings.containsValue(CooperativeStickyAssignor.class.getName())) {
+          beforeRevoking = consumer::commitSync;
+        }
         if (settings.containsKey("group.instance.id")) {
           consumer.subscribe(new SubscriptionPattern(topic + ".*"), this);
         } else {
@@ -250,14 +256,19 @@ class ConsumerProtocolIT {
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> removed) {
-      removed.forEach(partition -> owners.remove(partition, this));
-      partitions.removeAll(removed);
+      beforeRevoking.run();
+      release(removed);
     }
 
     @Override
     public void onPartitionsLost(Collection<TopicPartition> lost) {
       violations.add("a member was put out of its group, and lost " + lost);
-      onPartitionsRevoked(lost);
+      release(lost);
+    }
+
+    private void release(Collection<TopicPartition> removed) {
+      removed.forEach(partition -> owners.remove(partition, this));
+      partitions.removeAll(removed);
     }
   }
 }
