@@ -61,7 +61,8 @@ public final class RecoveryCoordinator implements Recoveries {
 
   private sealed interface PeerRequest {}
 
-  private record ListLogs(boolean isConfirmed) implements PeerRequest {}
+  private record ListLogs(boolean isConfirmed, @Nullable List<Integer> lost)
+      implements PeerRequest {}
 
   private record RecoverController(ControllerRecovery.Start start, RecoveryOrder order, Actor actor)
       implements PeerRequest {}
@@ -129,7 +130,7 @@ public final class RecoveryCoordinator implements Recoveries {
             // Only now has the operator given up the nodes for which the others may be waiting.
             askForLogs(
                 planned.start().present(),
-                true,
+                new ListLogs(true, lostBy(planned)),
                 _ ->
                     carryOut(
                         actor,
@@ -138,6 +139,13 @@ public final class RecoveryCoordinator implements Recoveries {
                             done.accept(finished ? new Done(planned.plan()) : new Interrupted())));
           }
         });
+  }
+
+  /** A recovery of the controller gives up every absent node, even one that its metadata lacks. */
+  private static @Nullable List<Integer> lostBy(Planned planned) {
+    return planned.orders().getFirst().partitionId() == Cluster.CONTROLLER_PARTITION
+        ? null
+        : planned.plan().absent();
   }
 
   private void plan(Scope scope, Consumer<Outcome> refused, Consumer<Planned> then) {
@@ -202,7 +210,7 @@ public final class RecoveryCoordinator implements Recoveries {
     Collection<Integer> nodes = everyNode();
     askForLogs(
         nodes,
-        false,
+        new ListLogs(false, null),
         answers -> {
           var silent = new TreeSet<>(nodes);
           answers.forEach(answer -> silent.remove(answer.node()));
@@ -222,14 +230,16 @@ public final class RecoveryCoordinator implements Recoveries {
   }
 
   private void askForLogs(
-      Collection<Integer> nodes, boolean isConfirmed, Consumer<List<NodeLogs>> done) {
+      Collection<Integer> nodes, ListLogs question, Consumer<List<NodeLogs>> done) {
     var awaited = new TreeSet<>(nodes);
     var answers = new ArrayList<NodeLogs>();
     for (int node : nodes) {
       Encoder request = request(Kind.LIST_LOGS);
+      request.ignorable(9, question.isConfirmed(), false, request::flag);
+      request.ignorable(10, question.lost(), null, ids -> request.list(ids, request::number));
       call(
           node,
-          request.ignorable(9, isConfirmed, false, request::flag),
+          request,
           NodeLogs::decode,
           answer -> {
             if (answer != null) {
@@ -316,7 +326,9 @@ public final class RecoveryCoordinator implements Recoveries {
     var in = new Decoder(request);
     PeerRequest decoded =
         switch (in.constant(Kind.values())) {
-          case LIST_LOGS -> new ListLogs(in.tagged(9, in::flag, false));
+          case LIST_LOGS ->
+              new ListLogs(
+                  in.tagged(9, in::flag, false), in.tagged(10, () -> in.list(in::integer)));
           case RECOVER_CONTROLLER -> readRecoverController(in);
           case MERGE -> new PassOn(ControllerRequest.Merge.of(in.bytes()));
         };
@@ -342,9 +354,9 @@ public final class RecoveryCoordinator implements Recoveries {
 
   private void handle(PeerRequest request, Consumer<ByteBuffer> reply) {
     switch (request) {
-      case ListLogs(boolean isConfirmed) -> {
+      case ListLogs(boolean isConfirmed, var lost) -> {
         if (isConfirmed) {
-          peers.recoveryFence().onRecoveryConfirmed();
+          peers.recoveryFence().onRecoveryConfirmed(lost);
         }
         // The shards will have been told of this version, and of no later one, when they answer.
         long version = cluster.metadata().version();

@@ -82,6 +82,9 @@ public final class RecoveryFence {
   /** Whether a node has been down for so long that its replicas are rebuilt elsewhere. */
   private IntPredicate isAway = _ -> false;
 
+  /** Whether the operator has named a node as lost, in the last plan that was confirmed. */
+  private IntPredicate isNamed = _ -> false;
+
   private List<Integer> missing = List.of();
   private boolean informed;
   private boolean isFounder;
@@ -151,7 +154,9 @@ public final class RecoveryFence {
     awaited.removeIf(node -> hasWaited || !peers.contains(node));
     if (hasGivenUpAbsentNodes) {
       hasGivenUpAbsentNodes = false;
-      peers.stream().filter(node -> !linked.contains(node)).forEach(givenUp::add);
+      peers.stream()
+          .filter(node -> !linked.contains(node) && isNamed.test(node))
+          .forEach(givenUp::add);
       saveGivenUp();
     }
     if (informed && hasWaited && givenUp.retainAll(peers)) {
@@ -203,8 +208,13 @@ public final class RecoveryFence {
     store.putNote(GIVEN_UP_NOTE, out.list(givenUp, out::number).end().toArray(), () -> {});
   }
 
-  /** An operator has confirmed a plan, and so has given up the nodes that do not answer. */
-  public void onRecoveryConfirmed() {
+  /**
+   * An operator has confirmed a plan.
+   *
+   * @param lost the nodes that it gives up, or null for all that do not answer
+   */
+  public void onRecoveryConfirmed(@Nullable List<Integer> lost) {
+    isNamed = lost == null ? _ -> true : lost::contains;
     orderedAbove = Math.min(orderedAbove, highestRecoveryVersion());
   }
 

@@ -8,6 +8,7 @@ import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -160,6 +161,27 @@ class GivenUpMajorityTest {
     recoverAfter(SimNode::crash);
 
     assertSavesNothingAfter(SimNode::start);
+  }
+
+  @Test
+  void recoveryOfOneStreamGivesUpOnlyTheNodesThatItsPlanNames() {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(2, 3, 5)));
+    var pair = new NewTopic("pair", 1, 2, TopicSettings.DEFAULT, List.of(List.of(3, 4)));
+    cluster = Simulation.ofNodes(5).withTopics(List.of(scans, pair));
+    old = cluster.nodes().subList(0, 3);
+    others = cluster.nodes().subList(3, 5);
+    cluster.runFor(seconds(3));
+    others.forEach(SimNode::crash);
+    cluster.runFor(seconds(3));
+    var plan = new Operator(cluster).recover(cluster.node(1), new Scope("pair", null));
+    assertThat(plan.absent()).containsExactly(4);
+    cluster.runFor(seconds(3));
+
+    old.forEach(SimNode::crash);
+    old.forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+
+    assertThat(cluster.node(2).replicas().waiting().awaitedNodes()).contains(5);
   }
 
   @Test
