@@ -303,7 +303,21 @@ final class GroupCoordinator {
 
   private static HeartbeatResponseData heartbeat(Group group, HeartbeatRequestData beat) {
     Errors error = group.heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId());
+    error = unlessFencedByItself(error, group, beat.memberId(), beat.groupInstanceId());
     return new HeartbeatResponseData().setErrorCode(error.code());
+  }
+
+  /**
+   * librdkafka drops its ID when its session ends, and then sends a heartbeat and a commit. Being
+   * fenced is fatal. A holder that has never called this coordinator may be its own former self.
+   */
+  private static Errors unlessFencedByItself(
+      Errors error, Group group, String memberId, @Nullable String instance) {
+    if (error != Errors.FENCED_INSTANCE_ID || !memberId.isEmpty()) {
+      return error;
+    }
+    GroupMember holder = group.members().inSlot(Membership.slot("", instance));
+    return holder != null && holder.hasBeenHeard() ? error : Errors.UNKNOWN_MEMBER_ID;
   }
 
   private static LeaveGroupResponseData leave(Group group, LeaveGroupRequestData request) {
@@ -356,11 +370,9 @@ final class GroupCoordinator {
     boolean fromNonMember =
         request.generationIdOrMemberEpoch() < 0 && group.isEmpty() && !mayHaveLeft;
     Errors error = fromNonMember ? Errors.NONE : group.mayCommit(request, envelope.version());
-    if (error == Errors.FENCED_INSTANCE_ID && request.memberId().isEmpty()) {
-      // librdkafka drops its ID when its session ends, and then commits. Being fenced is fatal.
-      reply.refuse(Errors.UNKNOWN_MEMBER_ID);
-    } else if (error != Errors.NONE) {
-      reply.refuse(error);
+    if (error != Errors.NONE) {
+      reply.refuse(
+          unlessFencedByItself(error, group, request.memberId(), request.groupInstanceId()));
     } else if (!mayMoveBack && offsets.mayHaveBeenOvertaken(request, via)) {
       // A client that is still waiting looks up the coordinator, and commits there.
       reply.refuse(Errors.COORDINATOR_NOT_AVAILABLE);

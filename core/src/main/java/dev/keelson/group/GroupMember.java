@@ -18,6 +18,7 @@ final class GroupMember {
   private @Nullable GroupReply<? super JoinGroupResponseData> joining;
   private @Nullable GroupReply<? super SyncGroupResponseData> syncing;
   private long heardNanos;
+  private boolean hasBeenHeard;
 
   GroupMember(Membership membership, long nowNanos) {
     this.membership = membership;
@@ -50,6 +51,12 @@ final class GroupMember {
   /** Starts the session timeout again. */
   void heard(long nowNanos) {
     heardNanos = nowNanos;
+    hasBeenHeard = true;
+  }
+
+  /** False for a member that this coordinator knows only from the log. */
+  boolean hasBeenHeard() {
+    return hasBeenHeard || isWaiting();
   }
 
   /**

@@ -141,9 +141,25 @@ class RebalanceTest {
   void staticMemberThatHasDroppedItsIdIsNotFenced() {
     north.instance = "north";
     rig.form(north);
+    north.via = rig.otherNodes().getFirst();
+    rig.coordinator().cutPower();
+    rig.cluster.runFor(seconds(2));
     north.memberId = "";
 
+    assertThat(rig.await(north.heartbeat())).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
     assertThat(rig.await(north.commit(1))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void butItIsFencedOnceItHasBeenReplaced() {
+    north.instance = "north";
+    south.instance = "north";
+    rig.form(north);
+    rig.form(south);
+    north.memberId = "";
+
+    assertThat(rig.await(north.heartbeat())).isEqualTo(Errors.FENCED_INSTANCE_ID);
+    assertThat(rig.await(north.commit(1))).isEqualTo(Errors.FENCED_INSTANCE_ID);
   }
 
   private void beatFor(ScriptedConsumer consumer, int durationSeconds) {
