@@ -304,10 +304,11 @@ class GroupApisTest {
         .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
   }
 
-  @Test
-  void javaIsToldToLookForAnother() {
+  @ParameterizedTest
+  @ValueSource(strings = {"apache-kafka-java", "kafka-python"})
+  void othersAreToldToLookForAnother(String software) {
     version = 7;
-    assertThat(fetchErrorWithNoCoordinator("apache-kafka-java")).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(fetchErrorWithNoCoordinator(software)).isEqualTo(Errors.NOT_COORDINATOR);
   }
 
   private Errors fetchErrorWithNoCoordinator(String software) {

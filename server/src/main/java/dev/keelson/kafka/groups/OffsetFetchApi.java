@@ -196,7 +196,7 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
    */
   private static Errors retriable(Call call, Errors error) {
     boolean isAway = error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
-    return isAway && call.client().mayBeLibrdkafka() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error;
+    return isAway && call.client().isLibrdkafka() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error;
   }
 
   /** The error goes on each partition too, because version 1 has no other place for it. */

@@ -23,6 +23,7 @@ public final class ClientContext {
   private volatile String user = ANONYMOUS;
   private volatile boolean java;
   private volatile boolean named;
+  private volatile boolean librdkafka;
   private @Nullable Runnable onClose;
 
   /** A request may be held for minutes, and must not keep a closed connection in memory. */
@@ -120,7 +121,13 @@ public final class ClientContext {
     return named && !java;
   }
 
+  /** Whether it has given the name of librdkafka, or of a library that is known to wrap it. */
+  public boolean isLibrdkafka() {
+    return librdkafka;
+  }
+
   void introduce(String softwareName) {
+    librdkafka = softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka");
     named = !softwareName.isEmpty();
     java = softwareName.equals("apache-kafka-java");
   }
