@@ -72,15 +72,16 @@ public final class AuditRecorder {
   }
 
   /**
-   * Call this when a merge brings the audit topic. A record that {@code theirs} never had, and that
-   * is older than their last, would pass there for a second copy. So it is added at the end again.
+   * For a merge. A record that {@code theirs} never had, and that is older than their last, would
+   * pass for a second copy in their audit topic. So it goes to the end, as a copy.
    */
-  public void repeatWhatTheyOvertook(Metadata theirs, Predicate<String> isOnlyOurs) {
+  public void moveWhatTheyOvertook(Metadata theirs, Predicate<String> isOnlyOurs) {
     var last = RecentRecords.all(theirs).lastEntry();
     if (last != null) {
       lastId = Math.max(lastId, RecentRecords.idOf(last.getKey()));
       for (var ours : RecentRecords.all(delta.committed()).headMap(last.getKey()).entrySet()) {
         if (isOnlyOurs.test(ours.getKey())) {
+          delta.add(new Change.ValueDeleted(ours.getKey()));
           addCopy(AuditRecord.decode(ours.getValue().duplicate()));
         }
       }

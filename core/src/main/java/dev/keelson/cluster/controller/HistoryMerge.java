@@ -94,8 +94,9 @@ final class HistoryMerge {
       }
     }
     new CommandOrder(delta).adoptLastCommands(theirs, altered);
-    if (ours.topic(AuditLog.TOPIC) == null && delta.topic(AuditLog.TOPIC) != null) {
-      audit.repeatWhatTheyOvertook(theirs, key -> !isAsAtFork(History.valueFact(key)));
+    if (!isOfRival && theirs.topic(AuditLog.TOPIC) != null) {
+      audit.moveWhatTheyOvertook(
+          theirs, key -> theirs.value(key) == null && !isAsAtFork(History.valueFact(key)));
     }
     var keys = new TreeSet<>(theirs.values("").keySet());
     keys.addAll(ours.values("").keySet());

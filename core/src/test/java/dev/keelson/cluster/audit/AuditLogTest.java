@@ -133,10 +133,11 @@ class AuditLogTest {
     assertThat(missing.size()).as("records that are not read").isZero();
   }
 
-  @Test
-  void soIsWhatTheSurvivorRecordedWhileTheOthersWentOn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsWhatTheSurvivorRecordedWhileTheOthersWentOn(boolean topicIsOlder) {
+    SimNode survivor = topicIsOlder ? nodeWithNoReplicaOfTheTopic() : cluster.node(3);
     cluster.history.mayHaveRivals = true;
-    SimNode survivor = cluster.node(3);
     cluster.cutOff(List.of(survivor));
     cluster.runFor(seconds(5));
     var operator = new Operator(cluster);
@@ -347,6 +348,18 @@ class AuditLogTest {
   @Test
   void aNameCannotForgeALine() {
     assertThat(new Item("a\n\u001b[2Jb", "", Result.REFUSED).target()).isEqualTo("a??[2Jb");
+  }
+
+  private SimNode nodeWithNoReplicaOfTheTopic() {
+    cluster = Simulation.ofNodes(5);
+    via = cluster.node(1);
+    IntStream.range(1_000, 1_600).forEach(i -> submit(put(i)));
+    cluster.runFor(seconds(5));
+    List<Integer> replicas =
+        requireNonNull(cluster.metadata().placement(cluster.partitionOf(AuditLog.TOPIC)))
+            .replicas();
+    via = cluster.node(replicas.getFirst());
+    return cluster.nodes().stream().filter(n -> !replicas.contains(n.id())).toList().getLast();
   }
 
   private static Command put(int number) {
