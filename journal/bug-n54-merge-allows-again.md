@@ -11,5 +11,7 @@ At first it named all of its user's quotas, and a tester of the fix saw the merg
 
 **Test.** `HistoryTest.norDoesARightThatIsRevokedFromEveryone` and `aQuotaThatIsSetAgainAfterTheRecoveryStays`, with `andAnotherQuotaOfThatUserIsMergedBesideIt`.
 
-**Cost.** A removal that names no user or several, or a change to the rules for `*`, counts for every user, since its receipt says no more. The same tester saw that one which matched nothing is enough.
+**What is left.** A removal that names no user or several, or a change to the rules for `*`, counts for every user, since its receipt says no more. The same tester saw that one which matched nothing is enough.
 A later merge then brings back no user and no right that the recovery lacks.
+The fix is kept, since that denies access where the bug gave it. To tell the cases apart, a receipt would have to hold the removal's filter, which was not tried. `HistoryTest.butAUserWhomThatDidNotConcernComesBack` is expected to fail.
+A quota that was set since the recovery under a controller of an earlier release can still be lifted.

@@ -6,8 +6,9 @@
 
 **Cause.** The merge brought the other side's audit topic, whose ids were later. A reader takes a record that follows later ones for a second copy.
 
-**Fix.** A merge that brings that topic adds those records at the end again, marked as copies.
+**Fix.** A merge with a side that has the topic moves such records to the end, marked as copies.
+At first only the merge that brought the topic did so. A tester found them still hidden if the topic was older, or the nodes came back in two steps.
 
 **Test.** `AuditLogTest.soIsWhatTheSurvivorRecordedWhileTheOthersWentOn`.
 
-**Cost.** A reader who has followed the log since the recovery sees both the record and its marked copy.
+**Cost.** A reader can see both the record and its marked copy.

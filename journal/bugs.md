@@ -186,7 +186,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N51 | [After a recovery, a producer takes the name of a stream that is about to come back](bug-n51-first-use-takes-a-name.md) | **in part** |
 | N52 | [A backup deletes by a retention that a recovery has brought back](bug-n52-backup-copies-a-paused-retention.md) | fixed |
 | N53 | [A command whose output cannot be written exits with 0](bug-n53-lost-output-exits-with-0.md) | fixed |
-| N54 | [A merge gives back a right that was revoked from everyone, or lifts a quota](bug-n54-merge-allows-again.md) | fixed |
+| N54 | [A merge gives back a right that was revoked from everyone, or lifts a quota](bug-n54-merge-allows-again.md) | **in part** |
 | N55 | [A search from time 0 finds nothing behind a recovery's jump](bug-n55-search-by-time-ends-at-a-gap.md) | fixed |
 | N56 | [The retry of a saved message is refused by the stream's settings](bug-n56-saved-retry-refused.md) | **in part** |
 | N57 | [A replay gets what was read ahead, after it was forbidden or deleted](bug-n57-read-ahead-outlives-a-right.md) | fixed |
@@ -199,3 +199,7 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 | N64 | [A restore brings back a right that was revoked](bug-n64-restore-copies-rules.md) | fixed by a step in the guides |
 | N65 | [A static librdkafka member dies as fenced after an outage](bug-n65-static-member-is-fenced.md) | fixed |
 | N66 | [A merge hides the audit records that were made since the recovery](bug-n66-merge-hides-audit-records.md) | fixed |
+| N67 | [A stream's recovery gives up nodes that its plan does not name](bug-n67-recovery-gives-up-unnamed-nodes.md) | fixed |
+| N68 | [An HTTP reader skips messages of a stream that was made again](bug-n68-reader-resumes-in-a-namesake.md) | **open** |
+| N69 | [A backup that was recovered keeps a hole](bug-n69-recovered-backup-has-a-hole.md) | fixed by a step in the guides |
+| N70 | [A group that is reset backward stays ahead in the backup](bug-n70-backup-misses-a-reset.md) | fixed by a step in the guides |

@@ -133,3 +133,20 @@ None of these loses a message. The first was seen on real processes, and the oth
 - A repair can crawl on one turn if seven moves of leaderless partitions hold the others ([N47](bug-n47-leaderless-moves-keep-turns.md)).
 - A request for a grant to delete that began before a recovery can hold up its node's other grants for 25 s.
 - A pause of cleanup that a merge began keeps no offsets of deleted streams, though the status may say that it does.
+
+
+## Left by the testers of 1773065d and of the fixes after it
+
+Seen on real processes:
+
+- Each election takes about 60 bytes of `retention.bytes`. Some 80 expired ten messages under a limit of 1,500 bytes. A limit of 1 MB would take about 17,000.
+- A lone survivor of f0c347c that restarts just before its recovery stays unready until the others return. To upgrade it did not help within 90 s. The cause was not found.
+- A node that is cut off with a peer names itself as a group's coordinator, which holds a client that has no other connection until the split ends. It is a relative of [N61](bug-n61-client-stays-on-the-wrong-side.md).
+- librdkafka once more said that a subscribed topic was not available, and went on. It was not traced.
+- `kafka-replica-verification` reports a lag of 0, since followers refuse its reads.
+
+By reading only:
+
+- If a fast clock has put the audit log's ids ahead before a recovery, both sides use the same ids, and a merge drops the returning side's records that have them.
+- A fetch whose partition has lost its leader sends what it had read ahead without a look at the start offset.
+- The console's "Show older" may read a whole partition again at each step after a jump of offsets.

@@ -14,4 +14,12 @@ class MirrorSettingsTest {
   void noGuideLetsMirrorMakerCopyRules(String guide) throws Exception {
     assertThat(Files.readAllLines(Path.of(guide))).contains("sync.topic.acls.enabled = false");
   }
+
+  /** MirrorMaker goes back neither in a stream nor in a group unless it is made to. */
+  @ParameterizedTest
+  @ValueSource(strings = {"stream delete mm2-offsets.main.internal", "group delete NAME"})
+  void guideToBackupsSaysHowToCopyAgain(String command) throws Exception {
+    assertThat(Files.readString(Path.of("docs/operations.md")))
+        .contains("`keelson " + command + "` in the backup");
+  }
 }

@@ -1515,6 +1515,20 @@ class HistoryTest {
   }
 
   @Test
+  @KnownBug(id = "N54", failsWith = "the users")
+  void butAUserWhomThatDidNotConcernComesBack() {
+    ofNodes(7);
+    loseTheController(() -> put(EVE));
+    String ofEveryone = EVE_MAY.replace("eve", AccountKeys.EVERYONE);
+    put(ofEveryone);
+    cluster.submit(new Command.DeleteValue(ofEveryone));
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(cluster.metadata().values("u/")).as("the users").containsKey(EVE);
+  }
+
+  @Test
   void aQuotaThatIsSetAgainAfterTheRecoveryStays() {
     ofNodes(7);
     Map<Quota, Double> limits = Map.of(Quota.PRODUCER_BYTE_RATE, 1e6);

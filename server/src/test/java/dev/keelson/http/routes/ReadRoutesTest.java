@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
@@ -156,6 +157,22 @@ class ReadRoutesTest {
   @Test
   void refusalThatIsFinalStopsABrowser() {
     assertThat(reader.get("/v1/streams/nowhere/messages", EVENTS, BROWSER).status()).isEqualTo(404);
+  }
+
+  @Test
+  @KnownBug(id = "N68", failsWith = "a silent skip")
+  void aClientThatReconnectsToAStreamThatWasMadeAgainMissesNothing() {
+    save("old");
+    String next = reader.get(MESSAGES).text("/next");
+    assertThat(reader.call("DELETE /v1/streams/scans", "").status()).isEqualTo(204);
+    cluster.withStream("scans");
+    save("a", "b");
+
+    ReceivedResponse page = reader.get(MESSAGES + "?from=" + next);
+
+    assertThat(page.status() == 200 && page.values().equals(List.of("b")))
+        .as("a silent skip")
+        .isFalse();
   }
 
   @Test
