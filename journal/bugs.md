@@ -56,6 +56,9 @@ At 4624b9af, 10,000 seeds of `--recoveries` and 2,000 of `--crowds` passed. Of 3
 
 At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. That is [N48](bug-n48-excused-disk-blocks-its-streams.md).
 
+At 207dad78, one of 30,000 ordinary seeds failed: 11789 stalls for 2.05 s. The check was wrong. A rebooted node got a replica, which had been assigned before the reboot, only after it was cut off from one of its voters.
+The check took their earlier link for a comparison of logs. There was no log to compare yet, so the replica must [wait](../docs/guarantees.md#after-a-restart).
+
 ## The bugs
 
 | id | bug | state |

@@ -40,6 +40,11 @@ class SeededRunTest {
   }
 
   @Test
+  void replicaThatArrivesAfterItsPeerWasCutOffMayWaitForThatPeer() {
+    SeededRun.run(11_789, null);
+  }
+
+  @Test
   void drainEndsAmongACrowdOfProducers() {
     CrowdedRun _ = new CrowdedRun(9_200_880, null).run();
   }

@@ -77,7 +77,7 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
   /**
    * Whether the restart rule makes one of these nodes wait. It must have reason to, and must name,
    * as its status would, a node of the partition that it really cannot hear. A node that it has
-   * reached before it may need for its log, but no longer in order to take part.
+   * reached since it had the replica it may need for its log, but no longer in order to take part.
    */
   boolean awaitsAbsentReplica(FaultsInForce faults) {
     return nodes.stream()
@@ -85,13 +85,20 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
         .anyMatch(
             node -> {
               List<Integer> awaited = node.replicas().awaitedBy(placement.partitionId());
-              boolean takesNoPart = node.core().isWaitingAfterRestart(placement.partitionId());
               return awaitsController(node, faults)
                   || awaitsBestLog(node, faults)
                   || replicasKnownTo(node)
-                      .filter(peer -> !(takesNoPart && faults.hasReached(node, peer)))
+                      .filter(peer -> !ignoresReportOf(node, peer, faults))
                       .anyMatch(peer -> awaited.contains(peer.id()) && !faults.canHear(node, peer));
             });
+  }
+
+  /** Whether the replica takes no part, though it has had time to compare logs with the peer. */
+  private boolean ignoresReportOf(SimNode node, SimNode peer, FaultsInForce faults) {
+    WatchedLog log = node.log(placement.partitionId());
+    return log != null
+        && node.core().isWaitingAfterRestart(placement.partitionId())
+        && faults.hasReached(node, peer, log.openedAtNanos);
   }
 
   /** An only voter must hear from the controller that it still is one. */

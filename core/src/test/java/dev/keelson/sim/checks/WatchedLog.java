@@ -28,6 +28,10 @@ public final class WatchedLog implements StoredLog {
   private record Unsynced(long endPosition, WrittenEntry entry) {}
 
   public final PartitionHistory history;
+
+  /** When this process recovered or created the log. */
+  final long openedAtNanos;
+
   private final StoredLog log;
   private final Store store;
   private final SimNode node;
@@ -46,6 +50,7 @@ public final class WatchedLog implements StoredLog {
     this.node = node;
     this.onDelete = onDelete;
     this.history = node.simulation.history.of(log.id());
+    openedAtNanos = node.simulation.nanos();
     last = endOfRecovered(log, history, node);
     durable = log.lacksRetainedData() ? last.upTo(0) : last;
     for (WrittenEntry at = last;

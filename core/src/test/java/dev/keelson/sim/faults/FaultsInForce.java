@@ -51,6 +51,7 @@ public final class FaultsInForce {
   private static final class Machine {
     final EnumSet<Ailment> ailments = EnumSet.noneOf(Ailment.class);
     final long[] steadySinceNanos = new long[SimAdmin.MAX_NODES + 1];
+    final long[] lastSteadyAtNanos = new long[SimAdmin.MAX_NODES + 1];
 
     /**
      * The nodes to which the present process has been connected for {@code ACQUAINTED_AFTER_NANOS}.
@@ -174,9 +175,13 @@ public final class FaultsInForce {
     return steadyForNanos(node, other) >= 0;
   }
 
-  /** Whether the node's present process has had time to get the other's report on its logs. */
-  public boolean hasReached(SimNode node, SimNode other) {
-    return of(node).reached.get(other.id());
+  /**
+   * Whether the node's present process has had time to get the other's report on a log. It has not
+   * if it got that log only after it had lost the other.
+   */
+  public boolean hasReached(SimNode node, SimNode other, long logOpenedAtNanos) {
+    return of(node).reached.get(other.id())
+        && logOpenedAtNanos <= of(node).lastSteadyAtNanos[other.id()];
   }
 
   private boolean canBeInformed(SimNode node, long forNanos) {
@@ -198,6 +203,9 @@ public final class FaultsInForce {
         boolean steady = machine.healthy && isHealthy(other) && areConnected(node, other);
         sinceNanos[other.id()] =
             steady ? Math.min(sinceNanos[other.id()], simulation.nanos()) : NEVER;
+        if (steady) {
+          machine.lastSteadyAtNanos[other.id()] = simulation.nanos();
+        }
         if (steadyForNanos(node, other) >= ACQUAINTED_AFTER_NANOS) {
           machine.reached.set(other.id());
         }
