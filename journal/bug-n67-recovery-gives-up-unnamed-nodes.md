@@ -10,4 +10,4 @@
 
 **Test.** `GivenUpMajorityTest.recoveryOfOneStreamGivesUpOnlyTheNodesThatItsPlanNames`.
 
-**Cost.** An ignorable field in one request. If all running nodes restart, they wait for the node that was not named, as the guide says. A recovery through a node of an earlier release gives up all, as before.
+**Cost.** An ignorable field in one request. If all running nodes restart, they wait for the node that was not named, as the guide says. While any node runs an earlier release, all may be given up, as before.

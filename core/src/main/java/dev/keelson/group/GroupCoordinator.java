@@ -301,23 +301,29 @@ final class GroupCoordinator {
     }
   }
 
-  private static HeartbeatResponseData heartbeat(Group group, HeartbeatRequestData beat) {
+  private HeartbeatResponseData heartbeat(Group group, HeartbeatRequestData beat) {
     Errors error = group.heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId());
+    GroupMember member = group.members().find(beat.memberId(), beat.groupInstanceId());
+    if (member != null) {
+      member.beat(loop.nanos());
+    }
     error = unlessFencedByItself(error, group, beat.memberId(), beat.groupInstanceId());
     return new HeartbeatResponseData().setErrorCode(error.code());
   }
 
   /**
    * librdkafka drops its ID when its session ends, and then sends a heartbeat and a commit. Being
-   * fenced is fatal. A holder that has never called this coordinator may be its own former self.
+   * fenced is fatal. A holder that has not been heard steadily here may be its own former self.
    */
-  private static Errors unlessFencedByItself(
+  private Errors unlessFencedByItself(
       Errors error, Group group, String memberId, @Nullable String instance) {
     if (error != Errors.FENCED_INSTANCE_ID || !memberId.isEmpty()) {
       return error;
     }
     GroupMember holder = group.members().inSlot(Membership.slot("", instance));
-    return holder != null && holder.hasBeenHeard() ? error : Errors.UNKNOWN_MEMBER_ID;
+    return holder != null && holder.hasBeenHeard() && !holder.mayHaveGivenUp(loop.nanos())
+        ? error
+        : Errors.UNKNOWN_MEMBER_ID;
   }
 
   private static LeaveGroupResponseData leave(Group group, LeaveGroupRequestData request) {

@@ -20,6 +20,11 @@ final class GroupMember {
   private long heardNanos;
   private boolean hasBeenHeard;
 
+  /** Its last heartbeat since it joined, by a clock that goes on during a stall. */
+  private @Nullable Long beatNanos;
+
+  private @Nullable Long lateBeatNanos;
+
   GroupMember(Membership membership, long nowNanos) {
     this.membership = membership;
     this.heardNanos = nowNanos;
@@ -54,6 +59,28 @@ final class GroupMember {
     hasBeenHeard = true;
   }
 
+  void beat(long realNanos) {
+    if (isSilent(realNanos)) {
+      lateBeatNanos = realNanos;
+    }
+    beatNanos = realNanos;
+  }
+
+  /** Whether its own count of the session may have run out. Held heartbeats arrive together. */
+  boolean mayHaveGivenUp(long realNanos) {
+    return !isWaiting()
+        && (isSilent(realNanos)
+            || (beatNanos != null
+                && lateBeatNanos != null
+                && beatNanos - lateBeatNanos < Nanos.seconds(1)));
+  }
+
+  /** The answer to its last heartbeat may have been held, so this is less than a session. */
+  private boolean isSilent(long realNanos) {
+    return beatNanos != null
+        && realNanos - beatNanos > Nanos.millis(membership.sessionMillis()) * 3 / 5;
+  }
+
   /** False for a member that this coordinator knows only from the log. */
   boolean hasBeenHeard() {
     return hasBeenHeard || isWaiting();
@@ -76,6 +103,8 @@ final class GroupMember {
     if (joining != null) {
       joining.answer(response);
       joining = null;
+      beatNanos = null;
+      lateBeatNanos = null;
       heard(nowNanos);
     }
   }

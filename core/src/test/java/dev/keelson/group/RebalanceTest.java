@@ -151,6 +151,18 @@ class RebalanceTest {
   }
 
   @Test
+  void norIsOneWhoseHeartbeatWasHeld() {
+    north.instance = "north";
+    rig.form(north);
+    assertThat(rig.await(north.heartbeat())).isEqualTo(Errors.NONE);
+    rig.cluster.runFor(seconds(8));
+    assertThat(rig.await(north.heartbeat())).isEqualTo(Errors.NONE);
+    north.memberId = "";
+
+    assertThat(rig.await(north.commit(1))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
   void butItIsFencedOnceItHasBeenReplaced() {
     north.instance = "north";
     south.instance = "north";

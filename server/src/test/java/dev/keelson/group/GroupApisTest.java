@@ -305,6 +305,14 @@ class GroupApisTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"confluent-kafka-python", "karafka"})
+  void soAreItsWrappers(String software) {
+    version = 7;
+    assertThat(fetchErrorWithNoCoordinator(software))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"apache-kafka-java", "kafka-python"})
   void othersAreToldToLookForAnother(String software) {
     version = 7;

@@ -127,7 +127,10 @@ public final class ClientContext {
   }
 
   void introduce(String softwareName) {
-    librdkafka = softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka");
+    librdkafka =
+        softwareName.contains("rdkafka")
+            || softwareName.startsWith("confluent-kafka")
+            || softwareName.startsWith("karafka");
     named = !softwareName.isEmpty();
     java = softwareName.equals("apache-kafka-java");
   }
