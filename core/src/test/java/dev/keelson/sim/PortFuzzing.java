@@ -58,6 +58,8 @@ public abstract class PortFuzzing {
     List<byte[]> seeds = searched.seeds();
     for (int i = 0; i < seeds.size(); i++) {
       Files.write(Path.of(args[1], "seed-" + i), seeds.get(i));
+      // Jazzer instruments a class when it is first used, which must not count as a hang.
+      fuzzerTestOneInput(seeds.get(i));
     }
   }
 

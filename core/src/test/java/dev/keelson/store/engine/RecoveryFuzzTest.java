@@ -76,6 +76,14 @@ public class RecoveryFuzzTest {
         HexFormat.of().parseHex("0a3880ae73747245a1a3352e77616caeae382e5c45a1a3352e38462e772e"));
   }
 
+  /** Jazzer instruments a class when it is first used, which would count as allocated here. */
+  public static void fuzzerInitialize() throws IOException {
+    StoreRig rig = new StoreRig(1);
+    rig.disk.revertTo(USED);
+    rig.start();
+    use(rig);
+  }
+
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
     StoreRig rig = new StoreRig(1);
     // At this stride the used folder's segments are just long enough to be read by their indexes.
