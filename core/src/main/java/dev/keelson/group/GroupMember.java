@@ -56,7 +56,8 @@ final class GroupMember {
   /** Starts the session timeout again. */
   void heard(long nowNanos) {
     heardNanos = nowNanos;
-    hasBeenHeard = true;
+    // A classic member resends its old commits even after it has dropped its ID.
+    hasBeenHeard |= !membership.isClassic();
   }
 
   void beat(long realNanos) {
@@ -64,6 +65,7 @@ final class GroupMember {
       lateBeatNanos = realNanos;
     }
     beatNanos = realNanos;
+    hasBeenHeard = true;
   }
 
   /** Whether its own count of the session may have run out. Held heartbeats arrive together. */
@@ -81,7 +83,7 @@ final class GroupMember {
         && realNanos - beatNanos > Nanos.millis(membership.sessionMillis()) * 3 / 5;
   }
 
-  /** False for a member that this coordinator knows only from the log. */
+  /** False for a member that this coordinator knows only from the log and from commits. */
   boolean hasBeenHeard() {
     return hasBeenHeard || isWaiting();
   }
@@ -105,6 +107,7 @@ final class GroupMember {
       joining = null;
       beatNanos = null;
       lateBeatNanos = null;
+      hasBeenHeard = true;
       heard(nowNanos);
     }
   }
@@ -113,6 +116,7 @@ final class GroupMember {
     if (syncing != null) {
       syncing.answer(response);
       syncing = null;
+      hasBeenHeard = true;
       heard(nowNanos);
     }
   }

@@ -151,6 +151,19 @@ class RebalanceTest {
   }
 
   @Test
+  void norIsOneThatResendsAnOldCommitFirst() {
+    north.instance = "north";
+    rig.form(north);
+    north.via = rig.otherNodes().getFirst();
+    rig.coordinator().cutPower();
+    rig.cluster.runFor(seconds(2));
+    assertThat(rig.await(north.commit(1))).isEqualTo(Errors.NONE);
+    north.memberId = "";
+
+    assertThat(rig.await(north.commit(1))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
   void norIsOneWhoseHeartbeatWasHeld() {
     north.instance = "north";
     rig.form(north);
