@@ -124,12 +124,16 @@ final class SegmentScanner implements Closeable {
       return false;
     }
     windowPosition = at.position();
-    window = ByteBuffer.allocate((int) Math.min(left, windowBytes(bytes)));
+    window = ByteBuffer.allocate(0);
     try {
       if (file == null) {
         file = disk.open(segment.fileName());
       }
-      file.read(window, windowPosition);
+      // The segment's length may be forged too, so a long entry gets no more than the file has.
+      if (bytes <= readAheadBytes || bytes <= file.size() - windowPosition) {
+        window = ByteBuffer.allocate((int) Math.min(left, windowBytes(bytes)));
+        file.read(window, windowPosition);
+      }
     } catch (NoSuchFileException _) {
       // The window stays empty.
     } catch (IOException e) {

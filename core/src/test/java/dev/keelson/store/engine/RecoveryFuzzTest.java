@@ -76,6 +76,16 @@ public class RecoveryFuzzTest {
         HexFormat.of().parseHex("0a3880ae73747245a1a3352e77616caeae382e5c45a1a3352e38462e772e"));
   }
 
+  @Test
+  void allocatesLittleForAnEntryThatIsLongerThanItsFile() throws IOException {
+    fuzzerTestOneInput(
+        HexFormat.of()
+            .parseHex(
+                "0a08017e7e63686b4a10633d3b3b3b3b2e"
+                    + "ff".repeat(84)
+                    + "e372db0010f50e83080110f50e2a44dbdbdbdba8"));
+  }
+
   /** Jazzer instruments a class when it is first used, which would count as allocated here. */
   public static void fuzzerInitialize() throws IOException {
     StoreRig rig = new StoreRig(1);
