@@ -8,6 +8,9 @@
 
 **Fix.** The buffer is no longer than the index's file.
 
+**A relative.** After 190,000 more inputs, a forged length of an entry made each read of a short file allocate 16 MiB. A long entry now gets its buffer only if the file is long enough
+(`allocatesLittleForAnEntryThatIsLongerThanItsFile`), which costs one call for the file's size.
+
 **Test.** `RecoveryFuzzTest.allocatesLittleForASegmentWhoseLengthIsForged`. Every input now has a limit on what its reads allocate, as it had for the start.
 
 **Cost.** None.

@@ -7,9 +7,11 @@
 **Cause.** When its session ends, librdkafka drops its member ID, and then sends one more heartbeat and commit. The new coordinator still had the member under the old ID, and took those for a rival's.
 
 **Fix.** A heartbeat or a commit with no member ID is refused with `UNKNOWN_MEMBER_ID`, on which the client joins again, if the member that has the instance ID may be its former self.
-That is one whom this coordinator has never heard, or whose heartbeats have been silent for three fifths of its session, or have only just resumed.
-The first fix spared every such commit, and no heartbeat. A tester saw a replaced member then fence its successor, and a lone one still die. The second spared only a member that had never been heard, and another tester saw lone ones die when all disks stalled.
+That is one from whom this coordinator has had no heartbeat, or whose heartbeats have been silent for three fifths of its session, or have only just resumed.
+The first fix spared every such commit, and no heartbeat. A tester saw a replaced member then fence its successor, and a lone one still die. The second spared only a member that had never been heard, and another tester saw lone ones die when all disks stalled. The third took a commit that was sent again for a sign of life.
 
-**Test.** `RebalanceTest.staticMemberThatHasDroppedItsIdIsNotFenced`, `norIsOneWhoseHeartbeatWasHeld` and `butItIsFencedOnceItHasBeenReplaced`.
+**Test.** `RebalanceTest.staticMemberThatHasDroppedItsIdIsNotFenced`, `norIsOneThatResendsAnOldCommitFirst`, `norIsOneWhoseHeartbeatWasHeld` and `butItIsFencedOnceItHasBeenReplaced`.
 
-**Cost.** A member that really was replaced, and that reaches a new coordinator before its successor does, or wakes during such a silence, joins again and fences that successor. One without auto-commit did so before, too.
+**What is left.** A request with no ID does not say whose it is, so the fix has a price. A librdkafka member that really was replaced, and whose session has ended, joins again and fences its successor in three new cases:
+if it reaches a new coordinator before its successor's first heartbeat there; if it wakes during or just after a silence of its successor; and if that one's heartbeats are over three fifths of a session apart.
+One without auto-commit always did. The fix is kept, since the bug took only an outage, and these take two live members with one instance ID. `RebalanceTest.soItIsAtANewCoordinator` is expected to fail.

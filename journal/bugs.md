@@ -38,6 +38,19 @@ The last fixes cost nothing that this workload shows. It uses Kafka's protocol, 
 | slow disk: p99 until a consumer has a message, ms | 12.7; 12.7; 12.3 | 12.4; 12.5; 12.5 |
 | slow disk: messages per CPU-second | 5,042; 5,031; 5,242 | 5,048; 5,130; 5,192 |
 
+At the end, all the fixes were measured against f0c347c once more, three runs of each in turn. The fixed build is 2bffc245 for the slow disk, 207dad78 for the failover, and 1773065d for the frozen disk.
+
+| | f0c347c | fixed |
+|---|---|---|
+| slow disk: p99 on its streams, ms | 8.5; 9.6; 8.7 | 9.1; 8.2; 9.2 |
+| slow disk: p99 of the worst second, ms | 10.7; 12.2; 11.1 | **24.1**; 9.9; 12.2 |
+| slow disk: p99 until a consumer has a message, ms | 10.6; 11.4; 10.6 | 13.7; 12.5; 13.2 |
+| slow disk: messages per CPU-second | 5,315; 5,247; 5,603 | 4,695; 5,117; 4,742 |
+| frozen disk: p99 on its streams, ms | 8.4; 8.1; 8.2 | 7.8; 8.6; 8.5 |
+| failover: longest wait, ms | 204; 182; **313** | 203; 215; 229 |
+
+The referee failed the two runs in bold, and passed the other sixteen. Neither failure was traced. No leader of an untouched stream moved.
+
 The larger cost is in availability: the [changelog](../CHANGELOG.md) lists the new waits.
 
 ## The searches of seeds
@@ -200,7 +213,7 @@ The check took their earlier link for a comparison of logs. There was no log to 
 | N62 | [After a recovery, the audit log is read with a gap](bug-n62-audit-log-has-a-gap.md) | fixed |
 | N63 | [The console counts a recovery's jump as messages](bug-n63-console-counts-offsets.md) | fixed |
 | N64 | [A restore brings back a right that was revoked](bug-n64-restore-copies-rules.md) | fixed by a step in the guides |
-| N65 | [A static librdkafka member dies as fenced after an outage](bug-n65-static-member-is-fenced.md) | fixed |
+| N65 | [A static librdkafka member dies as fenced after an outage](bug-n65-static-member-is-fenced.md) | **in part** |
 | N66 | [A merge hides the audit records that were made since the recovery](bug-n66-merge-hides-audit-records.md) | fixed |
 | N67 | [A stream's recovery gives up nodes that its plan does not name](bug-n67-recovery-gives-up-unnamed-nodes.md) | fixed |
 | N68 | [An HTTP reader skips messages of a stream that was made again](bug-n68-reader-resumes-in-a-namesake.md) | **open** |

@@ -48,3 +48,6 @@ A copy of the test that published all through the rebalances failed 8 runs of 8,
 No commit was refused. In one trace it committed offset 966, read 966 to 969, and revoked the partition. Only then did the next owner start, at 966, as it should.
 
 So the test was wrong. That reader now commits in `onPartitionsRevoked`, and a refusal of that commit fails the test. The others still rely on auto-commit, and every message must still be read exactly once. With that, the copy passed 8 runs of 8.
+
+`bin/fuzz` could stop within its first inputs, because Jazzer instruments a class when it is first used. That counted as a hang in the request fuzzer, and as allocation in the recovery fuzzer.
+Both now use their classes before the search begins. The limits are as they were.

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,23 @@ class RebalanceTest {
 
     assertThat(rig.await(north.heartbeat())).isEqualTo(Errors.FENCED_INSTANCE_ID);
     assertThat(rig.await(north.commit(1))).isEqualTo(Errors.FENCED_INSTANCE_ID);
+  }
+
+  @Test
+  @KnownBug(id = "N65", failsWith = "the answer to the member that was replaced")
+  void soItIsAtANewCoordinator() {
+    north.instance = "north";
+    south.instance = "north";
+    rig.form(north);
+    rig.form(south);
+    north.via = rig.otherNodes().getFirst();
+    rig.coordinator().cutPower();
+    rig.cluster.runFor(seconds(2));
+    north.memberId = "";
+
+    assertThat(rig.await(north.heartbeat()))
+        .as("the answer to the member that was replaced")
+        .isEqualTo(Errors.FENCED_INSTANCE_ID);
   }
 
   private void beatFor(ScriptedConsumer consumer, int durationSeconds) {
