@@ -32,3 +32,6 @@ The node receives the same at the same moments, and must carry out the second. O
 
 A proxy cannot fake a round trip to the client, so two partial rules were considered, and not built. One refuses each change once, and carries out only its retry. The other dates a change from the connection's previous answer, and refuses it if its target has changed since.
 Both refuse ordinary requests, such as the deletion of a stream that another client has just made, and clients that do not retry would fail. Neither protects an HTTP request that is the first on its connection, unless every such request is refused.
+
+The check of the promises later saw this rest with no proxy. A client stopped waiting for a commit, left that connection open, and committed a later offset on another. The node read the two in the other order, and the offset went back.
+With all nodes paused for 1.2 s that happened 6 times of 6, and never if the first connection was closed. Two open connections that both await an answer look just like two clients, for whom either order is right.
