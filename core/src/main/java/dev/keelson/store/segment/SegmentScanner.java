@@ -124,6 +124,7 @@ final class SegmentScanner implements Closeable {
       return false;
     }
     windowPosition = at.position();
+    int capacity = (int) Math.min(left, windowBytes(bytes));
     window = ByteBuffer.allocate(0);
     try {
       if (file == null) {
@@ -131,7 +132,7 @@ final class SegmentScanner implements Closeable {
       }
       // The segment's length may be forged too, so a long entry gets no more than the file has.
       if (bytes <= readAheadBytes || bytes <= file.size() - windowPosition) {
-        window = ByteBuffer.allocate((int) Math.min(left, windowBytes(bytes)));
+        window = ByteBuffer.allocate(capacity);
         file.read(window, windowPosition);
       }
     } catch (NoSuchFileException _) {
