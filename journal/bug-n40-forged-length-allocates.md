@@ -9,7 +9,7 @@
 **Fix.** The buffer is no longer than the index's file.
 
 **A relative.** After 190,000 more inputs, a forged length of an entry made each read of a short file allocate 16 MiB. A long entry now gets its buffer only if the file is long enough
-(`allocatesLittleForAnEntryThatIsLongerThanItsFile`), which costs one call for the file's size.
+(`allocatesLittleForAnEntryThatIsLongerThanItsFile`), which costs one call for the file's size. At first this also made a scan's first read up to 16 times longer, which a tester of the fix saw.
 
 **Test.** `RecoveryFuzzTest.allocatesLittleForASegmentWhoseLengthIsForged`. Every input now has a limit on what its reads allocate, as it had for the start.
 

@@ -71,6 +71,8 @@ At ad5d9272, one of 10,000 ordinary seeds failed: 9304738 stalls for 2.99 s. Tha
 
 At 207dad78, one of 30,000 ordinary seeds failed: 11789 stalls for 2.05 s. The check was wrong. A rebooted node got a replica, which had been assigned before the reboot, only after it was cut off from one of its voters.
 The check took their earlier link for a comparison of logs. There was no log to compare yet, so the replica must [wait](../docs/guarantees.md#after-a-restart).
+At 3568bc74, which dealt the seeds anew, 6787 failed in a like way, one of the 15,000 that were run. There a power cut had kept the log but lost its assignment, so the wait is allowed too.
+The check still raises that false alarm: it counts from when the log was opened, and should count from when both nodes knew the partition.
 
 ## The bugs
 

@@ -14,7 +14,7 @@ The check finds all eleven wrongs that are planted in a record.
 ## The last result
 
 All runs were on 2027-01-06, on a shared machine of 32 cores. Its load was 37 to 140 at 1773065d, and 30 to 285 later.
-The verdicts below are those of **2bffc245**, unless a row names another commit. 3568bc74 adds two small fixes, for static members and for forged lengths.
+The verdicts below are those of **2bffc245**, unless a row names another commit. 3568bc74 adds two small fixes, for static members and for forged lengths. One later change restores the length of a scan's first read.
 
 | commit | random runs | on five nodes | faults | acknowledgments | messages read |
 |---|---|---|---|---|---|
