@@ -9,7 +9,9 @@ import java.util.Arrays;
 public enum Feature {
   COMPACTION(2, "compacted streams"),
   SAFEGUARDS(3, "safeguards against losses and stale answers"),
-  MORE_SAFEGUARDS(4, "further safeguards");
+  MORE_SAFEGUARDS(4, "further safeguards"),
+  PRODUCER_DIGESTS(5, "a retry is told from a new message by its content"),
+  RETURNED_STREAMS(5, "messages that a recovery gave up come back with their disks");
 
   /** The level of a cluster that uses none of these. */
   public static final int FIRST_LEVEL = 1;
