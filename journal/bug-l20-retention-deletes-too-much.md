@@ -6,7 +6,7 @@
 
 **Cause.** Units were folded to lower case. And an expiry is an entry in the log, which cannot be taken back however long it waits for a majority.
 
-**Fix.** `M` is refused in a time. `stream set` says the new retention in words, and at a terminal asks before it lowers one. A script need not give `--yes`, so that those which exist go on working.
+**Fix.** `M` is refused in a time. `stream set` says the new retention in words, and at a terminal asks before it lowers one. A script was not asked, which [G2](bug-g2-script-deletes-unasked.md) put right.
 
 A leader proposes an expiry only just after a commit, so none waits in a partition that was stuck already. For a majority that fails in between, a change of what a stream keeps
 is done only once a leader of each partition has said, and confirmed with a ReadIndex, that it has no deletion under way (`CleanupBarrier`). After five seconds the answer is "Pending".

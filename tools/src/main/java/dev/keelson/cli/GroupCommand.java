@@ -113,16 +113,27 @@ final class GroupCommand {
       // there to reset. Turn it on when unsure where a time leads. The gain was not measured. No
       // journal entry is about this switch; the nearest is journal/groups-for-operators.md.
       @Option(names = "--dry-run", description = "Show the new offsets, and change nothing.")
-          boolean dryRun)
+          boolean dryRun,
+      @Mixin Confirmation confirmation)
       throws IOException {
     if (partitions != null && stream == null) {
       throw api.misuse("--partition needs --stream");
     }
-    ObjectNode wanted = destination(api, to).put("stream", stream).put("dryRun", dryRun);
+    ObjectNode wanted = destination(api, to).put("stream", stream);
     if (partitions != null) {
       partitions.forEach(wanted.putArray("partitions")::add);
     }
-    JsonNode answer = api.client().send("POST", path(name) + "/reset", wanted);
+    ApiClient client = api.client();
+    JsonNode answer = client.send("POST", path(name) + "/reset", wanted.put("dryRun", true));
+    if (!dryRun) {
+      long skipped = ApiClient.as(ResetResult.class, answer).skippedOffsets();
+      if (skipped > 0) {
+        confirmation.requireFor("make " + name + " skip " + Words.count(skipped, "offset"));
+      } else if (to.equals("latest")) {
+        confirmation.requireFor("make " + name + " skip every message that it has not read");
+      }
+      answer = client.send("POST", path(name) + "/reset", wanted.put("dryRun", false));
+    }
     List<ResetResult.Partition> moved = ApiClient.as(ResetResult.class, answer).partitions();
     var table = new TextTable("STREAM", "PARTITION", "FROM", "TO");
     moved.forEach(

@@ -223,7 +223,7 @@ final class StreamCommand {
       throw api.misuse("Give each setting only once");
     }
     ApiClient client = api.client();
-    if (confirmation.canAsk() && !edits.isEmpty()) {
+    if (confirmation.isNeeded() && !edits.isEmpty()) {
       StreamView now = ApiClient.as(StreamView.class, client.get(ApiClient.streamPath(name)));
       if (now.mayBeStale() || keepsLess(now.settings(), edits)) {
         String limit = limits.retention().isEmpty() ? "its new settings" : limits.retention();

@@ -11,14 +11,16 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands that can delete send to a node that would obey anything. */
 class DeletingCommandsTest {
-  private static final byte[] GROUP_WITH_A_MEMBER =
-      "{\"members\":[{}],\"partitions\":[]}".getBytes(UTF_8);
-
   private final List<String> methods = new CopyOnWriteArrayList<>();
+  private final List<String> bodies = new CopyOnWriteArrayList<>();
   private final HttpServer node;
+  private volatile String answer = "{\"settings\":{\"retention.ms\":\"-1\"}}";
 
   DeletingCommandsTest() throws IOException {
     node = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
@@ -27,8 +29,9 @@ class DeletingCommandsTest {
         exchange -> {
           methods.add(exchange.getRequestMethod());
           exchange.getResponseHeaders().add("Content-Type", "application/json");
-          exchange.sendResponseHeaders(200, GROUP_WITH_A_MEMBER.length);
-          exchange.getResponseBody().write(GROUP_WITH_A_MEMBER);
+          bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          exchange.sendResponseHeaders(200, answer.length());
+          exchange.getResponseBody().write(answer.getBytes(UTF_8));
           exchange.close();
         });
     node.start();
@@ -41,6 +44,8 @@ class DeletingCommandsTest {
 
   @Test
   void groupWhoseLastMemberMayBeLeavingIsNotDeletedUnasked() {
+    answer = "{\"members\":[{}],\"partitions\":[]}";
+
     Ran ran = keelson("group delete night");
 
     assertThat(methods).containsExactly("GET");
@@ -57,6 +62,46 @@ class DeletingCommandsTest {
   @Test
   void newRetentionIsSaidInWords() {
     assertThat(keelson("stream set scans --retention 6m --yes").output()).contains("6 minutes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--retention 1s",
+        "--retention-size 1K",
+        "--set retention.ms=1000",
+        "--set retention.bytes=1000",
+        "--set cleanup.policy=compact",
+        "--reset retention.ms"
+      })
+  void scriptNeedsYesToMakeAStreamKeepLess(String option) {
+    assertThat(keelson("stream set scans " + option).err()).contains("delete", "--yes");
+    assertThat(methods).containsExactly("GET");
+
+    keelson("stream set scans --yes " + option).output();
+    assertThat(methods).endsWith("PATCH");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--retention 8d", "--retention 7d", "--max-message-size 1K"})
+  void scriptNeedsNoYesToMakeAStreamKeepAsMuch(String option) {
+    answer = "{\"settings\":{}}";
+
+    keelson("stream set scans " + option).output();
+
+    assertThat(methods).endsWith("PATCH");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90, 90, true", "1h, 51, true", "latest, 50, true", "50, 50, false", "1h, 9, false"})
+  void scriptNeedsYesOnlyForAResetThatMaySkipMessages(String to, long offset, boolean isRefused) {
+    answer =
+        "{\"partitions\":[{\"stream\":\"s\",\"previousOffset\":50,\"offset\":" + offset + "}]}";
+
+    Ran ran = keelson("group reset night --to " + to);
+
+    assertThat(ran.err().contains("--yes")).isEqualTo(isRefused);
+    assertThat(bodies.getLast()).contains("\"dryRun\":" + isRefused);
   }
 
   private Ran keelson(String line) {

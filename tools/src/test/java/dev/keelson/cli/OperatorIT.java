@@ -59,7 +59,7 @@ class OperatorIT {
 
     assertThat(piped("tail scans -n 2", "").output()).isEqualTo("parcel 4999\none more\n");
     assertThat(piped("tail scans --from start", "").output()).isEqualTo(lines + "one more\n");
-    keelson("stream set scans --retention-size 1G").output();
+    keelson("stream set scans --retention-size 1G --yes").output();
     assertThat(keelson("stream describe scans").output())
         .contains(" 150m\n", " 1GiB\n", " 16KiB\n", "5001");
     assertThat(keelson("stream list").output()).containsPattern("scans +1 +5001 ");

@@ -38,7 +38,7 @@ class AuditIT {
       var bob = cluster.addUser("bob", "--manage own-* --read * --monitor");
       cluster.keelson("stream create payroll");
       cluster.attempt("stream create payroll");
-      cluster.keelson("stream set payroll --retention 1h");
+      cluster.keelson("stream set payroll --retention 1h --yes");
       cluster.keelson("publish payroll salaries");
       assertThat(cluster.attempt("node drain 3").exitCode()).isNotZero();
       assertThat(cluster.refusalOf(bob, "DELETE /v1/streams/payroll")).isEqualTo(403);

@@ -7,4 +7,12 @@ import org.jspecify.annotations.Nullable;
 public record ResetResult(boolean dryRun, List<Partition> partitions) {
   public record Partition(
       String stream, int partition, @Nullable Long previousOffset, long offset) {}
+
+  /** How far the committed offsets move forward, in all. */
+  public long skippedOffsets() {
+    return partitions.stream()
+        .mapToLong(p -> p.previousOffset() == null ? 0 : p.offset() - p.previousOffset())
+        .filter(step -> step > 0)
+        .sum();
+  }
 }

@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 public final class Confirmation {
   // This lets a command run unattended. It is off since the question guards steps that cannot be
   // undone. Turn it on in scripts. The gain was not measured. See
-  // journal/bug-l20-retention-deletes-too-much.md.
+  // journal/bug-g2-script-deletes-unasked.md.
   @Option(
       names = {"-y", "--yes"},
       description = "Do not ask first. A script must give this.")
@@ -16,12 +16,6 @@ public final class Confirmation {
   /** Whether {@link #require} will want an answer, so that its question is worth preparing. */
   public boolean isNeeded() {
     return !given;
-  }
-
-  /** Whether somebody is at a terminal, and has not already said yes. */
-  @SuppressWarnings("SystemConsoleNull")
-  public boolean canAsk() {
-    return !given && System.console() != null;
   }
 
   /**
@@ -34,7 +28,7 @@ public final class Confirmation {
   }
 
   /**
-   * Returns only if a step that deletes nothing may go ahead.
+   * Returns only if the step may go ahead.
    *
    * @param effect what it would do, as in "rule out every earlier release"
    */
