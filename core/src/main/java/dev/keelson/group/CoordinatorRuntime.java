@@ -8,6 +8,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -72,12 +73,12 @@ final class CoordinatorRuntime {
     this.compaction = new Compaction(state, leadership);
   }
 
-  void open() {
+  void open(Partitions partitions) {
     state.load(
         () -> {
           loaded = true;
           startRequests();
-          coordinator.startExpiry();
+          coordinator.startExpiry(partitions);
         });
   }
 

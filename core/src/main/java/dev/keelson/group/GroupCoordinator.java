@@ -15,6 +15,7 @@ import dev.keelson.group.state.StatePacer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,8 +93,9 @@ final class GroupCoordinator {
     this.offsets = new OffsetManager(cluster, state);
   }
 
-  void startExpiry() {
-    new GroupExpiry(loop, cluster, leadership, state, id -> withGroup(id, _ -> {})).start();
+  void startExpiry(Partitions partitions) {
+    new GroupExpiry(loop, cluster, partitions, leadership, state, id -> withGroup(id, _ -> {}))
+        .start();
   }
 
   /** Stops the timers and drops the targets, which would otherwise keep the table in memory. */

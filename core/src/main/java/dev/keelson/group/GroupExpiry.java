@@ -13,17 +13,28 @@ import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Walks one partition's records once a minute, a few at a time. It removes expired offsets, the
- * offsets of deleted topics, and groups that have long been empty. It also activates each group
+ * Walks one partition's records about once a minute, a few at a time. It removes expired offsets,
+ * the offsets of deleted topics, and groups that have long been empty. It also activates each group
  * that has members, so that their sessions expire even if none of them ever calls this coordinator.
+ *
+ * <p>An idle offset expires only once it lies before its partition's start. A consumer then goes by
+ * its {@code auto.offset.reset} with or without the offset, so its loss makes nobody skip a
+ * message.
  */
 record GroupExpiry(
     Loop loop,
     Cluster cluster,
+    Partitions partitions,
     LeaderHandle leadership,
     GroupStateLog state,
     Consumer<String> activate) {
@@ -31,11 +42,19 @@ record GroupExpiry(
   private static final long STEP_NANOS = Nanos.millis(10);
   private static final long REST_NANOS = Nanos.seconds(60);
 
+  /**
+   * One pass over the records.
+   *
+   * @param starts of the partitions in which the previous walk found idle offsets
+   * @param idleIn the partitions in which this walk has found some
+   */
+  private record Walk(Map<Long, Long> starts, NavigableSet<Long> idleIn) {}
+
   void start() {
-    stepAfter(null);
+    stepAfter(null, new Walk(Map.of(), new TreeSet<>()));
   }
 
-  private void stepAfter(@Nullable GroupRecordKey visited) {
+  private void stepAfter(@Nullable GroupRecordKey visited, Walk walk) {
     if (leadership.isOver()) {
       return;
     }
@@ -43,21 +62,41 @@ record GroupExpiry(
     for (int i = 0; i < RECORDS_PER_STEP && !state.isBacklogged(); i++) {
       var next = state.table().after(last);
       if (next == null) {
-        loop.schedule(REST_NANOS, this::start);
+        loop.schedule(REST_NANOS, () -> findStarts(walk.idleIn(), new HashMap<>()));
         return;
       }
       last = next.getKey();
-      if (isObsolete(last, next.getValue())) {
+      if (isObsolete(last, next.getValue(), walk)) {
         state.put(last, null);
       } else if (next.getValue() instanceof Summary summary && summary.phase() != Phase.EMPTY) {
         activate.accept(last.group());
       }
     }
     GroupRecordKey reached = last;
-    loop.schedule(STEP_NANOS, () -> stepAfter(reached));
+    loop.schedule(STEP_NANOS, () -> stepAfter(reached, walk));
   }
 
-  private boolean isObsolete(GroupRecordKey key, GroupRecord record) {
+  /** Asks the partitions' leaders in turn, and then begins the next walk. */
+  private void findStarts(NavigableSet<Long> unasked, Map<Long, Long> starts) {
+    Long partitionId = unasked.pollFirst();
+    if (partitionId == null || leadership.isOver()) {
+      stepAfter(null, new Walk(starts, new TreeSet<>()));
+      return;
+    }
+    partitions.read(
+        partitionId,
+        Long.MAX_VALUE,
+        1,
+        0,
+        result -> {
+          if (result instanceof ReadResult.OutOfRange range) {
+            starts.put(partitionId, range.startOffset());
+          }
+          loop.schedule(STEP_NANOS, () -> findStarts(unasked, starts));
+        });
+  }
+
+  private boolean isObsolete(GroupRecordKey key, GroupRecord record, Walk walk) {
     return switch (record) {
       case Membership _ -> false;
       case Summary _ -> {
@@ -66,10 +105,17 @@ record GroupExpiry(
         yield alone && emptyMillis(key.group()) > GroupLimits.EMPTY_GROUP_MILLIS;
       }
       case Offset offset ->
-          isGoneForGood(offset.partitionId())
-              || Math.min(emptyMillis(key.group()), state.nowMillis() - offset.commitMillis())
-                  > offset.retentionMillis();
+          isGoneForGood(offset.partitionId()) || hasExpired(key.group(), offset, walk);
     };
+  }
+
+  private boolean hasExpired(String group, Offset offset, Walk walk) {
+    long idleMillis = Math.min(emptyMillis(group), state.nowMillis() - offset.commitMillis());
+    if (idleMillis <= offset.retentionMillis()) {
+      return false;
+    }
+    walk.idleIn().add(offset.partitionId());
+    return offset.offset() < walk.starts().getOrDefault(offset.partitionId(), 0L);
   }
 
   /** While cleanup is paused, a merge may yet bring back a partition that a recovery lacks. */

@@ -395,7 +395,7 @@ public final class Groups {
             runtime.close();
           }
         });
-    runtime.open();
+    runtime.open(partitions);
   }
 
   private boolean isLedHere(long partitionId) {

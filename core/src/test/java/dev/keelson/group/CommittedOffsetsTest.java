@@ -9,11 +9,14 @@ import dev.keelson.cluster.Command.PutValue;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommittedOffsetsTest {
   private final GroupCluster rig = new GroupCluster();
@@ -71,14 +74,27 @@ class CommittedOffsetsTest {
 
   /** The value pauses no id, as if the topic had been created after the recovery. */
   @Test
-  void norDoesThePauseOfAnEarlierRecoveryKeepThem() {
+  void pauseOfAnEarlierRecoveryKeepsNoOffsetOfADeletedTopic() {
     rig.cluster.submit(new PutValue("paused-cleanup", ByteBuffer.allocate(Long.BYTES), false));
 
     checkThatOffsetsGoWithTheirTopic();
   }
 
+  /** The offsets are the partition's start, one in the middle, and its end. */
+  @ParameterizedTest
+  @ValueSource(longs = {10, 11, 12})
+  void idleOffsetIsKeptWhileAConsumerCouldResumeAtIt(long offset) {
+    deleteFirstTenMessages(0);
+    rig.await(consumer.commit(offset));
+
+    passTime(Duration.ofDays(400));
+
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(offset);
+  }
+
   @Test
-  void offsetsExpireAWeekAfterTheLastMemberLeaves() {
+  void offsetsBeforeTheStartExpireAWeekAfterTheLastMemberLeaves() {
+    deleteFirstTenMessages(0);
     rig.form(consumer);
     rig.await(consumer.commit(7));
     rig.skip(Duration.ofDays(30));
@@ -94,6 +110,7 @@ class CommittedOffsetsTest {
 
   @Test
   void offsetIsKeptForAsLongAsItsCommitAskedAlsoAtTheNextCoordinator() {
+    deleteFirstTenMessages(0);
     consumer.commitVersion = 4;
     consumer.retentionMillis = Duration.ofDays(30).toMillis();
     assertThat(rig.await(consumer.commit(7))).isEqualTo(Errors.NONE);
@@ -109,6 +126,7 @@ class CommittedOffsetsTest {
 
   @Test
   void clocksThatJumpExpireNothingEvenAtTheNextCoordinator() {
+    deleteFirstTenMessages(0);
     rig.await(consumer.commit(7));
 
     long yearMillis = Duration.ofDays(365).toMillis();
@@ -122,6 +140,7 @@ class CommittedOffsetsTest {
 
   @Test
   void monotonicClockThatJumpsExpiresNothing() {
+    deleteFirstTenMessages(0);
     rig.await(consumer.commit(7));
 
     rig.jumpMonotonicClocks(Duration.ofDays(8));
@@ -132,6 +151,8 @@ class CommittedOffsetsTest {
 
   @Test
   void offsetsKeepTheirAgeAtTheNextCoordinator() {
+    deleteFirstTenMessages(0);
+    deleteFirstTenMessages(1);
     rig.await(consumer.commit(7));
     passTime(Duration.ofDays(4));
     rig.await(consumer.commit(1, 9, ""));
@@ -152,13 +173,23 @@ class CommittedOffsetsTest {
     assertThat(rig.await(consumer.fetch(0))).isEqualTo(-1);
   }
 
+  private void deleteFirstTenMessages(int partition) {
+    long id =
+        requireNonNull(rig.cluster.metadata().topic(GroupCluster.TOPIC)).partitionId(partition);
+    for (int i = 0; i < 12; i++) {
+      new Publish(rig.cluster, id, null, 1).send(rig.cluster.leaderOf(id), List.of(new byte[1]));
+    }
+    rig.cluster.runFor(seconds(1));
+    rig.cluster.trimBefore(id, 10);
+  }
+
   /**
-   * Allows for two walks of {@link GroupExpiry}: one removes the offsets, and the next the group
-   * that is left with none.
+   * Allows for three walks of {@link GroupExpiry}: one finds the idle offsets, the next removes
+   * them, and the last removes the group that is left with none.
    */
   private void passTime(Duration duration) {
     rig.skip(duration);
-    rig.cluster.runFor(seconds(125));
+    rig.cluster.runFor(seconds(185));
   }
 
   @Test

@@ -23,7 +23,10 @@ public final class GroupLimits {
   public static final int MIN_SESSION_MILLIS = 1000;
   public static final int MAX_SESSION_MILLIS = 30 * 60 * 1000;
 
-  /** Counted from the commit, or from when the last member left if that was later. */
+  /**
+   * The least time for which an offset is kept: from its commit, or from when the last member left
+   * if that was later.
+   */
   public static final long OFFSET_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
 
   /** How long a group with neither members nor offsets is still listed. */
