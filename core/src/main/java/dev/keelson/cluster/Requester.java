@@ -9,9 +9,17 @@ import java.util.function.BooleanSupplier;
  * far its target has got, and then asks whether the client still waits. Whatever the client does
  * after giving up then shows as a later change to the target. It belongs to the control loop.
  *
+ * <p>A client may also give up and leave its connection open, and a request may be long on its way.
+ * So a request is <i>in doubt</i> if another connection has changed its target since the earliest
+ * moment at which it can have been sent. It gets an error that only a living client retries.
+ *
  * @param id the same only for requests that cannot overtake each other, as those of one connection
  * @param version of this node's metadata when the request was authorized
  * @param arrivedNanos when the request reached this machine, which may be long before it was read
+ * @param earliestNanos the request was not sent before: its connection's previous answer, or
+ *     opening
+ * @param isConditional whether the client named {@code version}, and wants the change only if its
+ *     target has had none since
  * @param isWaiting whether the client is still connected, as the operating system knows just now
  * @param isAllowed whether this node's present metadata would authorize the request
  */
@@ -19,12 +27,44 @@ public record Requester(
     long id,
     long version,
     long arrivedNanos,
+    long earliestNanos,
+    boolean isConditional,
     BooleanSupplier isWaiting,
     BooleanSupplier isAllowed) {
   /** For what no client waits for. Such a request is carried out whatever has changed. */
   public static final Requester NONE = new Requester(0, 0, 0, () -> true, () -> true);
 
   private static final long RECENT_NANOS = Nanos.seconds(1);
+
+  /** For a request that is taken to have been sent just as it arrived. */
+  public Requester(
+      long id,
+      long version,
+      long arrivedNanos,
+      BooleanSupplier isWaiting,
+      BooleanSupplier isAllowed) {
+    this(id, version, arrivedNanos, arrivedNanos, false, isWaiting, isAllowed);
+  }
+
+  public Requester sentSince(long nanos) {
+    return new Requester(
+        id, version, arrivedNanos, Math.min(nanos, arrivedNanos), false, isWaiting, isAllowed);
+  }
+
+  /** The request must have been authorized at {@code seenVersion} or later. */
+  public Requester onlyIfUnchangedSince(long seenVersion) {
+    return new Requester(id, seenVersion, arrivedNanos, earliestNanos, true, isWaiting, isAllowed);
+  }
+
+  /** Whether the request may have been on its way for long enough to be given up. */
+  public boolean mayBeOld(long nowNanos) {
+    return ageNanos(nowNanos) >= RECENT_NANOS;
+  }
+
+  /** How long ago the request was sent, at most. */
+  public long ageNanos(long nowNanos) {
+    return equals(NONE) ? 0 : nowNanos - earliestNanos;
+  }
 
   /**
    * Whether the node may repeat the request when its target has changed. An older request is

@@ -47,7 +47,7 @@ final class CoordinatorForwarder {
     final Envelope.Encoded encoded;
     final ByteBuffer message;
     final Requester requester;
-    final long takenAtNanos;
+    final long earliestNanos;
     final long deadlineNanos;
     final Function<ByteBuffer, Answer> decoder;
     final Consumer<Answer> done;
@@ -65,7 +65,8 @@ final class CoordinatorForwarder {
       this.encoded = encoded;
       this.message = encoded.message();
       this.requester = requester;
-      this.takenAtNanos = takenAtNanos;
+      this.earliestNanos =
+          requester.equals(Requester.NONE) ? takenAtNanos : requester.earliestNanos();
       this.deadlineNanos = takenAtNanos + timeoutNanos;
       this.decoder = decoder;
       this.done = done;
@@ -157,7 +158,9 @@ final class CoordinatorForwarder {
       finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
       return;
     }
-    request.encoded.setSeen(requester.isRecent(seenAtNanos) ? seen : LateRequests.BEFORE_ALL);
+    request.encoded.stamp(
+        requester.isRecent(seenAtNanos) ? seen : LateRequests.BEFORE_ALL,
+        loop.nanos() - request.earliestNanos);
     request.attemptsInDoubt++;
     long sentIn = search;
     peers
@@ -262,14 +265,7 @@ final class CoordinatorForwarder {
     searching = false;
     seen = 0;
     seenAtNanos = loop.nanos();
-    for (PendingRequest request : List.copyOf(pending)) {
-      // A request counts as held only if it waited beyond the cycle in which it arrived. A
-      // coordinator that is already on this node is found within that cycle.
-      if (loop.nanos() > request.takenAtNanos) {
-        Envelope.markHeld(request.message);
-      }
-      dispatch(request, coordinator);
-    }
+    List.copyOf(pending).forEach(request -> dispatch(request, coordinator));
   }
 
   private void finish(PendingRequest request, Answer answer) {

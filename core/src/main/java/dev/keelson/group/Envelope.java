@@ -1,7 +1,9 @@
 package dev.keelson.group;
 
+import dev.keelson.cluster.Requester;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.PartitionKey;
+import dev.keelson.loop.Nanos;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -29,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  * A client's request on its way to a coordinator. The request, and the response that comes back
  * behind an error code, keep Kafka's encoding at the client's version.
  *
- * @param via the node that took it from the client, or {@link #VIA_OPERATOR}
- * @param held whether it has waited on that node for a coordinator to be found
+ * @param connection stands for the client's connection, or is {@link #OPERATOR}. If no connection
+ *     is known, as in release 0.3.0, it is the node's id.
+ * @param earliestNanos see {@link Requester#earliestNanos}. It travels as an age.
+ * @param wasFresh whether it was under {@link #FRESH_NANOS} old when its node took it
  * @param nonce random, and the same each time this request is sent
  * @param metadataVersion the coordinator waits until it knows at least as much of the topics
  * @param seen see {@link LateRequests}. Null from an earlier release.
@@ -38,8 +42,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Envelope(
     Caller caller,
-    int via,
-    boolean held,
+    int connection,
+    long earliestNanos,
+    boolean wasFresh,
     long nonce,
     long metadataVersion,
     @Nullable Long seen,
@@ -50,8 +55,11 @@ record Envelope(
   /** The coordinator in an {@link #address} that only asks who the coordinator is. */
   static final long PROBE = 0;
 
-  /** Marks an operator's reset of offsets, whichever node took it. */
-  static final int VIA_OPERATOR = -1;
+  /** Marks an operator's reset of offsets, which shares its connection with no other request. */
+  static final int OPERATOR = -1;
+
+  /** No client gives a request up sooner. A retry comes sooner, and so is not refused again. */
+  static final long FRESH_NANOS = Nanos.millis(200);
 
   /** No coordinator gives this error to a client. Here it begins an {@link #overtaken} answer. */
   private static final Errors OVERTAKEN = Errors.STALE_CONTROLLER_EPOCH;
@@ -64,14 +72,14 @@ record Envelope(
    * @param envelope null in a probe
    */
   record Addressed(long partitionId, long coordinator, int sizeBytes, @Nullable Envelope envelope) {
-    static Addressed decode(ByteBuffer in) {
+    static Addressed decode(ByteBuffer in, long nowNanos) {
       long partitionId = in.getLong();
       long coordinator = in.getLong();
       return new Addressed(
           partitionId,
           coordinator,
           in.remaining(),
-          coordinator == PROBE ? null : Envelope.decode(in));
+          coordinator == PROBE ? null : Envelope.decode(in, nowNanos));
     }
   }
 
@@ -139,38 +147,36 @@ record Envelope(
     return message.duplicate().putLong(0, partitionId).putLong(Long.BYTES, coordinator);
   }
 
-  /** Marks an encoded envelope as {@link #held}. */
-  static void markHeld(ByteBuffer message) {
-    message.put(ADDRESS_BYTES, (byte) 1);
-  }
-
   /**
-   * An envelope in which each attempt fills in what it has {@link #seen}.
+   * An envelope in which each attempt fills in what it has {@link #seen}, and its age.
    *
    * @param ifUnknown see {@link #errorIfUnknown}
    */
-  record Encoded(ByteBuffer message, int seenAt, @Nullable Errors ifUnknown) {
-    void setSeen(long seen) {
-      message.putLong(seenAt, seen);
+  record Encoded(ByteBuffer message, int seenAt, int ageAt, @Nullable Errors ifUnknown) {
+    void stamp(long seen, long ageNanos) {
+      message.putLong(seenAt, seen).putLong(ageAt, ageNanos);
     }
   }
 
   /** {@link #seen} must not be null. */
   Encoded encode() {
-    var fields = new Encoder().number(via).bits(nonce).number(metadataVersion);
+    var fields = new Encoder().number(connection).bits(nonce).number(metadataVersion);
     fields.text(caller.clientId()).text(caller.host()).text(caller.user());
     fields.number(request.apiKey()).number(version);
     fields.ignorable(1, seen, null, fields::bits);
     int seenAt = ADDRESS_BYTES + 1 + fields.written().remaining() - Long.BYTES;
     fields.ignorable(2, origin, null, fields::number);
     fields.ignorable(3, topicIds(), List.<UUID>of(), ids -> fields.list(ids, fields::uuid));
+    fields.ignorable(4, 0L, null, fields::bits);
+    int ageAt = ADDRESS_BYTES + 1 + fields.written().remaining() - Long.BYTES;
+    fields.ignorable(5, wasFresh, true, fields::flag);
     ByteBuffer header = fields.end().written();
     var sizes = new ObjectSerializationCache();
     var out =
         ByteBuffer.allocate(ADDRESS_BYTES + 1 + header.remaining() + request.size(sizes, version));
-    out.position(ADDRESS_BYTES).put((byte) (held ? 1 : 0)).put(header);
+    out.position(ADDRESS_BYTES).put((byte) 0).put(header);
     request.write(new ByteBufferAccessor(out), sizes, version);
-    return new Encoded(out.flip(), seenAt, errorIfUnknown());
+    return new Encoded(out.flip(), seenAt, ageAt, errorIfUnknown());
   }
 
   /**
@@ -187,10 +193,10 @@ record Envelope(
   }
 
   /** Reads what follows the address. The result shares no bytes with {@code message}. */
-  static Envelope decode(ByteBuffer message) {
-    boolean held = message.get() != 0;
+  static Envelope decode(ByteBuffer message, long nowNanos) {
+    message.get(); // A flag that only release 0.3.0 reads.
     var in = new Decoder(message);
-    int via = in.integer();
+    int connection = in.integer();
     long nonce = in.bits();
     long metadataVersion = in.number();
     var caller = new Caller(in.text(), in.text(), in.text());
@@ -199,6 +205,8 @@ record Envelope(
     Long seen = in.tagged(1, in::bits);
     Integer origin = in.tagged(2, in::integer);
     List<UUID> topicIds = in.tagged(3, () -> in.list(in::uuid), List.of());
+    long earliestNanos = nowNanos - in.tagged(4, in::bits, 0L);
+    boolean wasFresh = in.tagged(5, in::flag, true);
     in.end();
     if (version < request.lowestSupportedVersion() || version > request.highestSupportedVersion()) {
       throw new IllegalArgumentException("a request has the unknown version " + version);
@@ -214,7 +222,17 @@ record Envelope(
       var ids = topicIds.iterator();
       commit.topics().forEach(topic -> topic.setTopicId(PartitionKey.inKafka(ids.next())));
     }
-    return new Envelope(caller, via, held, nonce, metadataVersion, seen, origin, version, request);
+    return new Envelope(
+        caller,
+        connection,
+        earliestNanos,
+        wasFresh,
+        nonce,
+        metadataVersion,
+        seen,
+        origin,
+        version,
+        request);
   }
 
   /** A commit travels in a version that has only names, but must not reach a topic's namesake. */
@@ -223,6 +241,11 @@ record Envelope(
             && commit.topics().stream().noneMatch(topic -> topic.topicId().equals(Uuid.ZERO_UUID))
         ? commit.topics().stream().map(topic -> PartitionKey.inMetadata(topic.topicId())).toList()
         : List.of();
+  }
+
+  /** Whether another node has passed it on without knowing how old it may be. */
+  boolean isUndatedAt(int node) {
+    return origin != null && origin != node && connection == origin;
   }
 
   /** Whether this is a heartbeat that asks the coordinator to remember nothing. */

@@ -108,7 +108,9 @@ final class GroupCoordinator {
     String user = envelope.caller().user();
     StatePacer pacer = envelope.request() instanceof SyncGroupRequestData ? writes : reads;
     long waitNanos = pacer.reserve(user, StatePacer.Work.COPY, bytesCopiedBy(envelope.request()));
-    if (waitNanos == StatePacer.TOO_LONG || !maySave(user, envelope)) {
+    if (waitNanos == StatePacer.TOO_LONG
+        || !maySave(user, envelope)
+        || offsets.isInDoubt(envelope, loop.nanos())) {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else if (waitNanos > 0) {
       loop.schedule(
@@ -367,9 +369,6 @@ final class GroupCoordinator {
       OffsetCommitRequestData request,
       Envelope envelope,
       GroupReply<ApiMessage> reply) {
-    int via = envelope.via();
-    boolean direct = via == cluster.self() && !envelope.held();
-    boolean mayMoveBack = direct || via == Envelope.VIA_OPERATOR;
     // A member of the consumer protocol that has left keeps its ID, but has no epoch.
     boolean mayHaveLeft =
         !request.memberId().isEmpty()
@@ -381,11 +380,11 @@ final class GroupCoordinator {
     if (error != Errors.NONE) {
       reply.refuse(
           unlessFencedByItself(error, group, request.memberId(), request.groupInstanceId()));
-    } else if (!mayMoveBack && offsets.mayHaveBeenOvertaken(request, via)) {
+    } else if (envelope.isUndatedAt(cluster.self()) && offsets.rewindsAnother(envelope)) {
       // A client that is still waiting looks up the coordinator, and commits there.
       reply.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
     } else {
-      reply.answer(offsets.commit(request, via));
+      reply.answer(offsets.commit(request, envelope.connection()));
     }
   }
 
@@ -438,7 +437,7 @@ final class GroupCoordinator {
     } else {
       // The summary goes last, so that a group that is half deleted can still be found.
       String id = group.members().group();
-      table.offsetKeys(id).forEach(key -> state.put(key, null));
+      offsets.deleteAll(id);
       state.put(GroupRecordKey.summary(id), null);
       var response = new DeleteGroupsResponseData();
       response.results().add(new DeletableGroupResult().setGroupId(id));

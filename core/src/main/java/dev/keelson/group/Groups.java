@@ -5,6 +5,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.CreateTopics;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Requester;
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
@@ -107,7 +108,7 @@ public final class Groups {
         .rpc()
         .respond(
             Service.GROUPS,
-            Envelope.Addressed::decode,
+            bytes -> Envelope.Addressed.decode(bytes, loop.nanos()),
             (from, message, reply) ->
                 onRequest(from, message, answer -> reply.accept(unlessBacklogged(from, answer))));
     partitions.onLeadership(this::coordinate);
@@ -225,7 +226,11 @@ public final class Groups {
     if (group.isEmpty() || group.length() > GroupLimits.NAME_CHARS) {
       reply.refuse(Errors.INVALID_GROUP_ID);
     } else {
-      send(partitionOf(group), cluster.self(), caller, requester, request, version, reply);
+      int connection =
+          requester.equals(Requester.NONE)
+              ? cluster.self()
+              : (int) (Hash.of(cluster.self(), requester.id()) >>> 33);
+      send(partitionOf(group), connection, caller, requester, request, version, reply);
     }
   }
 
@@ -246,17 +251,14 @@ public final class Groups {
     call(group, NO_CALLER, requester, nothing, RESET_VERSION, ignored);
   }
 
-  /**
-   * Commits offsets for an operator, if the group has no members. Unlike a consumer's commit, this
-   * may move an offset back from any node.
-   */
+  /** Commits offsets for an operator, if the group has no members. */
   public void resetOffsets(
       Caller caller,
       Requester requester,
       OffsetCommitRequestData request,
       GroupReply<OffsetCommitResponseData> reply) {
     long partitionId = partitionOf(request.groupId());
-    send(partitionId, Envelope.VIA_OPERATOR, caller, requester, request, RESET_VERSION, reply);
+    send(partitionId, Envelope.OPERATOR, caller, requester, request, RESET_VERSION, reply);
   }
 
   /** Copies the sizes and offsets of the groups that are coordinated here, for the metrics. */
@@ -273,7 +275,7 @@ public final class Groups {
 
   private <R extends ApiMessage> void send(
       long partitionId,
-      int via,
+      int connection,
       Caller caller,
       Requester requester,
       ApiMessage request,
@@ -295,8 +297,9 @@ public final class Groups {
     var envelope =
         new Envelope(
             caller,
-            via,
-            false,
+            connection,
+            requester.earliestNanos(),
+            requester.ageNanos(loop.nanos()) < Envelope.FRESH_NANOS,
             loop.random().nextLong(),
             metadataVersion,
             0L,

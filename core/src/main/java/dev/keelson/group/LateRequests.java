@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * one. The coordinator counts the requests that may change something. A node that passes one on
  * gives a count that it had heard before it found the client still waiting, and the request is sent
  * back if its member has had a later one through another node. A request of no member, such as an
- * operator's, conflicts with all of its group's. Requests through one node keep their order anyway.
+ * operator's, conflicts with all of its group's. The connections of one node are told apart only
+ * for offsets, by {@link OffsetManager#isInDoubt}.
  *
  * <p>What a node sends through a relay counts as coming through yet another node.
  *

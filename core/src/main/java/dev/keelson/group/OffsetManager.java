@@ -9,6 +9,7 @@ import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.group.state.PartitionKey;
+import dev.keelson.loop.Nanos;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -30,6 +33,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,32 +43,83 @@ final class OffsetManager {
   private final GroupStateLog state;
   private final GroupRecordTable table;
 
+  /** When a client last deleted an offset of any group here. */
+  private long deletedAtMillis = Long.MIN_VALUE;
+
   OffsetManager(Cluster cluster, GroupStateLog state) {
     this.cluster = cluster;
     this.state = state;
     this.table = state.table();
   }
 
-  /**
-   * Whether a commit would lower an offset that was committed through another node. If this commit
-   * was forwarded or held, its client may meanwhile have given up on it and committed a later
-   * offset elsewhere.
-   */
-  boolean mayHaveBeenOvertaken(OffsetCommitRequestData request, int via) {
-    for (var topic : request.topics()) {
-      for (var partition : topic.partitions()) {
-        Offset now =
-            committed(
-                GroupRecordKey.offset(request.groupId(), topic.name(), partition.partitionIndex()));
-        if (now != null && now.via() != via && now.offset() > partition.committedOffset()) {
-          return true;
-        }
-      }
+  /** What a request would do to one offset. A deletion takes it to -1. */
+  private record Move(@Nullable Offset from, long to) {
+    boolean goesBack() {
+      return from != null && to < from.offset();
     }
-    return false;
+
+    boolean undoesAnother(int connection) {
+      return from != null
+          && from.offset() != to
+          && (from.connection() != connection || connection == Envelope.OPERATOR);
+    }
   }
 
-  OffsetCommitResponseData commit(OffsetCommitRequestData request, int via) {
+  /**
+   * Whether a request would move an offset that another connection has moved since the request may
+   * have been sent. The state's clock stands still between coordinators, and so errs towards doubt.
+   * Hence a request that has only waited for a coordinator may still move an offset forward.
+   */
+  boolean isInDoubt(Envelope envelope, long nowNanos) {
+    long ageNanos = nowNanos - envelope.earliestNanos();
+    if (ageNanos < Envelope.FRESH_NANOS) {
+      return false;
+    }
+    long sinceMillis = state.nowMillis() - Nanos.toMillis(ageNanos) - 1;
+    return movesOf(envelope.request())
+        .filter(move -> !envelope.wasFresh() || move.goesBack())
+        .anyMatch(
+            move ->
+                move.from() instanceof Offset from
+                    ? from.commitMillis() >= sinceMillis
+                        && move.undoesAnother(envelope.connection())
+                    : deletedAtMillis >= sinceMillis);
+  }
+
+  boolean rewindsAnother(Envelope envelope) {
+    return movesOf(envelope.request())
+        .anyMatch(move -> move.goesBack() && move.undoesAnother(envelope.connection()));
+  }
+
+  private Stream<Move> movesOf(ApiMessage request) {
+    Stream.Builder<Move> moves = Stream.builder();
+    if (request instanceof OffsetCommitRequestData commit) {
+      for (var topic : commit.topics()) {
+        for (var each : topic.partitions()) {
+          var key = GroupRecordKey.offset(commit.groupId(), topic.name(), each.partitionIndex());
+          moves.add(new Move(table.offset(key), each.committedOffset()));
+        }
+      }
+    } else if (request instanceof OffsetDeleteRequestData delete) {
+      for (var topic : delete.topics()) {
+        for (var each : topic.partitions()) {
+          var key = GroupRecordKey.offset(delete.groupId(), topic.name(), each.partitionIndex());
+          moves.add(new Move(table.offset(key), -1));
+        }
+      }
+    } else if (request instanceof DeleteGroupsRequestData delete) {
+      for (var key : table.offsetKeys(delete.groupsNames().getFirst())) {
+        moves.add(new Move(table.offset(key), -1));
+      }
+    }
+    return moves.build();
+  }
+
+  void deleteAll(String group) {
+    table.offsetKeys(group).forEach(this::delete);
+  }
+
+  OffsetCommitResponseData commit(OffsetCommitRequestData request, int connection) {
     var response = new OffsetCommitResponseData();
     for (var topic : request.topics()) {
       var results = new OffsetCommitResponseTopic().setName(topic.name());
@@ -72,7 +127,7 @@ final class OffsetManager {
         Errors error =
             isDeleted(topic.topicId())
                 ? Errors.UNKNOWN_TOPIC_ID
-                : commit(request, topic.name(), partition, via);
+                : commit(request, topic.name(), partition, connection);
         results
             .partitions()
             .add(
@@ -95,7 +150,7 @@ final class OffsetManager {
       OffsetCommitRequestData request,
       String topic,
       OffsetCommitRequestPartition partition,
-      int via) {
+      int connection) {
     String group = request.groupId();
     long partitionId = partitionOf(topic, partition.partitionIndex());
     if (partitionId < 0) {
@@ -113,7 +168,7 @@ final class OffsetManager {
             partition.committedLeaderEpoch(),
             metadata,
             state.nowMillis(),
-            via,
+            connection,
             Math.max(request.retentionTimeMs(), GroupLimits.OFFSET_RETENTION_MILLIS));
     if (!table.hasRoom(group, table.growthBytes(key, offset))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
@@ -201,6 +256,7 @@ final class OffsetManager {
   private Errors delete(GroupRecordKey key) {
     if (table.offset(key) != null) {
       state.put(key, null);
+      deletedAtMillis = state.nowMillis();
     }
     return partitionOf(key.name(), key.partition()) < 0 ? unknownPartition() : Errors.NONE;
   }

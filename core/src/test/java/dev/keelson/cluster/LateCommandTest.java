@@ -209,10 +209,38 @@ class LateCommandTest {
     assertThat(answer(late)).isEqualTo(OVERTAKEN);
   }
 
+  /** Its connection was last answered at {@code earliestNanos}, and seems to be open. */
+  private CommandResult deliver(Command command, long earliestNanos) {
+    return answer(
+        ask(
+            4,
+            command,
+            node ->
+                new Requester(99, node.metadata().version(), node.loop().nanos(), YES, YES)
+                    .sentSince(earliestNanos)));
+  }
+
+  private CommandResult deliverAfter(Command later, Command givenUp) {
+    long sentNanos = cluster.node(4).loop().nanos();
+    answer(ask(1, later, YES, YES));
+    cluster.runFor(seconds(2));
+    return deliver(givenUp, sentNanos);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "CREATION", mode = EnumSource.Mode.EXCLUDE)
+  void requestThatAProxyDeliversLateOnAnOpenConnectionIsNotCarriedOut(Kind kind) {
+    cluster.submit(put("u/eve/1"));
+    cluster.runFor(seconds(1));
+    Pair commands = pair(kind);
+
+    assertThat(deliverAfter(commands.later(), commands.late())).isEqualTo(OVERTAKEN);
+  }
+
   /** To the node this is the same as a new request from a client that is waiting. */
   @Test
   @KnownBug(id = "L16", failsWith = "the request that was given up")
-  void requestThatAProxyDeliversLateOnAnOpenConnectionIsNotCarriedOut() {
+  void requestThatAProxyDeliversLateOnANewConnectionIsNotCarriedOut() {
     Command givenUp = retention(1_000);
     answer(ask(1, retention(-1), YES, YES));
     cluster.runFor(seconds(2));
@@ -220,6 +248,42 @@ class LateCommandTest {
     assertThat(answer(ask(4, givenUp, YES, YES)))
         .as("the request that was given up")
         .isNotEqualTo(DONE);
+  }
+
+  @Test
+  void requestInDoubtIsCarriedOutWhenItsClientAsksAgain() {
+    assertThat(deliverAfter(retention(-1), retention(1_000))).isEqualTo(OVERTAKEN);
+    long refusedNanos = cluster.node(4).loop().nanos();
+    cluster.runFor(seconds(5));
+
+    assertThat(deliver(retention(1_000), refusedNanos)).isEqualTo(DONE);
+  }
+
+  @Test
+  void requestDeliveredLateToANodeThatHasYetToHearOfTheLaterOneIsNotCarriedOut() {
+    long sentNanos = cluster.node(4).loop().nanos();
+    cluster.runFor(seconds(2));
+    List<CommandResult> later = ask(Stories.controllerOf(cluster).id(), retention(-1), YES, YES);
+
+    assertThat(deliver(retention(1_000), sentNanos)).isEqualTo(OVERTAKEN);
+    assertThat(answer(later)).isEqualTo(DONE);
+  }
+
+  @Test
+  void longerRetentionIsNotInDoubtOnAnIdleConnection() {
+    assertThat(deliverAfter(retention(1_000), retention(-1))).isEqualTo(DONE);
+  }
+
+  @Test
+  void creationOnAnotherConnectionPutsOnlyADeletionInDoubt() {
+    long sentNanos = cluster.node(4).loop().nanos();
+    answer(ask(1, Stories.createTopic("new"), YES, YES));
+    cluster.runFor(seconds(2));
+    var id = requireNonNull(cluster.metadata().topic("new")).id();
+
+    assertThat(deliver(new Command.AlterSettings(id, 1_000L, null, null), sentNanos))
+        .isEqualTo(DONE);
+    assertThat(deliver(new Command.DeleteTopics(List.of(id)), sentNanos)).isEqualTo(OVERTAKEN);
   }
 
   @Test

@@ -11,6 +11,8 @@ import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client gives a request up, and goes on through another node. */
 class LateGroupRequestTest {
@@ -141,6 +143,91 @@ class LateGroupRequestTest {
 
     assertThat(rig.await(late)).isNotEqualTo(Errors.NONE);
     assertThat(rig.await(rig.consumer().fetch(0))).isZero();
+  }
+
+  /** A connection that stays open, and that is answered for the last time just now. */
+  private ScriptedConsumer connectionTo(SimNode node, long id) {
+    var client = new ScriptedConsumer(rig, node);
+    client.requester = new Requester(id, 0, node.loop().nanos(), () -> true, () -> true);
+    return client;
+  }
+
+  /** The next request of that connection arrives just now. */
+  private ScriptedConsumer deliveredNow(ScriptedConsumer client) {
+    Requester now = connectionTo(client.via, client.requester.id()).requester;
+    client.requester = now.sentSince(client.requester.earliestNanos());
+    return client;
+  }
+
+  @Test
+  void laterOfTwoCommitsOnOpenConnectionsToOneNodeStands() {
+    rig.await(connectionTo(rig.coordinator(), 1).commit(100));
+    ScriptedConsumer earlier = connectionTo(rig.coordinator(), 1);
+    rig.cluster.runFor(seconds(1));
+    rig.await(connectionTo(rig.coordinator(), 2).commit(120));
+
+    assertThat(rig.await(earlier.commit(110))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(120);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "1000, false", "10, true", "1000, true"})
+  void commitDeliveredLateIsObeyedOnlyIfItsClientAsksAgain(long offset, boolean coordinatorMoves) {
+    SimNode forwarder = rig.otherNodes().getFirst();
+    ScriptedConsumer late = connectionTo(forwarder, 1);
+    rig.await(connectionTo(forwarder, 2).commit(120));
+    if (coordinatorMoves) {
+      rig.coordinator().crash();
+    }
+    rig.cluster.runFor(seconds(5));
+
+    assertThat(rig.await(deliveredNow(late).commit(offset)))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(120);
+
+    ScriptedConsumer again = connectionTo(forwarder, 1);
+    rig.cluster.runFor(seconds(1));
+    assertThat(rig.await(deliveredNow(again).commit(offset))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void connectionIsNotPutInDoubtByItsOwnCommitEvenAtTheNextCoordinator() {
+    ScriptedConsumer client = connectionTo(rig.otherNodes().getFirst(), 1);
+    rig.await(client.commit(120));
+    rig.coordinator().crash();
+    rig.cluster.runFor(seconds(5));
+
+    assertThat(rig.await(deliveredNow(client).commit(0))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void deletionDeliveredLateSparesALaterCommit() {
+    ScriptedConsumer late = connectionTo(rig.coordinator(), 1);
+    rig.await(connectionTo(rig.coordinator(), 2).commit(42));
+    rig.cluster.runFor(seconds(2));
+
+    deleteGroup(deliveredNow(late));
+
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(42);
+  }
+
+  @Test
+  void commitDeliveredLateBringsNoDeletedGroupBack() {
+    ScriptedConsumer late = connectionTo(rig.coordinator(), 1);
+    rig.await(late.commit(42));
+    deleteGroup(connectionTo(rig.coordinator(), 2));
+    rig.cluster.runFor(seconds(2));
+
+    rig.await(deliveredNow(late).commit(43));
+
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
+  }
+
+  private void deleteGroup(ScriptedConsumer client) {
+    var request = new DeleteGroupsRequestData().setGroupsNames(List.of(GroupCluster.GROUP));
+    rig.await(
+        rig.call(
+            client.via, "", client.requester, request, 2, _ -> new DeleteGroupsResponseData()));
   }
 
   @Test

@@ -132,7 +132,12 @@ final class GroupCommand {
       } else if (to.equals("latest")) {
         confirmation.requireFor("make " + name + " skip every message that it has not read");
       }
-      answer = client.send("POST", path(name) + "/reset", wanted.put("dryRun", false));
+      answer =
+          client.change(
+              "POST",
+              path(name) + "/reset",
+              answer.path("previousEtag"),
+              wanted.put("dryRun", false));
     }
     List<ResetResult.Partition> moved = ApiClient.as(ResetResult.class, answer).partitions();
     var table = new TextTable("STREAM", "PARTITION", "FROM", "TO");
@@ -152,18 +157,17 @@ final class GroupCommand {
       @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
     ApiClient client = api.client();
-    if (confirmation.isNeeded()) {
-      GroupView group = ApiClient.as(GroupView.class, client.get(path(name)));
-      if (!group.members().isEmpty()) {
-        // The node would refuse too, unless the last member left first.
-        throw new CommandFailure(
-            "%s has %s. Stop its consumers first."
-                .formatted(name, Words.count(group.members().size(), "member")));
-      }
-      String offsets = Words.count(group.partitions().size(), "committed offset");
-      confirmation.require("the group " + name + " and its " + offsets);
+    JsonNode now = client.get(path(name));
+    GroupView group = ApiClient.as(GroupView.class, now);
+    if (!group.members().isEmpty()) {
+      // The node would refuse too, unless the last member left first.
+      throw new CommandFailure(
+          "%s has %s. Stop its consumers first."
+              .formatted(name, Words.count(group.members().size(), "member")));
     }
-    client.send("DELETE", path(name), null);
+    String offsets = Words.count(group.partitions().size(), "committed offset");
+    confirmation.require("the group " + name + " and its " + offsets);
+    client.change("DELETE", path(name), now.path("etag"), null);
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
   }
 

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.Quantities;
@@ -15,6 +17,7 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
 import dev.keelson.status.StreamList;
 import dev.keelson.status.StreamView;
 import dev.keelson.status.StreamView.Condition;
@@ -223,18 +226,36 @@ final class StreamCommand {
       throw api.misuse("Give each setting only once");
     }
     ApiClient client = api.client();
-    if (confirmation.isNeeded() && !edits.isEmpty()) {
-      StreamView now = ApiClient.as(StreamView.class, client.get(ApiClient.streamPath(name)));
-      if (now.mayBeStale() || keepsLess(now.settings(), edits)) {
-        String limit = limits.retention().isEmpty() ? "its new settings" : limits.retention();
-        confirmation.requireFor("delete what " + name + " holds beyond " + limit);
-      }
+    JsonNode now = present(client, name);
+    if (!edits.isEmpty() && mayKeepLess(now, edits)) {
+      String limit = limits.retention().isEmpty() ? "its new settings" : limits.retention();
+      confirmation.requireFor("delete what " + name + " holds beyond " + limit);
     }
-    client.send("PATCH", ApiClient.streamPath(name), changes);
+    client.change("PATCH", ApiClient.streamPath(name), now.path("etag"), changes);
     String kept =
         limits.retention().isEmpty() ? "" : " Its retention is " + limits.retention() + ".";
     api.print(
         JsonNodeFactory.instance.objectNode().put("changed", name), "Changed " + name + "." + kept);
+  }
+
+  /** The stream's description. It is missing for a user who may change it, but not see it. */
+  private static JsonNode present(ApiClient client, String name) throws IOException {
+    try {
+      return client.get(ApiClient.streamPath(name));
+    } catch (ApiException e) {
+      if (!e.isForbidden()) {
+        throw e;
+      }
+      return MissingNode.getInstance();
+    }
+  }
+
+  private static boolean mayKeepLess(JsonNode now, List<SettingEdit> edits) throws IOException {
+    if (now.isMissingNode()) {
+      return true;
+    }
+    StreamView stream = ApiClient.as(StreamView.class, now);
+    return stream.mayBeStale() || keepsLess(stream.settings(), edits);
   }
 
   static boolean keepsLess(Map<String, String> present, List<SettingEdit> edits) {
@@ -269,8 +290,10 @@ final class StreamCommand {
               description = "How many it is to have in all.")
           int total)
       throws IOException {
-    api.client()
-        .send("PUT", ApiClient.streamPath(name) + "/partitions", Map.of("partitions", total));
+    ApiClient client = api.client();
+    JsonNode etag = present(client, name).path("etag");
+    client.change(
+        "PUT", ApiClient.streamPath(name) + "/partitions", etag, Map.of("partitions", total));
     api.print(
         JsonNodeFactory.instance.objectNode().put("name", name).put("partitions", total),
         name + " has " + Words.count(total, "partition") + ".");
@@ -283,7 +306,9 @@ final class StreamCommand {
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
-    api.client().send("DELETE", ApiClient.streamPath(name) + "/pins", null);
+    ApiClient client = api.client();
+    JsonNode etag = present(client, name).path("etag");
+    client.change("DELETE", ApiClient.streamPath(name) + "/pins", etag, null);
     api.print(
         JsonNodeFactory.instance.objectNode().put("unpinned", name),
         "Keelson now places all of " + name + ".");
@@ -296,22 +321,29 @@ final class StreamCommand {
       @Mixin Confirmation confirmation)
       throws IOException {
     ApiClient client = api.client();
-    if (confirmation.isNeeded()) {
-      confirmation.require(contentsOf(client, name));
+    // If the stream is gone, this asks whether its deletion is pending, and spares any namesake.
+    JsonNode etag = TextNode.valueOf("\"none\"");
+    try {
+      JsonNode now = client.get(ApiClient.streamPath(name));
+      confirmation.require(contentsOf(ApiClient.as(StreamView.class, now)));
+      etag = now.path("etag");
+    } catch (ApiException e) {
+      if (!e.isNotFound() || confirmation.isNeeded()) {
+        throw e;
+      }
     }
-    JsonNode answer = client.send("DELETE", ApiClient.streamPath(name), null);
+    JsonNode answer = client.change("DELETE", ApiClient.streamPath(name), etag, null);
     if (answer.has("pendingOn")) {
       throw new CommandFailure(answer.path("detail").asText());
     }
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
   }
 
-  private static String contentsOf(ApiClient client, String name) throws IOException {
-    StreamView stream = ApiClient.as(StreamView.class, client.get(ApiClient.streamPath(name)));
+  private static String contentsOf(StreamView stream) {
     List<Log> logs = logsOf(stream);
     return "the stream %s, with %s%s in %s"
         .formatted(
-            name,
+            stream.name(),
             logs.size() < stream.partitions().size() ? "at least " : "",
             Words.size(logs.stream().mapToLong(Log::sizeBytes).sum()),
             Words.count(stream.partitions().size(), "partition"));

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeletingCommandsTest {
   private final List<String> methods = new CopyOnWriteArrayList<>();
   private final List<String> bodies = new CopyOnWriteArrayList<>();
+  private final List<String> conditions = new CopyOnWriteArrayList<>();
   private final HttpServer node;
   private volatile String answer = "{\"settings\":{\"retention.ms\":\"-1\"}}";
 
@@ -29,6 +30,7 @@ class DeletingCommandsTest {
         exchange -> {
           methods.add(exchange.getRequestMethod());
           exchange.getResponseHeaders().add("Content-Type", "application/json");
+          conditions.addAll(exchange.getRequestHeaders().getOrDefault("If-Match", List.of()));
           bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
           exchange.sendResponseHeaders(200, answer.length());
           exchange.getResponseBody().write(answer.getBytes(UTF_8));
@@ -102,6 +104,26 @@ class DeletingCommandsTest {
 
     assertThat(ran.err().contains("--yes")).isEqualTo(isRefused);
     assertThat(bodies.getLast()).contains("\"dryRun\":" + isRefused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "stream set scans --retention 1s --yes",
+        "stream add-partitions scans --total 2",
+        "stream unpin scans",
+        "stream delete scans --yes",
+        "group reset night --to earliest",
+        "group delete night --yes"
+      })
+  void changeNamesTheVersionThatItWasMadeAgainst(String line) {
+    answer =
+        """
+        {"etag":"v7","previousEtag":"v7","settings":{},"members":[],"partitions":[]}""";
+
+    keelson(line).output();
+
+    assertThat(conditions).containsExactly("v7");
   }
 
   private Ran keelson(String line) {

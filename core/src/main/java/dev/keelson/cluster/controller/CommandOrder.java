@@ -34,6 +34,9 @@ record CommandOrder(MetadataDelta delta) {
   /** Stands for the accounts of all users. No user has this name. */
   private static final String ALL_ACCOUNTS = account("/");
 
+  /** Among a receipt's targets if its command only made what did not exist. */
+  private static final int ONLY_ADDED = hash("added/");
+
   /** The receipt for a change that no client has asked for, and that may alter anyone's rights. */
   Receipt receiptForAllAccounts(long request) {
     var footprint = new Footprint(0, List.of(hash(ALL_ACCOUNTS)));
@@ -91,7 +94,64 @@ record CommandOrder(MetadataDelta delta) {
 
   /** Call this before the command is carried out. */
   List<Integer> targetsOf(Command command) {
-    return namesIn(command).map(CommandOrder::hash).distinct().toList();
+    List<Integer> targets = namesIn(command).map(CommandOrder::hash).distinct().toList();
+    boolean onlyAdds =
+        command instanceof Command.CreateTopics
+            || (command instanceof Command.PutValue put && !delta.hasValue(put.key()));
+    return onlyAdds && !targets.isEmpty()
+        ? Stream.concat(targets.stream(), Stream.of(ONLY_ADDED)).toList()
+        : targets;
+  }
+
+  /**
+   * Whether a command could undo what another connection has done since {@code version}. Clients
+   * often make a stream or a user on one connection and set it up on another, and some do not
+   * retry. So what only added counts only against a deletion.
+   */
+  boolean mayUndoOthers(Command command, long requester, long version) {
+    if (isHarmless(command)) {
+      return false;
+    }
+    boolean deletes = command instanceof Command.DeleteTopics;
+    Predicate<Footprint> counts = each -> deletes || !each.targets().contains(ONLY_ADDED);
+    return changesSince(new Basis(requester, version), counts).affect(namesIn(command));
+  }
+
+  /** To refuse a longer retention could lose messages, and to carry it out late cannot. */
+  private boolean isHarmless(Command command) {
+    return command instanceof Command.CreateTopics
+        || (command instanceof Command.AlterSettings(var id, var edits)
+            && delta.topic(id) instanceof Topic topic
+            && topic.settings().with(edits).keepsAsMuchAs(topic.settings()));
+  }
+
+  /** What other connections have changed. If {@code isUnknown}, that may be anything. */
+  private record Changes(Set<Integer> targets, boolean isUnknown) {
+    boolean affect(Stream<String> names) {
+      return names.anyMatch(name -> isUnknown || isAimedAt(name, targets));
+    }
+  }
+
+  private Changes changesSince(Basis basis, Predicate<Footprint> counts) {
+    boolean isUnknown = false;
+    boolean isUnderWay = false;
+    Set<Integer> changed = new HashSet<>();
+    for (Receipt receipt : delta.receiptsAfter(basis.version())) {
+      Footprint footprint = receipt.footprint();
+      if (footprint == null) {
+        isUnknown = true;
+      } else if (footprint.requester() == basis.requester()) {
+        isUnderWay = true;
+      } else if (counts.test(footprint)) {
+        changed.addAll(footprint.targets());
+      }
+    }
+    // A request of thousands of commands pushes out receipts by itself, and has not been waiting.
+    return new Changes(changed, isUnknown || (isForgotten(basis) && !isUnderWay));
+  }
+
+  private boolean isForgotten(Basis basis) {
+    return delta.committed().receiptsForgottenUpTo() > basis.version();
   }
 
   static @Nullable Footprint footprint(@Nullable Basis basis, List<Integer> targets) {
@@ -108,35 +168,14 @@ record CommandOrder(MetadataDelta delta) {
         Objects.requireNonNull(committed.placement(Cluster.CONTROLLER_PARTITION))
             .recovery()
             .version();
-    boolean isForgotten = committed.receiptsForgottenUpTo() > basis.version();
-    boolean anyMayHaveChanged = false;
-    boolean isUnderWay = false;
-    Set<Integer> changed = new HashSet<>();
-    for (Receipt receipt : delta.receiptsAfter(basis.version())) {
-      Footprint footprint = receipt.footprint();
-      if (footprint == null) {
-        anyMayHaveChanged = true;
-      } else if (footprint.requester() != basis.requester()) {
-        changed.addAll(footprint.targets());
-      } else {
-        isUnderWay = true;
-      }
-    }
-    // A request of thousands of commands pushes out receipts by itself, and has not been waiting.
-    anyMayHaveChanged |= isForgotten && !isUnderWay;
-    boolean overtaken =
-        anyMayHaveChanged
-            ? !targets.isEmpty()
-            : namesIn(command).anyMatch(name -> isAimedAt(name, changed));
+    Changes changes = changesSince(basis, _ -> true);
+    boolean overtaken = !targets.isEmpty() && changes.affect(namesIn(command));
     // After a recovery or a merge, the settings may not be those that the operator has checked.
     boolean hasHistoryChanged =
-        recoveredAt > basis.version() || changed.contains(hash(ALL_ACCOUNTS));
+        recoveredAt > basis.version() || changes.targets().contains(hash(ALL_ACCOUNTS));
     overtaken |= hasHistoryChanged && PausedCleanup.isPartOfAResumption(command);
     boolean rightsMayDiffer =
-        anyMayHaveChanged
-            || isForgotten
-            || hasHistoryChanged
-            || isAimedAt(account(actor.user()), changed);
+        isForgotten(basis) || hasHistoryChanged || changes.affect(Stream.of(account(actor.user())));
     return overtaken || rightsMayDiffer
         ? new ControllerReply.Stale(delta.versionSoFar(), overtaken)
         : null;

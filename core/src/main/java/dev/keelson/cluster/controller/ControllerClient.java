@@ -10,6 +10,7 @@ import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -152,11 +153,24 @@ public final class ControllerClient {
       Consumer<CommandResult> done) {
     if (inProgress.size() >= MAX_UNANSWERED) {
       loop.schedule(0, () -> done.accept(new CommandResult.Unavailable()));
+    } else if (command != null && isInDoubt(requester, command)) {
+      var verdicts = Collections.nCopies(command.items(), Verdict.OVERTAKEN);
+      loop.schedule(0, () -> done.accept(new CommandResult.Decided(verdicts)));
     } else {
       var pending = new PendingRequest(attempt, requester, command, done);
       inProgress.add(pending);
       pending.callAfresh();
     }
+  }
+
+  /** See {@link Requester}. The controller judges a conditional request by the version it names. */
+  private boolean isInDoubt(Requester requester, @Nullable Command command) {
+    return command != null
+        && !requester.isConditional()
+        && requester.mayBeOld(loop.nanos())
+        && new CommandOrder(new MetadataDelta(cache.metadata(), cache.version()))
+            .mayUndoOthers(
+                command, requester.id(), versionAt(requester.earliestNanos(), requester));
   }
 
   private void release() {
@@ -178,10 +192,10 @@ public final class ControllerClient {
   }
 
   /** A node that wakes from a pause may bring its metadata up to date before it reads a request. */
-  private long versionAtArrival(Requester requester) {
+  private long versionAt(long nanos, Requester requester) {
     long version = requester.version();
     for (PastVersion past : pastVersions.reversed()) {
-      if (past.untilNanos() <= requester.arrivedNanos() || requester.equals(Requester.NONE)) {
+      if (past.untilNanos() <= nanos || requester.equals(Requester.NONE)) {
         return version;
       }
       version = Math.min(version, past.version());
@@ -220,7 +234,7 @@ public final class ControllerClient {
   private final class PendingRequest {
     private final Attempt attempt;
     private final Requester requester;
-    private final int items;
+    private final @Nullable Command command;
     private final boolean resumesCleanup;
     private final Consumer<CommandResult> done;
     private final Loop.Timer deadline = loop.schedule(GIVE_UP_NANOS, this::giveUp);
@@ -240,9 +254,12 @@ public final class ControllerClient {
         Consumer<CommandResult> done) {
       this.attempt = attempt;
       this.requester = requester;
-      items = command == null ? 1 : command.items();
+      this.command = command;
       resumesCleanup = command != null && PausedCleanup.isPartOfAResumption(command);
-      basisVersion = versionAtArrival(requester);
+      basisVersion =
+          requester.isConditional()
+              ? requester.version()
+              : versionAt(requester.arrivedNanos(), requester);
       this.done = done;
     }
 
@@ -301,7 +318,8 @@ public final class ControllerClient {
           // No earlier attempt has a newer basis, so none of them can be carried out either.
           mayBeCarriedOut = false;
           // Some earlier controllers do not count a recovery as overtaking a resumption.
-          if ((overtaken || resumesCleanup) && !requester.isRecent(loop.nanos())) {
+          if ((overtaken || resumesCleanup)
+              && (requester.isConditional() || !requester.isRecent(loop.nanos()))) {
             refuse(Verdict.OVERTAKEN);
           } else {
             awaitVersion(version, () -> renew(version));
@@ -333,6 +351,8 @@ public final class ControllerClient {
     private void renew(long version) {
       if (requester.isWaiting().getAsBoolean() && !requester.isAllowed().getAsBoolean()) {
         refuse(Verdict.NO_LONGER_ALLOWED);
+      } else if (isInDoubt(requester, command)) {
+        refuse(Verdict.OVERTAKEN);
       } else {
         basisVersion = version;
         decided = false;
@@ -341,6 +361,7 @@ public final class ControllerClient {
     }
 
     private void refuse(Verdict verdict) {
+      int items = command == null ? 1 : command.items();
       finish(new CommandResult.Decided(Collections.nCopies(items, verdict)));
     }
 

@@ -32,7 +32,7 @@ public enum Verdict {
   NOT_MOVING("No move that was asked for by hand is under way."),
   /** Given by the node that was asked, and never stored or sent. */
   OVERTAKEN(
-      "Nothing was changed: the request had to wait, and another may have changed the same thing meanwhile. Ask again if it is still wanted."),
+      "Nothing was changed: another request may have changed the same thing since this one was sent. Ask again if it is still wanted."),
   /** Given by the node that was asked, and never stored or sent. */
   NO_LONGER_ALLOWED(
       "Nothing was changed: the user's password or rules changed while the request waited."),

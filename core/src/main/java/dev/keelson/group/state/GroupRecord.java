@@ -175,7 +175,7 @@ public sealed interface GroupRecord {
    * A committed offset.
    *
    * @param partitionId tells the partition from that of a later topic with the same name
-   * @param via the node that took the commit from its client
+   * @param connection stands for the connection on which it was committed
    * @param retentionMillis for how long it is kept, which an old client's commit can raise
    */
   record Offset(
@@ -184,7 +184,7 @@ public sealed interface GroupRecord {
       int leaderEpoch,
       String metadata,
       long commitMillis,
-      int via,
+      int connection,
       long retentionMillis)
       implements GroupRecord {
     @Override

@@ -152,7 +152,7 @@ final class GroupRecordFormat {
 
   private static void write(Encoder out, Offset offset, long retentionMillis) {
     out.number(offset.partitionId()).number(offset.offset()).number(offset.leaderEpoch());
-    out.text(offset.metadata()).number(offset.commitMillis()).number(offset.via());
+    out.text(offset.metadata()).number(offset.commitMillis()).number(offset.connection());
     out.tagged(1, retentionMillis, OFFSET_RETENTION_MILLIS, out::number);
   }
 

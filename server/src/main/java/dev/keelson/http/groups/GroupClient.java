@@ -1,12 +1,15 @@
 package dev.keelson.http.groups;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.ConsumerBytes;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.http.groups.GroupReport.Answers;
 import dev.keelson.http.network.ConfirmedMetadata;
+import dev.keelson.http.network.EntityTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.quota.Quotas;
@@ -89,6 +92,26 @@ record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
     groups.call(group.groupId(), caller(), request, (short) 7, reply(fetched, refused));
   }
 
+  /** A group's ETag: a hash of its offsets, and of the ids of their partitions. */
+  String tagOf(Answers group) {
+    long hash = 0;
+    for (var offsets : group.offsets().topics()) {
+      Topic topic = cluster.metadata().topic(offsets.name());
+      for (var each : offsets.partitions()) {
+        long partitionId = topic == null ? -1 : topic.partitionId(each.partitionIndex());
+        hash = Hash.of(Hash.of(hash, partitionId), each.committedOffset());
+      }
+    }
+    return "\"" + Long.toHexString(hash) + "\"";
+  }
+
+  void requireMatch(Answers group) {
+    List<String> tags = EntityTag.requiredBy(exchange.request());
+    if (tags != null && !tags.contains(tagOf(group))) {
+      throw Problem.changedSinceRead(group.group().groupId());
+    }
+  }
+
   void delete(String group, Runnable done) {
     var request = new DeleteGroupsRequestData().setGroupsNames(List.of(group));
     GroupReply<DeleteGroupsResponseData> reply =
@@ -129,6 +152,11 @@ record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
     return switch (error) {
       case GROUP_ID_NOT_FOUND -> noSuchGroup(group);
       case NON_EMPTY_GROUP, UNKNOWN_MEMBER_ID -> hasMembers(group);
+      case COORDINATOR_LOAD_IN_PROGRESS ->
+          Problem.unavailable(
+              "Nothing was changed: the offsets of "
+                  + group
+                  + " may have moved since this was sent, or its coordinator is busy. Ask again if it is still wanted.");
       default ->
           new Problem(
               Problem.Kind.OUTCOME_UNKNOWN,

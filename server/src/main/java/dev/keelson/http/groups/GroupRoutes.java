@@ -10,6 +10,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.Groups;
 import dev.keelson.http.groups.GroupReport.Answers;
+import dev.keelson.http.network.EntityTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
@@ -111,22 +112,34 @@ public final class GroupRoutes {
                 client.exchange(),
                 page.groups(),
                 views ->
-                    new GroupList(
-                        views.stream().map(GroupList.Entry::of).toList(),
-                        page.total(),
-                        page.next(),
-                        page.complete()));
+                    Response.json(
+                        new GroupList(
+                            views.stream().map(GroupList.Entry::of).toList(),
+                            page.total(),
+                            page.next(),
+                            page.complete())));
     new GroupPager(client, client.exchange().request(), show).start();
   }
 
   private void describe(GroupClient client) {
-    readExisting(client, group -> replyWithLag(client.exchange(), List.of(group), List::getFirst));
+    readExisting(
+        client,
+        group -> {
+          String tag = client.tagOf(group);
+          replyWithLag(
+              client.exchange(), List.of(group), views -> EntityTag.json(views.getFirst(), tag));
+        });
   }
 
   private void delete(GroupClient client) {
     groups.beginChange(client.exchange().request().name(), client.exchange().requester());
     Runnable deleted = () -> client.exchange().reply(Response.noContent());
-    readExisting(client, answers -> client.delete(answers.group().groupId(), deleted));
+    readExisting(
+        client,
+        answers -> {
+          client.requireMatch(answers);
+          client.delete(answers.group().groupId(), deleted);
+        });
   }
 
   private void reset(GroupClient client) {
@@ -161,7 +174,7 @@ public final class GroupRoutes {
 
   /** Asks the leaders of the groups' streams where those end, and answers with the result. */
   private void replyWithLag(
-      Exchange exchange, List<Answers> answers, Function<List<GroupView>, Object> body) {
+      Exchange exchange, List<Answers> answers, Function<List<GroupView>, Response> answer) {
     List<Topic> topics = collector.topics();
     exchange.offLoop(
         () -> reports(answers, topics),
@@ -171,8 +184,7 @@ public final class GroupRoutes {
                 visible(exchange, reports.topics()),
                 () -> false,
                 streams ->
-                    exchange.replyFromWorker(
-                        () -> Response.json(body.apply(views(reports, streams.get()))))));
+                    exchange.replyFromWorker(() -> answer.apply(views(reports, streams.get())))));
   }
 
   private static Reports reports(List<Answers> answers, List<Topic> topics) {

@@ -50,6 +50,7 @@ final class OffsetReset {
   private final ResetRequest request;
   private final List<Target> targets = new ArrayList<>();
   private long[] offsets = {};
+  private String previousTag = "";
   private int started;
   private int finished;
   private @Nullable Problem failure;
@@ -89,6 +90,8 @@ final class OffsetReset {
   }
 
   private void begin(Answers now) {
+    client.requireMatch(now);
+    previousTag = client.tagOf(now);
     Map<String, Map<Integer, Long>> committed = new HashMap<>();
     for (var topic : now.offsets().topics()) {
       var byPartition = new HashMap<Integer, Long>();
@@ -229,6 +232,6 @@ final class OffsetReset {
           new ResetResult.Partition(
               target.topic().name(), target.partition(), target.previousOffset(), offset));
     }
-    return new ResetResult(request.dryRun(), partitions);
+    return new ResetResult(request.dryRun(), partitions, previousTag);
   }
 }

@@ -3,8 +3,12 @@ package dev.keelson.http.groups;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The offsets that a reset has committed, or in a dry run would commit. */
-public record ResetResult(boolean dryRun, List<Partition> partitions) {
+/**
+ * The offsets that a reset has committed, or in a dry run would commit.
+ *
+ * @param previousEtag the group's ETag before the reset
+ */
+public record ResetResult(boolean dryRun, List<Partition> partitions, String previousEtag) {
   public record Partition(
       String stream, int partition, @Nullable Long previousOffset, long offset) {}
 

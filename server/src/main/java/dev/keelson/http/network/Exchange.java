@@ -91,11 +91,12 @@ public final class Exchange {
       }
       requester =
           new Requester(
-              loop.random().nextLong(1, Long.MAX_VALUE),
-              audit.metadataVersion(),
-              loop.nanos() - connection.tcpState().silentNanos(),
-              () -> connection != null && connection.tcpState().isOpen(),
-              this::isStillAllowed);
+                  loop.random().nextLong(1, Long.MAX_VALUE),
+                  audit.metadataVersion(),
+                  loop.nanos() - connection.tcpState().silentNanos(),
+                  () -> connection != null && connection.tcpState().isOpen(),
+                  this::isStillAllowed)
+              .sentSince(connection.earliestRequestNanos);
     }
     // The request has waited for its body, and perhaps for its turn. A publish checks for itself.
     if (!route.carriesMessages()) {
@@ -120,6 +121,12 @@ public final class Exchange {
       throw Problem.clientGone();
     }
     return requester;
+  }
+
+  /** Makes the change conditional. This node's metadata must have reached {@code version}. */
+  public void onlyIfUnchangedSince(long version) {
+    requireStillAllowed();
+    requester = requester().onlyIfUnchangedSince(version);
   }
 
   /** Throws the {@link Problem} that refuses the request, if its user has lost the right to it. */

@@ -126,6 +126,10 @@ public final class HttpConnection implements LoopSocket.Handler {
   private @Nullable Unsent unsent;
   private volatile State state = new AwaitingHead();
   private long deadlineNanos;
+
+  /** The last answer before the present request began to arrive, or else the opening. */
+  long earliestRequestNanos;
+
   private Loop.Timer deadlineCheck;
   private boolean advancing;
   private boolean awaitsTurn;
@@ -158,6 +162,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     evict = socket::abort;
     quota = new HttpQuota(shared.control().loops(), shared.quotas().newMeter());
     pacer = shared.quotas().largePublishes().newClient();
+    earliestRequestNanos = shared.control().nanos();
     deadlineNanos = shared.control().nanos() + FIRST_REQUEST_NANOS;
     deadlineCheck = socket.owner().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
   }
@@ -595,6 +600,9 @@ public final class HttpConnection implements LoopSocket.Handler {
     exchange = null;
     unreservedBodyBytes = 0;
     parser.endRequest();
+    if (!parser.hasInput()) {
+      earliestRequestNanos = socket.owner().nanos();
+    }
     if (!parser.hasInput() && !advancing) {
       enter(new AwaitingHead(), IDLE_NANOS);
       advance();

@@ -20,6 +20,7 @@ public final class Problem extends RuntimeException {
     METHOD_NOT_ALLOWED(405, "Not a method of this path"),
     SEQUENCE_GAP(409, "A sequence number was skipped"),
     CONFLICT(409, "The cluster's state does not allow it"),
+    PRECONDITION_FAILED(412, "Not done: it has changed since it was read"),
     TOO_LARGE(413, "The body is too large"),
     UNSUPPORTED_ENCODING(415, "The body is in a coding that is not unpacked here"),
     OUT_OF_RANGE(416, "The offset is not in the partition"),
@@ -59,6 +60,15 @@ public final class Problem extends RuntimeException {
 
   public static Problem badRequest(String detail) {
     return new Problem(Kind.BAD_REQUEST, detail);
+  }
+
+  /** For a request whose If-Match does not hold. */
+  public static Problem changedSinceRead(String name) {
+    return new Problem(
+        Kind.PRECONDITION_FAILED,
+        "Nothing was done: "
+            + name
+            + " may have been changed, or made again, since it was read. Look at it, and ask again if that is still wanted.");
   }
 
   public static Problem notRecorded() {

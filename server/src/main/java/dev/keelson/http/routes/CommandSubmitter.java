@@ -22,7 +22,14 @@ public record CommandSubmitter(Cluster cluster) {
         exchange.actor(),
         exchange.requester(),
         command,
-        result -> exchange.attempt(() -> decided.accept(verdictOf(result))));
+        result -> exchange.attempt(() -> decided.accept(checked(exchange, verdictOf(result)))));
+  }
+
+  private static Verdict checked(Exchange exchange, Verdict verdict) {
+    if (verdict == Verdict.OVERTAKEN && exchange.requester().isConditional()) {
+      throw Problem.changedSinceRead(exchange.request().name());
+    }
+    return verdict;
   }
 
   /** Submits the command, and answers 204 once it has been carried out. */

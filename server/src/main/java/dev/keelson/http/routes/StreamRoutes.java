@@ -18,6 +18,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.http.network.ConfirmedMetadata;
+import dev.keelson.http.network.EntityTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
@@ -133,10 +134,35 @@ public final class StreamRoutes {
         Route.of("GET /v1/streams", Route.onCluster(DESCRIBE), this::list),
         Route.of("GET /v1/streams/*", StreamRoutes::toDescribe, this::describe),
         Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
-        Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), this::alter),
-        Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), this::grow),
-        Route.of("DELETE /v1/streams/*/pins", Route.onCluster(ALTER), this::unpin),
-        Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), this::delete));
+        Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), ifMatch(this::alter)),
+        Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), ifMatch(this::grow)),
+        Route.of("DELETE /v1/streams/*/pins", Route.onCluster(ALTER), ifMatch(this::unpin)),
+        Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), ifMatch(this::delete)));
+  }
+
+  /** Has the controller refuse a change if the stream has had another since its If-Match. */
+  private Consumer<Exchange> ifMatch(Consumer<Exchange> change) {
+    return exchange -> {
+      StreamTag tag = StreamTag.requiredBy(exchange.request());
+      if (tag == null) {
+        change.accept(exchange);
+        return;
+      }
+      Runnable start =
+          () -> {
+            if (!tag.isOfHistory(cluster.metadata())) {
+              throw Problem.changedSinceRead(exchange.request().name());
+            }
+            exchange.onlyIfUnchangedSince(tag.version());
+            change.accept(exchange);
+          };
+      ConfirmedMetadata.require(cluster, exchange, start);
+    };
+  }
+
+  private static void requireChangeable(Exchange exchange, Topic topic) {
+    TopicLookup.refuseInternal(topic);
+    StreamTag.requireSameStream(exchange.request(), topic);
   }
 
   /** Whoever may list all streams has seen the same there. */
@@ -235,7 +261,7 @@ public final class StreamRoutes {
 
   /** Finding that many partitions is a success, so that a request can be repeated. */
   private void grow(Exchange exchange, Topic topic, int total) {
-    TopicLookup.refuseInternal(topic);
+    requireChangeable(exchange, topic);
     commands.submit(
         exchange,
         new Command.AddPartitions(topic.id(), total),
@@ -267,7 +293,7 @@ public final class StreamRoutes {
     if (topic == null) {
       confirmDeletion(exchange, name, Verdict.NOT_FOUND);
     } else {
-      TopicLookup.refuseInternal(topic);
+      requireChangeable(exchange, topic);
       commands.submit(
           exchange,
           new Command.DeleteTopics(List.of(topic.id())),
@@ -295,7 +321,7 @@ public final class StreamRoutes {
     topics.find(
         exchange,
         topic -> {
-          TopicLookup.refuseInternal(topic);
+          requireChangeable(exchange, topic);
           commands.carryOut(exchange, command.apply(topic), TopicLookup.noSuchStream(topic.name()));
         });
   }
@@ -315,11 +341,15 @@ public final class StreamRoutes {
   private void describe(Exchange exchange, UnaryOperator<StreamView> mark) {
     topics.find(
         exchange,
-        topic ->
-            collector.describe(
-                List.of(topic),
-                exchange::isAbandoned,
-                views -> reply(exchange, () -> mark.apply(views.get().getFirst()))));
+        topic -> {
+          String tag = new StreamTag(topic.id().toString(), cluster.metadata().version()).text();
+          collector.describe(
+              List.of(topic),
+              exchange::isAbandoned,
+              views ->
+                  exchange.replyFromWorker(
+                      () -> EntityTag.json(mark.apply(views.get().getFirst()), tag)));
+        });
   }
 
   private void list(Exchange exchange) {

@@ -64,6 +64,9 @@ public final class Call extends Pipeline.Entry {
   private long startedNanos;
   private long startedAtVersion;
 
+  /** For a request on the control loop: see {@link Requester#earliestNanos}. */
+  long earliestNanos;
+
   /** Null unless the request changes something. */
   private @Nullable Audit audit;
 
@@ -218,7 +221,8 @@ public final class Call extends Pipeline.Entry {
                 rights.stream()
                     .allMatch(
                         right ->
-                            authorizer.allows(client, right.operation, right.type, right.name)));
+                            authorizer.allows(client, right.operation, right.type, right.name)))
+        .sentSince(earliestNanos);
   }
 
   /** The client, as the controller and the audit log know it. {@code node} is this node. */

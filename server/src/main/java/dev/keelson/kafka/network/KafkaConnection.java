@@ -88,6 +88,10 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   int unansweredChanges;
 
   private long heardAtNanos;
+  private long answeredAtNanos;
+
+  /** The last answer before the buffered requests began to arrive, or else the opening. */
+  private long earliestRequestNanos;
 
   /** Whether bytes have come after a silence, and the client has not been looked for since. */
   boolean mayBeLate;
@@ -116,6 +120,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     pipeline = new Pipeline(socket, shared.responseBudget);
     idleSinceNanos = shared.control.nanos();
     heardAtNanos = shared.control.nanos();
+    answeredAtNanos = heardAtNanos;
     channel.attr(OF_CHANNEL).set(this);
   }
 
@@ -189,6 +194,9 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     long nowNanos = shared.control.nanos();
     mayBeLate |= nowNanos - heardAtNanos > LATE_AFTER_SILENCE_NANOS;
     heardAtNanos = nowNanos;
+    if (!requests.hasPrefix()) {
+      earliestRequestNanos = answeredAtNanos;
+    }
     // When a client hangs up, all that is left is read, wanted or not. Without room to spare that
     // would be copied again for each read.
     boolean draining = !socket.isReading();
@@ -294,6 +302,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   private void passToControl(ApiKeys api) {
     ByteBuf frame = requests.lend();
     var call = new Call(this, shared.control, api, frame.nioBuffer());
+    call.earliestNanos = earliestRequestNanos;
     add(call);
     call.setThrottleMillis(quota.throttleMillis());
     var request = new ControlRequest(this, call, frame);
@@ -434,6 +443,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       return;
     }
     pipeline.send();
+    answeredAtNanos = socket.owner().nanos();
     if (state == State.CLOSING && !pipeline.hasCalls() && !pipeline.awaitsSocket()) {
       dispose();
     } else if (requests.hasPrefix() || state == State.ORPHANED) {

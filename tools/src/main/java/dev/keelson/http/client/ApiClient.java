@@ -140,6 +140,13 @@ public final class ApiClient {
     return send(method, path, Map.of(), body);
   }
 
+  /** Sends a change that holds only for what had {@code etag}, if the node gave one. */
+  public JsonNode change(String method, String path, JsonNode etag, @Nullable Object body)
+      throws IOException {
+    return send(
+        method, path, etag.isTextual() ? Map.of("If-Match", etag.asText()) : Map.of(), body);
+  }
+
   /**
    * Sends {@code body} as JSON. The request is retried on another node only if no connection was
    * made, so it is never carried out twice. After any failure that may be the node's fault, the

@@ -18,6 +18,14 @@ public final class ApiException extends IOException {
     return new ApiException(0, detail);
   }
 
+  public boolean isForbidden() {
+    return status == 403;
+  }
+
+  public boolean isNotFound() {
+    return status == 404;
+  }
+
   public boolean isTooLarge() {
     return status == 413;
   }

@@ -7,13 +7,17 @@ const READ_TIMEOUT_MILLIS = 12_000;
 /** Longer than a node takes to give up on the controller, so that its own account is shown. */
 const CHANGE_TIMEOUT_MILLIS = 45_000;
 
-/** Resolves to the answer's JSON. Rejects with an error that has the problem's detail and fields. */
-export async function call(method, path, body) {
+/**
+ * Resolves to the answer's JSON. Rejects with an error that has the problem's detail and fields.
+ * A change with an `etag` is made only if nothing else has been since that was read.
+ */
+export async function call(method, path, body, etag) {
   let response;
   try {
     // A path alone would inherit any user name in the page's address, which fetch refuses.
     response = await fetch(location.origin + path, {
       method,
+      headers: etag ? { 'If-Match': etag } : {},
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(method === 'GET' ? READ_TIMEOUT_MILLIS : CHANGE_TIMEOUT_MILLIS),
     });

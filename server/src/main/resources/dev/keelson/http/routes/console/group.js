@@ -19,8 +19,8 @@ export function groupPage(name) {
   const load = () => group.load(path);
   const [partitionLimit, memberLimit] = [new RowLimit(50), new RowLimit(50)];
 
-  const remove = () => confirmDeletion(name, 'Its committed offsets are deleted, for good. No message is.', async () => {
-    await call('DELETE', path);
+  const remove = ({ etag }) => confirmDeletion(name, 'Its committed offsets are deleted, for good. No message is.', async () => {
+    await call('DELETE', path, undefined, etag);
     location.hash = link(['groups']);
   });
 
@@ -35,7 +35,7 @@ export function groupPage(name) {
         heading('Partitions', quiet(number(partitions.length), running && ' · to reset or delete the group, stop its members'),
           tools(
             h('button', { class: 'primary', disabled: running || !partitions.length, onclick: () => reset(path, value, load) }, 'Reset offsets'),
-            h('button', { class: 'danger', disabled: running, onclick: remove }, 'Delete group'))),
+            h('button', { class: 'danger', disabled: running, onclick: () => remove(value) }, 'Delete group'))),
         partitions.length
           ? partitionLimit.view(partitions.toSorted((a, b) => urgency(b) - urgency(a)), rows => table('offset-rows', partitionColumns(value), rows))
           : empty('It has committed no offsets.')),
@@ -112,8 +112,12 @@ function reset(path, group, reload) {
     action: values => (isPreviewed(values) ? `Reset ${count(preview.partitions.length, 'offset')}` : 'Preview'),
     async submit(values) {
       const dryRun = !isPreviewed(values);
-      const { partitions } = await call('POST', `${path}/reset`, { ...requestFor(values), dryRun });
-      if (dryRun) preview = { of: JSON.stringify(values), partitions };
+      const etag = dryRun ? undefined : preview.previousEtag;
+      const { partitions, previousEtag } = await call('POST', `${path}/reset`, { ...requestFor(values), dryRun }, etag).catch(error => {
+        if (error.status === 412) preview = undefined;
+        throw error;
+      });
+      if (dryRun) preview = { of: JSON.stringify(values), partitions, previousEtag };
       else await reload();
       return !dryRun;
     },

@@ -70,7 +70,7 @@ export class StreamSettings {
       setting.hint,
       setting.text !== setting.defaultText && badge('changed', 'info'),
       h('span', { class: 'value' }, setting.text || quiet('none')),
-      button('Change', `Change ${setting.name}`, () => this.#change(setting)));
+      button('Change', `Change ${setting.name}`, () => this.#change(setting, stream)));
     return loaded(this.#catalogue, ({ settings }) => {
       const all = new Map(settings.map(each => [each.name, settingOf(each, stream)]));
       const others = [...all.values()].filter(setting => !setting.hint).sort((a, b) => b.isSet - a.isSet);
@@ -92,7 +92,7 @@ export class StreamSettings {
     });
   }
 
-  #change({ name, label, hint, choices, parse, isSet, text, defaultText }) {
+  #change({ name, label, hint, choices, parse, isSet, text, defaultText }, { etag }) {
     const control = disabled => choices
       ? select({ name: 'value', disabled }, [...new Set([...choices, text])].map(choice => [choice, choice]), text)
       : h('input', { name: 'value', value: text, autocomplete: 'off', disabled });
@@ -104,11 +104,11 @@ export class StreamSettings {
         /^(retention\.|cleanup\.)/.test(name) && h('p', { class: 'quiet' }, 'Messages that the new value does not keep are soon deleted, for good.'),
       ],
       action: () => 'Save',
-      submit: ({ value, reset }) => call('PATCH', this.#path, { settings: { [name]: reset ? null : parse(value) } }).then(this.#reload),
+      submit: ({ value, reset }) => call('PATCH', this.#path, { settings: { [name]: reset ? null : parse(value) } }, etag).then(this.#reload),
     });
   }
 
-  #grow({ partitions }) {
+  #grow({ partitions, etag }) {
     const least = partitions.length + 1;
     openDialog({
       title: 'Add partitions',
@@ -117,13 +117,13 @@ export class StreamSettings {
         field('Partitions in all', h('input', { name: 'total', type: 'number', min: least, value: least, required: true })),
       ],
       action: ({ total = least }) => `Add ${count(Math.max(0, total - partitions.length), 'partition')}`,
-      submit: ({ total }) => call('PUT', `${this.#path}/partitions`, { partitions: Number(total) }).then(untilElected).then(this.#reload),
+      submit: ({ total }) => call('PUT', `${this.#path}/partitions`, { partitions: Number(total) }, etag).then(untilElected).then(this.#reload),
     });
   }
 
   #delete(stream) {
     confirmDeletion(stream.name, `Its ${count(stream.partitions.length, 'partition')} and all messages (${sizeOf(stream)}) are deleted, for good.`, async () => {
-      const { pendingOn, detail } = await call('DELETE', this.#path);
+      const { pendingOn, detail } = await call('DELETE', this.#path, undefined, stream.etag);
       if (pendingOn) throw new Error(detail);
       location.hash = link(['streams']);
     });

@@ -1,0 +1,41 @@
+package dev.keelson.http.network;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** ETag and If-Match (RFC 9110, 8.8.3 and 13.1.1). A tag here includes its quotes. */
+public final class EntityTag {
+  private static final Pattern MEMBER =
+      Pattern.compile("\\G[ \\t,]*+((?:W/)?\"[^\"]*+\")[ \\t,]*+");
+
+  /** The body has the tag too, since a proxy that compresses weakens or drops the header. */
+  record Tagged(@JsonUnwrapped Object view, String etag) {}
+
+  private EntityTag() {}
+
+  public static Response json(Object view, String tag) {
+    return Response.json(new Tagged(view, tag)).withHeader(HttpHeaderNames.ETAG, tag);
+  }
+
+  /** The tags of which one must be current. Null if any will do, as with no If-Match. */
+  public static @Nullable List<String> requiredBy(Request request) {
+    List<String> lines = request.headers().getAll(HttpHeaderNames.IF_MATCH);
+    String value = String.join(",", lines);
+    if (lines.isEmpty() || value.equals("*")) {
+      return null;
+    }
+    var tags = new ArrayList<String>();
+    for (Matcher member = MEMBER.matcher(value); member.find(); ) {
+      tags.add(member.group(1));
+      if (member.end() == value.length()) {
+        return tags;
+      }
+    }
+    throw Problem.badRequest("If-Match must give an ETag as it came, with its quotes.");
+  }
+}

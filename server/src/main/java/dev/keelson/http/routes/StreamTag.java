@@ -1,0 +1,54 @@
+package dev.keelson.http.routes;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.http.network.EntityTag;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A stream's ETag: its id, and the version of the metadata at which it was read. */
+record StreamTag(String streamId, long version) {
+  private static final Pattern FORM = Pattern.compile("\"([0-9a-f-]{36})\\.(\\d{1,18})\"");
+
+  /** The newest tag in the request's If-Match, or null if that sets no condition. */
+  static @Nullable StreamTag requiredBy(Request request) {
+    List<String> tags = EntityTag.requiredBy(request);
+    return tags == null ? null : newest(tags, request.name());
+  }
+
+  private static StreamTag newest(List<String> tags, String stream) {
+    return tags.stream()
+        .map(FORM::matcher)
+        .filter(Matcher::matches)
+        .map(tag -> new StreamTag(tag.group(1), Long.parseLong(tag.group(2))))
+        .max(Comparator.comparingLong(StreamTag::version))
+        .orElseThrow(() -> Problem.changedSinceRead(stream));
+  }
+
+  /** Refuses a request whose If-Match names another stream, such as an earlier one of that name. */
+  static void requireSameStream(Request request, Topic topic) {
+    StreamTag tag = requiredBy(request);
+    if (tag != null && !tag.streamId.equals(topic.id().toString())) {
+      throw Problem.changedSinceRead(topic.name());
+    }
+  }
+
+  /** False if the version is unknown, or is from before a recovery of the controller. */
+  boolean isOfHistory(Metadata metadata) {
+    Placement controller = requireNonNull(metadata.placement(Cluster.CONTROLLER_PARTITION));
+    return version >= controller.recovery().version() && version <= metadata.version();
+  }
+
+  String text() {
+    return "\"" + streamId + "." + version + "\"";
+  }
+}

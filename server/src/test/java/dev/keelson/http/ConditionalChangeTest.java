@@ -1,0 +1,117 @@
+package dev.keelson.http;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Unless a test says otherwise, each request has a new connection, and so nothing else dates it.
+ */
+class ConditionalChangeTest {
+  private static final String SCANS = "/v1/streams/scans";
+  private static final String GROUP = "/v1/groups/night";
+  private static final String SHORT = "{\"retentionMillis\":1000}";
+  private static final String UNLIMITED = "{\"retentionMillis\":-1}";
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimHttp http = new SimHttp(cluster);
+
+  private String read(String path, String field) {
+    return http.connect(cluster.node(1)).call("GET " + path, "").text(field);
+  }
+
+  private int send(String line, String body, String... headers) {
+    return http.connect(cluster.node(2))
+        .send(SimHttpClient.request(line, body, headers))
+        .answer()
+        .status();
+  }
+
+  private String ifUnchanged(String path) {
+    return "If-Match: " + read(path, "/etag");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PATCH, '', {}",
+    "PUT, /partitions, {\"partitions\":2}",
+    "DELETE, /pins, ''",
+    "DELETE, '', ''"
+  })
+  void streamIsChangedOnlyWithATagFromAfterItsLastChange(String method, String part, String body) {
+    String old = ifUnchanged(SCANS);
+    assertThat(send("PATCH " + SCANS, UNLIMITED)).isEqualTo(204);
+
+    assertThat(send(method + " " + SCANS + part, body, old)).isEqualTo(412);
+    assertThat(send(method + " " + SCANS + part, body, ifUnchanged(SCANS))).isEqualTo(204);
+  }
+
+  @Test
+  void changeThatLeftTheSettingsAsTheyWereStillOvertakes() {
+    send("PATCH " + SCANS, UNLIMITED);
+    String old = ifUnchanged(SCANS);
+    send("PATCH " + SCANS, UNLIMITED);
+
+    assertThat(send("PATCH " + SCANS, SHORT, old)).isEqualTo(412);
+    assertThat(read(SCANS, "/retentionMillis")).isEqualTo("-1");
+  }
+
+  @Test
+  void tagOutlivesPublishesAndChangesOfOtherStreams() {
+    String tag = ifUnchanged(SCANS);
+    send("POST " + SCANS + "/messages", "parcel");
+    send("PUT /v1/streams/other", "");
+
+    assertThat(send("PATCH " + SCANS, UNLIMITED, tag)).isEqualTo(204);
+  }
+
+  @Test
+  void deletionSparesAStreamThatWasMadeAgain() {
+    String old = ifUnchanged(SCANS);
+    assertThat(send("DELETE " + SCANS, "", old)).isEqualTo(204);
+    assertThat(send("DELETE " + SCANS, "", old)).isEqualTo(404);
+    cluster.withStream("scans");
+
+    assertThat(send("DELETE " + SCANS, "", old)).isEqualTo(412);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"*|204", "\"a,b\", TAG|204", "W/TAG|412", "\"none\"|412", "none|400", "TAG x|400"})
+  void ifMatchIsReadAsRfc9110Says(String value, int status) {
+    String header = "If-Match: " + value.replace("TAG", read(SCANS, "/etag"));
+
+    assertThat(send("PATCH " + SCANS, UNLIMITED, header)).isEqualTo(status);
+  }
+
+  @Test
+  void groupIsChangedOnlyWithTheTagOfItsPresentOffsets() {
+    String reset = "POST " + GROUP + "/reset";
+    String rewind = "{\"stream\":\"scans\",\"offset\":0}";
+    send("POST " + SCANS + "/messages", "parcel");
+    assertThat(send(reset, rewind)).isEqualTo(200);
+    String old = ifUnchanged(GROUP);
+    assertThat(send(reset, "{\"to\":\"latest\"}", old)).isEqualTo(200);
+
+    assertThat(send(reset, rewind, old)).isEqualTo(412);
+    assertThat(send("DELETE " + GROUP, "", old)).isEqualTo(412);
+    assertThat(send("DELETE " + GROUP, "", ifUnchanged(GROUP))).isEqualTo(204);
+  }
+
+  @Test
+  void changeWithNoTagOnAConnectionOlderThanAnotherChangeMustBeAskedForAgain() {
+    SimHttpClient old = http.connect(cluster.node(3));
+    send("PATCH " + SCANS, UNLIMITED);
+    cluster.runFor(seconds(2));
+
+    assertThat(old.call("PATCH " + SCANS, SHORT).status()).isEqualTo(503);
+    assertThat(read(SCANS, "/retentionMillis")).isEqualTo("-1");
+    cluster.runFor(seconds(2));
+    assertThat(old.call("PATCH " + SCANS, SHORT).status()).isEqualTo(204);
+  }
+}
