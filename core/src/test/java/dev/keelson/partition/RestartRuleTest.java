@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
@@ -12,8 +13,8 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
-import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.RecordedStart;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.raft.Raft;
@@ -478,18 +479,18 @@ class RestartRuleTest extends OnePartition {
   /** Its registration may pass through a release that does not record it. */
   @Test
   void nodeWhoseStartHasNoRecordWritesOneItself() {
-    String key = RecordedStart.keyOf(suspect.id());
+    String key = STARTS.key(suspect.id());
     suspect.cutPower();
     suspect.start();
     cluster.runFor(seconds(3));
-    RecordedStart own = requireNonNull(RecordedStart.decode(cluster.metadata().value(key)));
+    RecordedStart own = requireNonNull(STARTS.get(cluster.metadata(), suspect.id()));
     var other =
         new RecordedStart(own.incarnation(), own.continuity() + 1, cluster.metadata().version());
 
-    cluster.submit(new Command.PutValue(key, other.encode(), false));
+    cluster.submit(new Command.PutValue(key, STARTS.encode(other), false));
     cluster.runFor(seconds(1));
 
-    RecordedStart last = requireNonNull(RecordedStart.decode(cluster.metadata().value(key)));
+    RecordedStart last = requireNonNull(STARTS.get(cluster.metadata(), suspect.id()));
     assertThat(last.continuity()).isEqualTo(own.continuity());
   }
 
@@ -573,7 +574,7 @@ class RestartRuleTest extends OnePartition {
   /** A secured node lets nobody in until the controller has answered it. */
   private void rebootAfterAFreezeOf(long nanos) {
     formWithScansOnOneFourAndFive(Simulation.setup(5));
-    String key = RecordedStart.keyOf(suspect.id());
+    String key = STARTS.key(suspect.id());
     List<SimDisk> frozen = List.of(cluster.node(2).disk(), cluster.node(3).disk());
     frozen.forEach(SimDisk::freeze);
     cluster.runFor(nanos);
@@ -589,7 +590,7 @@ class RestartRuleTest extends OnePartition {
         .allMatch(node -> node.core().cluster().isSyncedWithController());
     frozen.forEach(SimDisk::thaw);
     cluster.runFor(seconds(5));
-    RecordedStart start = requireNonNull(RecordedStart.decode(cluster.metadata().value(key)));
+    RecordedStart start = requireNonNull(STARTS.get(cluster.metadata(), suspect.id()));
     assertThat(start.continuity()).isEqualTo(suspect.store().continuity());
   }
 
@@ -603,7 +604,7 @@ class RestartRuleTest extends OnePartition {
             suspect.store().incarnation(),
             suspect.store().continuity() + 1,
             cluster.metadata().version());
-    cluster.submit(new Command.PutValue(RecordedStart.keyOf(suspect.id()), clone.encode(), false));
+    cluster.submit(new Command.PutValue(STARTS.key(suspect.id()), STARTS.encode(clone), false));
     cluster.runFor(seconds(3));
     stale.crash();
 
@@ -625,19 +626,19 @@ class RestartRuleTest extends OnePartition {
   /** An original that catches up by a snapshot would otherwise never learn of its clone. */
   @Test
   void lateRecordOfAStartDoesNotReplaceALaterOne() {
-    String key = RecordedStart.keyOf(suspect.id());
+    String key = STARTS.key(suspect.id());
     long version = cluster.metadata().version();
     suspect.cutPower();
     suspect.start();
     cluster.runFor(seconds(3));
     suspect.crash();
-    RecordedStart later = requireNonNull(RecordedStart.decode(cluster.metadata().value(key)));
+    RecordedStart later = requireNonNull(STARTS.get(cluster.metadata(), suspect.id()));
     var late = new RecordedStart(later.incarnation(), later.continuity() + 1, version);
 
-    cluster.submit(new Command.PutValue(key, late.encode(), false));
+    cluster.submit(new Command.PutValue(key, STARTS.encode(late), false));
     cluster.runFor(seconds(1));
 
-    assertThat(RecordedStart.decode(cluster.metadata().value(key))).isEqualTo(later);
+    assertThat(STARTS.get(cluster.metadata(), suspect.id())).isEqualTo(later);
   }
 
   /** The record of its own reboot is no clone's, however often the process starts again. */

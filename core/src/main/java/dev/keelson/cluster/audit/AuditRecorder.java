@@ -50,11 +50,6 @@ public final class AuditRecorder {
     add(new AuditRecord(0, nowMillis, actor, command.getClass().getSimpleName(), items));
   }
 
-  /** Whether the metadata's value with this key is an audit record. */
-  public static boolean isRecord(String key) {
-    return key.startsWith(RecentRecords.PREFIX);
-  }
-
   /**
    * Puts back a record that a recovery of the controller had lost. It keeps its id and its place,
    * unless later records may have gone to the audit topic already. Either way it is added at the

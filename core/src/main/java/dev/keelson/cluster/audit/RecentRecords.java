@@ -1,5 +1,7 @@
 package dev.keelson.cluster.audit;
 
+import static dev.keelson.cluster.metadata.ValueFamily.AUDIT;
+
 import dev.keelson.cluster.metadata.Metadata;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -7,7 +9,6 @@ import java.util.NavigableMap;
 
 /** Where the newest records are kept: among the metadata's values, in the order of their ids. */
 final class RecentRecords {
-  static final String PREFIX = "audit/";
 
   private RecentRecords() {}
 
@@ -21,10 +22,10 @@ final class RecentRecords {
   }
 
   static String keyOf(long id) {
-    return PREFIX + HexFormat.of().toHexDigits(id);
+    return AUDIT.key(HexFormat.of().toHexDigits(id));
   }
 
   static long idOf(String key) {
-    return HexFormat.fromHexDigitsToLong(key, PREFIX.length(), key.length());
+    return HexFormat.fromHexDigitsToLong(AUDIT.nameIn(key));
   }
 }

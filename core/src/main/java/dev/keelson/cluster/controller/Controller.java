@@ -12,6 +12,8 @@ import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.RecordedStart;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.loop.CoalescedTask;
@@ -256,7 +258,7 @@ public final class Controller {
   private static boolean onlyRecordsStart(ControllerRequest request) {
     return request instanceof ControllerRequest.Submit submit
         && submit.command() instanceof Command.PutValue put
-        && put.key().startsWith(RecordedStart.PREFIX);
+        && ValueFamily.STARTS.owns(put.key());
   }
 
   private boolean endsInCommand() {

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
 import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
@@ -18,15 +19,16 @@ import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.RecordedStart;
 import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Capacity;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -74,8 +76,8 @@ final class ControllerLogic {
     this.isUp = isUp;
     this.delta = delta;
     this.placer = placer;
-    refusedTopics = new RefusedTopics(delta, "refused-topic/");
-    deletedTopics = new RefusedTopics(delta, "deleted-topic/");
+    refusedTopics = new RefusedTopics(delta, ValueFamily.REFUSED_TOPICS);
+    deletedTopics = new RefusedTopics(delta, ValueFamily.DELETED_TOPICS);
     this.random = random;
     featureLevels = new FeatureLevelRules(delta, isUp);
     deletions = new DeletionRules(delta, isUp);
@@ -583,9 +585,7 @@ final class ControllerLogic {
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {
     boolean isLateStart =
-        key.startsWith(RecordedStart.PREFIX)
-            && !RecordedStart.read(new Decoder(value.duplicate()))
-                .mayReplace(RecordedStart.decode(delta.value(key)));
+        STARTS.owns(key) && !STARTS.decode(value).mayReplace(STARTS.get(delta, STARTS.nameIn(key)));
     if (isLateStart || (onlyIfAbsent && delta.hasValue(key))) {
       return Verdict.ALREADY_EXISTS;
     }
@@ -622,11 +622,10 @@ final class ControllerLogic {
     if (!node.withState(state).equals(known)) {
       delta.add(new Change.NodePut(node.withState(state)));
     }
-    String key = RecordedStart.keyOf(node.id());
-    if (asked != null && asked.mayReplace(RecordedStart.decode(delta.value(key)))) {
+    if (asked != null && asked.mayReplace(STARTS.get(delta, node.id()))) {
       var start =
           new RecordedStart(asked.incarnation(), asked.continuity(), delta.committed().version());
-      delta.add(new Change.ValuePut(key, start.encode()));
+      delta.add(STARTS.put(node.id(), start));
     }
     return Verdict.DONE;
   }

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import static dev.keelson.cluster.metadata.ValueFamily.DEAD_NODES;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.metadata.Change;
@@ -13,7 +14,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.schema.Feature;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -26,9 +26,6 @@ import java.util.stream.Gatherers;
 final class DeletionRules {
   /** A report rewrites each record that names its node, so the records are kept short. */
   private static final int NODES_PER_RECORD = 8;
-
-  /** The prefix of the values that hold the operator's word that a member is dead. */
-  private static final String DEAD = "dead/";
 
   private final MetadataDelta delta;
   private final IntPredicate isUp;
@@ -44,8 +41,8 @@ final class DeletionRules {
 
   /** The word that a node is dead lapses if the node is seen again. */
   void begin() {
-    for (String key : delta.committed().values(DEAD).keySet()) {
-      int node = Integer.parseInt(key.substring(DEAD.length()));
+    for (String name : DEAD_NODES.names(delta.committed())) {
+      int node = Integer.parseInt(name);
       if (isUp.test(node)) {
         forgetDeath(node);
       }
@@ -148,7 +145,7 @@ final class DeletionRules {
       return Verdict.NODE_IS_UP;
     } else {
       release(id, delta.version());
-      delta.add(new Change.ValuePut(DEAD + id, ByteBuffer.allocate(0)));
+      delta.add(DEAD_NODES.put(id, true));
     }
     return Verdict.DONE;
   }
@@ -207,12 +204,12 @@ final class DeletionRules {
   }
 
   private boolean isDeclaredDead(int node) {
-    return delta.hasValue(DEAD + node);
+    return DEAD_NODES.has(delta, node);
   }
 
   private void forgetDeath(int node) {
-    if (delta.hasValue(DEAD + node)) {
-      delta.add(new Change.ValueDeleted(DEAD + node));
+    if (isDeclaredDead(node)) {
+      delta.add(DEAD_NODES.delete(node));
     }
   }
 

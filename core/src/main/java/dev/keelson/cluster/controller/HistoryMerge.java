@@ -16,6 +16,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
 import java.nio.ByteBuffer;
@@ -300,7 +301,7 @@ final class HistoryMerge {
 
   private void takeValue(String key) {
     ByteBuffer value = theirs.value(key);
-    if (AuditRecorder.isRecord(key)) {
+    if (ValueFamily.AUDIT.owns(key)) {
       if (value != null) {
         audit.restore(value);
       }
@@ -318,6 +319,8 @@ final class HistoryMerge {
       return false;
     }
     return AccountKeys.userOf(key) != null
-        && (AccountKeys.isDenial(key) ? value != null : ours.value(key) != null);
+        && (ValueFamily.mergeRuleOf(key) == ValueFamily.MergeRule.DENIAL
+            ? value != null
+            : ours.value(key) != null);
   }
 }

@@ -2,9 +2,8 @@ package dev.keelson.cluster.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.MetadataDelta;
-import java.nio.ByteBuffer;
+import dev.keelson.cluster.metadata.ValueFamily;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -28,7 +27,7 @@ final class RefusedTopics {
   private static final String ANY = "*";
 
   private final MetadataDelta delta;
-  private final String keyPrefix;
+  private final ValueFamily<Boolean> family;
 
   /**
    * The keys that have been added or removed, and that {@link #save} has yet to put in the delta.
@@ -40,20 +39,20 @@ final class RefusedTopics {
 
   private int keyChars;
 
-  RefusedTopics(MetadataDelta delta, String keyPrefix) {
+  RefusedTopics(MetadataDelta delta, ValueFamily<Boolean> family) {
     this.delta = delta;
-    this.keyPrefix = keyPrefix;
+    this.family = family;
   }
 
   boolean contains(String name) {
-    String key = keyPrefix + name;
+    String key = family.key(name);
     String floor = keys().floor(key + ANY);
     return floor != null
         && (floor.equals(key) || (floor.endsWith(ANY) && key.startsWith(stem(floor))));
   }
 
   void forget(String name) {
-    String key = keyPrefix + name;
+    String key = family.key(name);
     if (delta.hasValue(key) || changed.contains(key)) {
       remove(key);
     }
@@ -63,10 +62,8 @@ final class RefusedTopics {
     for (String key : changed) {
       boolean isKept = keys().contains(key);
       if (isKept != delta.hasValue(key)) {
-        delta.add(
-            isKept
-                ? new Change.ValuePut(key, ByteBuffer.allocate(0))
-                : new Change.ValueDeleted(key));
+        String name = family.nameIn(key);
+        delta.add(isKept ? family.put(name, true) : family.delete(name));
       }
     }
     changed.clear();
@@ -74,7 +71,7 @@ final class RefusedTopics {
 
   void remember(String name) {
     if (!contains(name)) {
-      add(keyPrefix + name);
+      add(family.key(name));
       while (keyChars > MAX_KEY_CHARS) {
         mergeTheMostAlike();
       }
@@ -139,7 +136,7 @@ final class RefusedTopics {
           new TreeSet<>(
               delta
                   .committed()
-                  .valuesBetween(keyPrefix, keyPrefix + Character.MAX_VALUE)
+                  .valuesBetween(family.prefix(), family.key(Character.MAX_VALUE))
                   .navigableKeySet());
       keyChars = charsOf(keys);
     }

@@ -1,11 +1,13 @@
 package dev.keelson.cluster.member;
 
+import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
+
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.controller.ControllerClient;
-import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.RecordedStart;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.Peers;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,7 @@ final class StartRecord {
   private final RestartWait wait;
   private final MetadataCache cache;
   private final ControllerClient client;
-  private final String key;
+
   private boolean inFlight;
 
   /** Must listen to the metadata before any replica is assigned by it. */
@@ -31,7 +33,6 @@ final class StartRecord {
     this.cache = cache;
     this.client = client;
     wait = peers.restartWait();
-    key = RecordedStart.keyOf(peers.self());
     cache.onChange(_ -> read());
   }
 
@@ -45,7 +46,7 @@ final class StartRecord {
   }
 
   private @Nullable RecordedStart lastOfThisIncarnation() {
-    RecordedStart start = RecordedStart.decode(cache.metadata().value(key));
+    RecordedStart start = STARTS.get(cache.metadata(), peers.self());
     return start != null && start.incarnation() == peers.incarnation() ? start : null;
   }
 
@@ -70,7 +71,7 @@ final class StartRecord {
     if (!inFlight && isMissing()) {
       inFlight = true;
       var start = new RecordedStart(peers.incarnation(), wait.continuity(), cache.version());
-      var put = new Command.PutValue(key, start.encode(), false);
+      var put = new Command.PutValue(STARTS.key(peers.self()), STARTS.encode(start), false);
       client.submit(Actor.KEELSON, Requester.NONE, put, _ -> inFlight = false);
     }
   }

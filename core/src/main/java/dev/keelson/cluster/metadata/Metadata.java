@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The shards may look up one node, topic or placement, read values, and ask what has been
  * deleted.
  */
-public final class Metadata {
+public final class Metadata implements Values {
   private static final int MAX_RECEIPT_BYTES = 128 << 10;
 
   /**
@@ -200,7 +200,7 @@ public final class Metadata {
     return replicasByNode.get(node);
   }
 
-  /** A read-only view of the value, or null. */
+  @Override
   public @Nullable ByteBuffer value(String key) {
     ByteBuffer value = values.get(key);
     return value == null ? null : value.asReadOnlyBuffer();

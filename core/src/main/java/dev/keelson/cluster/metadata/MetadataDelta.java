@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The changes that the controller is collecting for its next update. Lookups show the committed
  * metadata with these changes applied, so each request sees the effect of those before it.
  */
-public final class MetadataDelta {
+public final class MetadataDelta implements Values {
   /** Keeps a delta well within one record batch, and quick for each node to apply. */
   private static final int LARGE_BYTES = 32 << 10;
 
@@ -142,7 +142,7 @@ public final class MetadataDelta {
     return committed.partitionsOn(node) + addedPartitionsByNode.get(node);
   }
 
-  /** A read-only view of the value, or null. */
+  @Override
   public @Nullable ByteBuffer value(String key) {
     ByteBuffer value = values.getOrDefault(key, committed.value(key));
     return value == null ? null : value.asReadOnlyBuffer();

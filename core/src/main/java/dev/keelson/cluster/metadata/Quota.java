@@ -1,8 +1,7 @@
 package dev.keelson.cluster.metadata;
 
-import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Encoder;
-import java.nio.ByteBuffer;
+import static dev.keelson.cluster.metadata.ValueFamily.QUOTAS;
+
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -29,8 +28,6 @@ public enum Quota {
   /** This name's limits hold for each user who lacks that limit. */
   public static final String DEFAULT_USER = "*";
 
-  private static final String PREFIX = "q/";
-
   /** Kafka's name for it. */
   @Override
   public String toString() {
@@ -52,26 +49,29 @@ public enum Quota {
   }
 
   public Change set(String user, double limit) {
-    return new Change.ValuePut(key(user), new Encoder().real(limit).end().written());
+    return QUOTAS.put(nameFor(user), limit);
+  }
+
+  public String key(String user) {
+    return QUOTAS.key(nameFor(user));
   }
 
   @SuppressWarnings("EnumOrdinal") // The constants grow only at their end.
-  public String key(String user) {
-    return PREFIX + user + "/" + ordinal();
+  private String nameFor(String user) {
+    return user + "/" + ordinal();
   }
 
   public static boolean areAnySet(Metadata metadata) {
-    return metadata.hasValues(PREFIX);
+    return metadata.hasValues(QUOTAS.prefix());
   }
 
   /** The limits that are set under this very name. */
   public static Map<Quota, Double> limitsOf(Metadata metadata, String user) {
     var limits = new EnumMap<Quota, Double>(Quota.class);
     for (Quota quota : values()) {
-      ByteBuffer value = metadata.value(quota.key(user));
-      if (value != null) {
-        var in = new Decoder(value);
-        limits.put(quota, in.end(in.real()));
+      Double limit = QUOTAS.get(metadata, quota.nameFor(user));
+      if (limit != null) {
+        limits.put(quota, limit);
       }
     }
     return limits;
@@ -80,9 +80,9 @@ public enum Quota {
   /** By user. */
   public static SortedMap<String, Map<Quota, Double>> allLimits(Metadata metadata) {
     var all = new TreeMap<String, Map<Quota, Double>>();
-    for (String key : metadata.values(PREFIX).keySet()) {
+    for (String name : QUOTAS.names(metadata)) {
       all.computeIfAbsent(
-          key.substring(PREFIX.length(), key.lastIndexOf('/')), user -> limitsOf(metadata, user));
+          name.substring(0, name.lastIndexOf('/')), user -> limitsOf(metadata, user));
     }
     return all;
   }

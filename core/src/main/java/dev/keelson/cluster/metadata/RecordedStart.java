@@ -1,8 +1,7 @@
-package dev.keelson.cluster.controller;
+package dev.keelson.cluster.metadata;
 
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,18 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param afterVersion has all that the controller had committed before that start
  */
 public record RecordedStart(int incarnation, long continuity, long afterVersion) {
-  static final String PREFIX = "started/";
-
-  public static String keyOf(int node) {
-    return PREFIX + node;
-  }
-
   /**
    * For a request to record this start, whose {@code afterVersion} is that of the node's own
    * metadata. A request can outlive its process, and would then pass for a clone's, or hide one.
    * But that process never saw a version from after its successor's start.
    */
-  boolean mayReplace(@Nullable RecordedStart last) {
+  public boolean mayReplace(@Nullable RecordedStart last) {
     return last == null
         || (afterVersion > last.afterVersion
             && (incarnation != last.incarnation || continuity != last.continuity));
@@ -35,15 +28,5 @@ public record RecordedStart(int incarnation, long continuity, long afterVersion)
 
   public static RecordedStart read(Decoder in) {
     return in.end(new RecordedStart(in.integer(), in.bits(), in.number()));
-  }
-
-  public ByteBuffer encode() {
-    var out = new Encoder();
-    write(out);
-    return ByteBuffer.wrap(out.toArray());
-  }
-
-  public static @Nullable RecordedStart decode(@Nullable ByteBuffer value) {
-    return value == null ? null : read(new Decoder(value));
   }
 }

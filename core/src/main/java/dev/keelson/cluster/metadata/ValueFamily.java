@@ -1,0 +1,199 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A family of the metadata's values: its keys, its values' encoding, and what a merge does with
+ * them. Every family is a constant here. A key is the family's prefix and then a name. A prefix
+ * that does not end in a slash is the one key of its family, whose name is {@link #ONLY}.
+ */
+public final class ValueFamily<V> {
+  /** What a merge does with a change that a returning node has, and a recovery has undone. */
+  public enum MergeRule {
+    /** The value speaks of one history alone, so the change is ignored. */
+    OF_ONE_HISTORY,
+    /** Keelson's own note, which only makes it more careful. Taken, unless ours has changed too. */
+    NOTE,
+    /** An audit record. A new one is added to the audit log. */
+    RECORD,
+    /** The value allows something. Its removal is taken, and a new one is listed. */
+    RIGHT,
+    /** The value forbids something. A new one is taken, and its removal is listed. */
+    DENIAL,
+    /** The change is listed for the operator. */
+    LISTED
+  }
+
+  private record Codec<V>(Function<V, ByteBuffer> encode, Function<ByteBuffer, V> decode) {
+    /** The key says it all. */
+    static final Codec<Boolean> MARK = new Codec<>(_ -> ByteBuffer.allocate(0), _ -> true);
+
+    /** For values whose format belongs to a higher package. */
+    static final Codec<ByteBuffer> BYTES = new Codec<>(bytes -> bytes, bytes -> bytes);
+
+    static final Codec<Byte> BYTE =
+        new Codec<>(bits -> ByteBuffer.wrap(new byte[] {bits}), ByteBuffer::get);
+    static final Codec<Long> LONG =
+        new Codec<>(n -> ByteBuffer.allocate(Long.BYTES).putLong(0, n), ByteBuffer::getLong);
+    static final Codec<Double> REAL = of((n, out) -> out.real(n).end(), in -> in.end(in.real()));
+
+    static <V> Codec<V> of(BiConsumer<V, Encoder> write, Function<Decoder, V> read) {
+      return new Codec<>(
+          value -> {
+            var out = new Encoder();
+            write.accept(value, out);
+            return ByteBuffer.wrap(out.toArray());
+          },
+          bytes -> read.apply(new Decoder(bytes)));
+    }
+  }
+
+  public static final String ONLY = "";
+
+  private static final List<ValueFamily<?>> ALL = new ArrayList<>();
+
+  /** {@code USER/MECHANISM}: a SCRAM credential. */
+  public static final ValueFamily<ByteBuffer> PASSWORDS = of("u/", Codec.BYTES, MergeRule.RIGHT);
+
+  /** {@code USER/TYPE/PATTERN/OPERATION/PERMISSION/RESOURCE}. The numbers are Kafka's codes. */
+  public static final ValueFamily<Boolean> ACCESS_RULES =
+      new ValueFamily<>("a/", Codec.MARK, ValueFamily::mergeRuleOfAccessRule);
+
+  /** {@code USER/ORDINAL}: the limit of a {@link Quota}. */
+  public static final ValueFamily<Double> QUOTAS = of("q/", Codec.REAL, MergeRule.LISTED);
+
+  /** The id in 16 hexadecimal digits: an audit record that is not yet in the audit topic. */
+  public static final ValueFamily<ByteBuffer> AUDIT = of("audit/", Codec.BYTES, MergeRule.RECORD);
+
+  /** {@code NODE}: the operator has said that it is dead, so deletions need not wait for it. */
+  public static final ValueFamily<Boolean> DEAD_NODES = of("dead/", Codec.MARK, MergeRule.RIGHT);
+
+  /** {@code NODE}: its last start that was not clean. */
+  public static final ValueFamily<RecordedStart> STARTS =
+      of("started/", Codec.of(RecordedStart::write, RecordedStart::read), MergeRule.NOTE);
+
+  /** A hash of a name that a deleted stream had: see {@link Metadata#mayHaveUsed}. */
+  static final ValueFamily<Boolean> USED_NAMES = of("used/", Codec.MARK, MergeRule.NOTE);
+
+  /** A name whose creation was last refused, or a prefix of such names and a star. */
+  public static final ValueFamily<Boolean> REFUSED_TOPICS =
+      of("refused-topic/", Codec.MARK, MergeRule.NOTE);
+
+  /** The same, for deleted topics that kept more than a topic with the defaults does. */
+  public static final ValueFamily<Boolean> DELETED_TOPICS =
+      of("deleted-topic/", Codec.MARK, MergeRule.NOTE);
+
+  /** The lowest partition id that the last controller has claimed. */
+  public static final ValueFamily<Long> CLAIMED_IDS =
+      of("ids/partitions", Codec.LONG, MergeRule.OF_ONE_HISTORY);
+
+  /** How many partition ids were skipped before any name was marked as used. */
+  static final ValueFamily<Long> SKIPPED_IDS =
+      of("ids/skipped", Codec.LONG, MergeRule.OF_ONE_HISTORY);
+
+  /** {@code ID}: a history that this one succeeds, with its {@link History.Fork} or empty. */
+  static final ValueFamily<ByteBuffer> HISTORIES =
+      of("history/", Codec.BYTES, MergeRule.OF_ONE_HISTORY);
+
+  /** While cleanup is paused: the first partition id that was given out after the recovery. */
+  public static final ValueFamily<Long> PAUSE =
+      of("paused-cleanup", Codec.LONG, MergeRule.OF_ONE_HISTORY);
+
+  /** A stream's first partition id: a bit for each of its settings that is still paused. */
+  public static final ValueFamily<Byte> PAUSED_SETTINGS =
+      of("paused-cleanup/", Codec.BYTE, MergeRule.OF_ONE_HISTORY);
+
+  /** The history in which {@link #PAUSE} and {@link #PAUSED_SETTINGS} hold. */
+  public static final ValueFamily<Long> PAUSE_HISTORY =
+      of("paused-cleanup-history", Codec.LONG, MergeRule.OF_ONE_HISTORY);
+
+  private static final int PERMISSION_FIELD = 4;
+
+  private final String prefix;
+  private final Codec<V> codec;
+  private final Function<String, MergeRule> mergeRuleByName;
+
+  private ValueFamily(String prefix, Codec<V> codec, Function<String, MergeRule> mergeRuleByName) {
+    this.prefix = prefix;
+    this.codec = codec;
+    this.mergeRuleByName = mergeRuleByName;
+    ALL.add(this);
+  }
+
+  private static <V> ValueFamily<V> of(String prefix, Codec<V> codec, MergeRule mergeRule) {
+    return new ValueFamily<>(prefix, codec, _ -> mergeRule);
+  }
+
+  /** A key of no family is never taken from a returning node. */
+  public static MergeRule mergeRuleOf(String key) {
+    for (ValueFamily<?> family : ALL) {
+      if (family.owns(key)) {
+        return family.mergeRuleByName.apply(family.nameIn(key));
+      }
+    }
+    return MergeRule.LISTED;
+  }
+
+  private static MergeRule mergeRuleOfAccessRule(String name) {
+    String[] fields = name.split("/", -1);
+    boolean denies =
+        fields.length > PERMISSION_FIELD
+            && fields[PERMISSION_FIELD].equals(Byte.toString(AclPermissionType.DENY.code()));
+    return denies ? MergeRule.DENIAL : MergeRule.RIGHT;
+  }
+
+  public String prefix() {
+    return prefix;
+  }
+
+  public String key(Object name) {
+    return prefix + name;
+  }
+
+  public boolean owns(String key) {
+    return prefix.endsWith("/") ? key.startsWith(prefix) : key.equals(prefix);
+  }
+
+  /** Only for a key that this family {@link #owns}. */
+  public String nameIn(String key) {
+    return key.substring(prefix.length());
+  }
+
+  /** In the order of their keys. */
+  public List<String> names(Metadata metadata) {
+    return metadata.values(prefix).keySet().stream().filter(this::owns).map(this::nameIn).toList();
+  }
+
+  public boolean has(Values values, Object name) {
+    return values.value(key(name)) != null;
+  }
+
+  public @Nullable V get(Values values, Object name) {
+    ByteBuffer bytes = values.value(key(name));
+    return bytes == null ? null : decode(bytes);
+  }
+
+  public Change put(Object name, V value) {
+    return new Change.ValuePut(key(name), encode(value));
+  }
+
+  public Change delete(Object name) {
+    return new Change.ValueDeleted(key(name));
+  }
+
+  public ByteBuffer encode(V value) {
+    return codec.encode.apply(value);
+  }
+
+  public V decode(ByteBuffer bytes) {
+    return codec.decode.apply(bytes.duplicate());
+  }
+}
