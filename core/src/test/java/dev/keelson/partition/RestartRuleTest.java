@@ -574,7 +574,6 @@ class RestartRuleTest extends OnePartition {
   /** A secured node lets nobody in until the controller has answered it. */
   private void rebootAfterAFreezeOf(long nanos) {
     formWithScansOnOneFourAndFive(Simulation.setup(5));
-    String key = STARTS.key(suspect.id());
     List<SimDisk> frozen = List.of(cluster.node(2).disk(), cluster.node(3).disk());
     frozen.forEach(SimDisk::freeze);
     cluster.runFor(nanos);
