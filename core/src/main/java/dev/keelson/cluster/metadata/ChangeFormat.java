@@ -91,7 +91,9 @@ public final class ChangeFormat {
   public static void write(Encoder out, TopicSettings settings) {
     out.list(
         settings.overridden(), setting -> out.text(setting.key()).text(settings.text(setting)));
-    out.flag(settings.internal()).end();
+    out.flag(settings.internal());
+    out.tagged(1, settings.returnedFrom(), null, from -> out.uuid(from.id()).text(from.name()));
+    out.end();
   }
 
   public static void write(Encoder out, SettingEdit edit) {
@@ -178,7 +180,10 @@ public final class ChangeFormat {
 
   public static TopicSettings readSettings(Decoder in) {
     return in.end(
-        TopicSettings.of(in.list(() -> SettingEdit.set(readSetting(in), in.text())), in.flag()));
+        TopicSettings.of(
+            in.list(() -> SettingEdit.set(readSetting(in), in.text())),
+            in.flag(),
+            in.tagged(1, () -> new TopicSettings.Origin(in.uuid(), in.text()))));
   }
 
   public static SettingEdit readEdit(Decoder in) {

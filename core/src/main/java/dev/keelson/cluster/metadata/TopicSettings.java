@@ -29,26 +29,34 @@ import dev.keelson.record.RecordRules;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
 /** A topic's settings: those that have been set, over the defaults. An instance never changes. */
 public final class TopicSettings {
-  public static final TopicSettings DEFAULT = new TopicSettings(Map.of(), false);
+  /** The stream whose messages a returned stream holds. It may have been deleted since. */
+  public record Origin(UUID id, String name) {}
+
+  public static final TopicSettings DEFAULT = new TopicSettings(Map.of(), false, null);
 
   private final SortedMap<TopicSetting, Object> overrides;
   private final boolean internal;
+  private final @Nullable Origin returnedFrom;
 
   // Worked out once, because each publish or each partition needs them.
   private final int maxMessageBytes;
   private final RecordRules recordRules;
   private final CleanupPolicy cleanupPolicy;
 
-  private TopicSettings(Map<TopicSetting, Object> overrides, boolean internal) {
+  private TopicSettings(
+      Map<TopicSetting, Object> overrides, boolean internal, @Nullable Origin returnedFrom) {
+    this.returnedFrom = returnedFrom;
     this.overrides = new TreeMap<>(overrides);
     this.internal = internal;
     maxMessageBytes = (int) number(MAX_MESSAGE_BYTES);
@@ -72,7 +80,8 @@ public final class TopicSettings {
                 retentionBytes,
                 MAX_MESSAGE_BYTES,
                 maxMessageBytes)),
-        internal);
+        internal,
+        null);
   }
 
   private static Map<TopicSetting, Object> withoutDefaults(Map<TopicSetting, Object> values) {
@@ -81,8 +90,15 @@ public final class TopicSettings {
     return kept;
   }
 
-  static TopicSettings of(List<SettingEdit> edits, boolean internal) {
-    return (internal ? new TopicSettings(Map.of(), true) : DEFAULT).with(edits);
+  static TopicSettings of(
+      List<SettingEdit> edits, boolean internal, @Nullable Origin returnedFrom) {
+    boolean isOrdinary = !internal && returnedFrom == null;
+    return (isOrdinary ? DEFAULT : new TopicSettings(Map.of(), internal, returnedFrom)).with(edits);
+  }
+
+  /** The settings of a returned stream, in which nothing expires. */
+  public static TopicSettings forReturned(Origin origin) {
+    return new TopicSettings(Map.of(RETENTION_MS, -1L), false, origin);
   }
 
   /** These settings after some changes, in order. The result may meet an {@link #objection}. */
@@ -93,7 +109,7 @@ public final class TopicSettings {
           edit.setting(),
           (setting, value) -> edit.applyTo(requireNonNullElse(value, setting.defaultValue())));
     }
-    return changed.equals(overrides) ? this : new TopicSettings(changed, internal);
+    return changed.equals(overrides) ? this : new TopicSettings(changed, internal, returnedFrom);
   }
 
   /** These settings, but with one as {@code other} has it. */
@@ -155,6 +171,16 @@ public final class TopicSettings {
   /** Whether Keelson keeps the topic for its own use. */
   public boolean internal() {
     return internal;
+  }
+
+  /** Null unless the topic holds the messages that another stream has lost. */
+  public @Nullable Origin returnedFrom() {
+    return returnedFrom;
+  }
+
+  /** Whether only Keelson itself may write to the topic. */
+  public boolean isReadOnly() {
+    return internal || returnedFrom != null;
   }
 
   /** The settings that have been set, even if to their defaults. */
@@ -255,6 +281,7 @@ public final class TopicSettings {
   public boolean equals(@Nullable Object other) {
     return other instanceof TopicSettings that
         && internal == that.internal
+        && Objects.equals(returnedFrom, that.returnedFrom)
         && overrides.equals(that.overrides);
   }
 
