@@ -19,7 +19,6 @@ import dev.keelson.partition.CleanupPolicy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -34,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * It covers every older stream, even one that a merge has yet to bring back. A stream's own value
  * overrides that with a bit for each of its settings that is paused.
  *
- * <p>An earlier release writes none of this when it recovers the controller. So a third value names
- * the history for which the others hold, and in any other that a recovery began, all is paused.
+ * <p>A third value names the history for which the others hold. A folder from below the base level
+ * may have been recovered without them, so its migration {@linkplain #record records} the pause.
  */
 public final class PausedCleanup {
   private static final String KEY = "paused-cleanup";
@@ -56,21 +55,10 @@ public final class PausedCleanup {
 
   private static final int ALL = bitsOf(_ -> true);
 
-  /** The first wire version whose controller can tell that a command is from before a recovery. */
-  private static final int WIRE_VERSION = 3;
-
   private PausedCleanup() {}
 
-  /**
-   * Whether a resumption may be sent to a node that speaks this wire version. An earlier controller
-   * would carry it out however late it came, and so could end the pause of a later recovery.
-   */
-  public static boolean mayBeEndedBy(int wireVersion) {
-    return wireVersion >= WIRE_VERSION;
-  }
-
   public static boolean isOn(Metadata metadata) {
-    return metadata.value(KEY) != null || isUnrecorded(metadata);
+    return metadata.value(KEY) != null;
   }
 
   /** Whether an earlier release has recovered the controller, and no value says so yet. */
@@ -97,26 +85,10 @@ public final class PausedCleanup {
     }
   }
 
-  /** What must precede {@link #RESUME} while the pause is {@linkplain #isUnrecorded unrecorded}. */
-  public static Command recording(Metadata metadata) {
-    return new Command.PutValue(HISTORY_KEY, bytesOf(History.idOf(metadata)), false);
-  }
-
-  /** Whether this is {@link #RESUME}, or the {@link #recording} that precedes it. */
-  public static boolean isPartOfAResumption(Command command) {
-    return command.equals(RESUME)
-        || (command instanceof Command.PutValue put && put.key().equals(HISTORY_KEY));
-  }
-
   /** Whether the id was given out before the recovery for which cleanup is paused. */
   public static boolean isFromBefore(long partitionId, Metadata metadata) {
     ByteBuffer firstNewId = metadata.value(KEY);
-    return isUnrecorded(metadata) || (firstNewId != null && partitionId < firstNewId.getLong());
-  }
-
-  public static boolean covers(MetadataDelta delta, long partitionId) {
-    Topic topic = delta.committed().topicOf(partitionId);
-    return topic != null && pausedIn(topic, delta::value) != 0;
+    return firstNewId != null && partitionId < firstNewId.getLong();
   }
 
   public static boolean owns(String key) {
@@ -164,10 +136,7 @@ public final class PausedCleanup {
   }
 
   private static TopicSettings settingsInForce(Topic topic, Metadata metadata, long noLimit) {
-    int paused =
-        isUnrecorded(metadata)
-            ? pausedIn(topic, Map.of(KEY, bytesOf(History.idOf(metadata)))::get)
-            : pausedIn(topic, metadata::value);
+    int paused = pausedIn(topic, metadata::value);
     if (paused == 0) {
       return topic.settings();
     }

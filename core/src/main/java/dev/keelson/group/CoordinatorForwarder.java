@@ -10,7 +10,6 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -138,7 +137,7 @@ final class CoordinatorForwarder {
     PeerRpc.Path now = pathTo(to);
     boolean isBlind =
         now == null && to.node() != peers.self() && request.encoded.ifUnknown() != null;
-    if (!isBlind && mayCall(to.node()) && (pending.size() == 1 || Objects.equals(now, path))) {
+    if (!isBlind && (pending.size() == 1 || Objects.equals(now, path))) {
       path = now;
       dispatch(request, to);
     } else {
@@ -207,11 +206,6 @@ final class CoordinatorForwarder {
     }
   }
 
-  /** A coordinator of an earlier release would not notice that a relayed request is late. */
-  private boolean mayCall(int node) {
-    return node == peers.self() || peers.isUp(node) || cluster.metadata().isOn(Feature.SAFEGUARDS);
-  }
-
   private void beginSearch() {
     target = null;
     searching = true;
@@ -243,11 +237,7 @@ final class CoordinatorForwarder {
               PROBE_TIMEOUT_NANOS,
               in -> in.hasRemaining() ? OptionalLong.of(in.getLong()) : OptionalLong.empty(),
               answer -> {
-                if (answer != null
-                    && answer.isPresent()
-                    && mayCall(slot.node())
-                    && thisSearch == search
-                    && searching) {
+                if (answer != null && answer.isPresent() && thisSearch == search && searching) {
                   found(new Target(slot.node(), answer.getAsLong()));
                 }
               });

@@ -8,7 +8,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -65,9 +64,7 @@ final class CoordinatorRuntime {
     this.cluster = cluster;
     this.leadership = leadership;
     this.lateRequests = new LateRequests(leadership.endOffset() > 0);
-    this.state =
-        new GroupStateLog(
-            loop, clock, leadership, stateBytes, () -> cluster.metadata().isOn(Feature.SAFEGUARDS));
+    this.state = new GroupStateLog(loop, clock, leadership, stateBytes);
     this.coordinator = new GroupCoordinator(loop, cluster, leadership, state, consumers);
     this.compaction = new Compaction(state, leadership);
   }

@@ -40,9 +40,4 @@ public record CleanupPolicy(
                 && deleteRetentionMillis >= other.deleteRetentionMillis
                 && minCompactionLagMillis >= other.minCompactionLagMillis));
   }
-
-  /** Whether only a client's request deletes messages. */
-  public boolean keepsEverything() {
-    return retentionMillis < 0 && retentionBytes < 0 && !compacts();
-  }
 }

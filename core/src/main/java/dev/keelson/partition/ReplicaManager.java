@@ -70,13 +70,6 @@ public interface ReplicaManager {
     void whenMetadataIsCurrent(Runnable done);
 
     /**
-     * Asks a node of any release to describe its log, and calls back on the caller's loop, with
-     * null if it has none. There is no call back if the node does not answer, if its replica knows
-     * of a leader, or if its metadata is newer than this node's.
-     */
-    void askForLog(int node, long partitionId, Consumer<@Nullable LogSummary> done);
-
-    /**
      * As {@link #whenMetadataIsCurrent}, but the controller first records that the partition may
      * delete by its settings. The record stays until a leader has {@linkplain
      * LeaderHandle#settleCleanup settled}.
@@ -94,17 +87,14 @@ public interface ReplicaManager {
    *
    * @param replicas in order of partition
    * @param damaged how many are known to be damaged on this disk, and are not yet repaired
-   * @param stranded how many lead, and keep a follower waiting whose messages they cannot copy yet,
-   *     or are such a follower of an earlier release
    */
   record Description(
       List<ReplicaStatus> replicas,
       int damaged,
-      int stranded,
       List<Divergence> divergences,
       WaitingPartitions waiting) {
     public static final Description NONE =
-        new Description(List.of(), 0, 0, List.of(), WaitingPartitions.NONE);
+        new Description(List.of(), 0, List.of(), WaitingPartitions.NONE);
 
     public Description plus(Description other) {
       return new Description(
@@ -112,7 +102,6 @@ public interface ReplicaManager {
               .sorted(Comparator.comparingLong(ReplicaStatus::partitionId))
               .toList(),
           damaged + other.damaged,
-          stranded + other.stranded,
           Stream.concat(divergences.stream(), other.divergences.stream())
               .sorted(Comparator.comparingLong(Divergence::partitionId))
               .toList(),

@@ -302,17 +302,6 @@ public final class Raft {
     return role instanceof Follower follower && follower.verifiedIndex() >= index;
   }
 
-  /**
-   * Tells a follower of an entry that its leader has committed, and that this log may not reach.
-   * One leader wrote all the entries of that term, so the earlier ones here are committed too.
-   */
-  public void onCommittedAtLeader(long index, long entryTerm) {
-    long own = lastIndexWithTermAtMost(entryTerm, index);
-    if (role instanceof Follower && own > log.commitIndex() && log.termAt(own) == entryTerm) {
-      commit(own);
-    }
-  }
-
   /** Whether this replica leads and has committed an entry of its own term. */
   public boolean isEstablished() {
     return isLeader() && log.termAt(log.commitIndex()) == term;

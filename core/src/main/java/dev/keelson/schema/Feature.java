@@ -7,16 +7,16 @@ import java.util.Arrays;
  * cluster's feature level has reached the feature's own. Ask {@code Metadata.isOn}.
  */
 public enum Feature {
-  COMPACTION(2, "compacted streams"),
-  SAFEGUARDS(3, "safeguards against losses and stale answers"),
-  MORE_SAFEGUARDS(4, "further safeguards"),
   PRODUCER_DIGESTS(5, "a retry is told from a new message by its content"),
   RETURNED_STREAMS(5, "messages that a recovery gave up come back with their disks");
 
-  /** The level of a cluster that uses none of these. */
+  /** The level of the oldest data folders. */
   public static final int FIRST_LEVEL = 1;
 
-  /** The levels at which this build can run. */
+  /** The level of a cluster that uses none of these. One that is below it migrates to it. */
+  public static final int BASE_LEVEL = 4;
+
+  /** The levels of the folders that this build opens. */
   public static final Range LEVELS =
       new Range(FIRST_LEVEL, Arrays.stream(values()).mapToInt(Feature::level).max().orElseThrow());
 

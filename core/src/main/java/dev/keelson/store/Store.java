@@ -64,12 +64,6 @@ public interface Store {
   @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format);
 
   /**
-   * Begins to copy a peer's entries between {@code from} and the log's base. The log serves as
-   * before until that is done. Null if it has retained data, or the copy cannot be begun yet.
-   */
-  @Nullable Backfill backfill(long logId, StoredLog.Base from);
-
-  /**
    * Begins to copy from peers what lies between {@code fromOffset} and the log's base, as retained
    * data. The log serves as before until that is done. Null if it cannot be begun yet.
    */

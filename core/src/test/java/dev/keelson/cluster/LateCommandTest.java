@@ -10,7 +10,6 @@ import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
@@ -142,14 +141,9 @@ class LateCommandTest {
     assertThat(answer(late)).isEqualTo(OVERTAKEN);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void nextControllerKnowsWhatHasChangedAtAnyLevel(int level) {
-    cluster =
-        Simulation.setup(4)
-            .releases(_ -> Release.ofThisBuild("test").limitedTo(level))
-            .start()
-            .withStream("scans");
+  @Test
+  void nextControllerKnowsWhatHasChanged() {
+    cluster = Simulation.setup(4).start().withStream("scans");
     List<CommandResult> late = askWhileCutOff(retention(1_000), YES, YES);
     List<CommandResult> unrelated = ask(4, Stories.createTopic("other"), YES, YES);
     answer(ask(1, retention(-1), YES, YES));

@@ -74,21 +74,23 @@ class RandomUpgradeTest {
       }
     }
     cluster.awaitReady().runFor(seconds(3));
-    assertThat(cluster.submit(new Command.SetFeatureLevel(2))).isEqualTo(Stories.DONE);
+    assertThat(cluster.submit(new Command.SetFeatureLevel(5))).isEqualTo(Stories.DONE);
     cluster.await(
         "the level to rise",
-        () -> cluster.nodes().stream().allMatch(node -> node.metadata().isOn(Feature.COMPACTION)));
+        () ->
+            cluster.nodes().stream()
+                .allMatch(node -> node.metadata().isOn(Feature.RETURNED_STREAMS)));
     Stories.stopAndExpectAllSaved(cluster, producers);
   }
 
   private void act(Simulation cluster, Dice dice, SimNode node) {
     long durationNanos = dice.scaled(millis(5), seconds(2));
     switch (dice.below(8)) {
-      case 0, 1 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(2));
-      case 2 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(1));
+      case 0, 1 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(5));
+      case 2 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(4));
       case 3 -> {
         // The downgrade comes within the few milliseconds that a raise takes.
-        Stories.submitAndCarryOn(dice.pick(cluster.nodes()), new Command.SetFeatureLevel(2));
+        Stories.submitAndCarryOn(dice.pick(cluster.nodes()), new Command.SetFeatureLevel(5));
         cluster.runFor(dice.scaled(10_000, millis(20)));
         restart(node, OLD, dice.chance(0.5));
         cluster.after(durationNanos, () -> restart(node, NEW, false));
@@ -125,7 +127,7 @@ class RandomUpgradeTest {
     node.start();
     if (!node.isRunning()) {
       assertThat(release).isEqualTo(OLD);
-      assertThat(node.exitReason()).contains("is at feature level 2");
+      assertThat(node.exitReason()).contains("is at feature level 5");
       assertThat(node.disk().contents()).isEqualTo(before);
     } else if (release.equals(OLD) && earlyMembers.contains(node.id())) {
       oldMembers.add(node);
@@ -133,8 +135,8 @@ class RandomUpgradeTest {
   }
 
   private void check(SimNode observer) {
-    if (observer.metadata().isOn(Feature.COMPACTION)) {
-      assertThat(oldMembers).as("members on the old release at level 2").isEmpty();
+    if (observer.metadata().isOn(Feature.RETURNED_STREAMS)) {
+      assertThat(oldMembers).as("members on the old release at level 5").isEmpty();
       assertThat(observer.metadata().nodes()).allMatch(node -> node.release().equals(NEW));
     } else {
       observer.metadata().nodes().forEach(node -> earlyMembers.add(node.id()));

@@ -8,9 +8,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.Change.FeatureLevel;
-import dev.keelson.cluster.metadata.SettingEdit;
-import dev.keelson.cluster.metadata.TopicSetting;
-import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
@@ -23,19 +20,17 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Clusters whose nodes run different releases. */
 class UpgradeTest {
-  static final Release OLD = new Release("old", new Range(1, 1), new Range(1, 1));
-  static final Release NEW = new Release("new", new Range(1, 2), new Range(1, 2));
+  static final Release OLD = new Release("old", new Range(4, 4), new Range(4, 4));
+  static final Release NEW = new Release("new", new Range(4, 5), new Range(4, 5));
 
   /** Has dropped what the old one speaks. */
-  private static final Release FAR_AHEAD = new Release("far", new Range(2, 3), new Range(2, 3));
+  private static final Release FAR_AHEAD = new Release("far", new Range(5, 6), new Range(5, 6));
 
-  private static final Command RAISE = new Command.SetFeatureLevel(2);
+  private static final Command RAISE = new Command.SetFeatureLevel(5);
 
   private final Map<Integer, Release> releases = new HashMap<>();
 
@@ -93,39 +88,12 @@ class UpgradeTest {
 
   @Test
   void aNewClusterStartsAtTheHighestLevelOfItsFounders() {
-    assertThat(setup(NEW, NEW, NEW).start().metadata().isOn(Feature.COMPACTION)).isTrue();
-  }
-
-  @Test
-  void idsThatAreSkippedBeforeARaiseAreNoDeletions() {
-    Simulation cluster = upgradedTo(Release.ofThisBuild("new")).withStream("later");
-    cluster.nodes().forEach(SimNode::restart);
-    cluster.awaitReady().withStream("still-later");
-    assertThat(cluster.partitionOf("still-later")).isGreaterThan(2_000_000);
-    assertThat(cluster.metadata().mayHaveUsed("later")).isFalse();
-
-    cluster.submit(new Command.SetFeatureLevel(Feature.LEVELS.max()));
-    awaitLevel(cluster, Feature.LEVELS.max());
-    cluster.withStream("raised").nodes().forEach(SimNode::restart);
-    cluster.awaitReady().withStream("last");
-
-    assertThat(cluster.metadata().mayHaveUsed("later")).isFalse();
-  }
-
-  @Test
-  void butADeletionAmongThemIsNotMissed() {
-    Simulation cluster = upgradedTo(Release.ofThisBuild("new")).withStream("later");
-    cluster.nodes().forEach(node -> restartOn(OLD, node));
-    UUID scans = Objects.requireNonNull(cluster.metadata().topic("scans")).id();
-    cluster.submit(new Command.DeleteTopics(List.of(scans)));
-    cluster.nodes().forEach(node -> restartOn(Release.ofThisBuild("new"), node));
-
-    assertThat(cluster.withStream("last").metadata().mayHaveUsed("scans")).isTrue();
+    assertThat(setup(NEW, NEW, NEW).start().metadata().isOn(Feature.RETURNED_STREAMS)).isTrue();
   }
 
   @Test
   void oneOldFounderHoldsTheLevelDown() {
-    assertThat(setup(NEW, NEW, OLD).start().metadata().isOn(Feature.COMPACTION)).isFalse();
+    assertThat(setup(NEW, NEW, OLD).start().metadata().isOn(Feature.RETURNED_STREAMS)).isFalse();
   }
 
   @Test
@@ -150,61 +118,41 @@ class UpgradeTest {
     restartOn(OLD, cluster.node(2));
     assertThat(cluster.submit(RAISE)).isEqualTo(refusal(Verdict.LEVEL_UNSUPPORTED));
     restartOn(NEW, cluster.node(2));
-    assertThat(cluster.metadata().isOn(Feature.COMPACTION)).isFalse();
+    assertThat(cluster.metadata().isOn(Feature.RETURNED_STREAMS)).isFalse();
     assertThat(cluster.submit(RAISE)).isEqualTo(DONE);
 
-    awaitLevel(cluster, 2);
+    awaitLevel(cluster, 5);
     stopAndExpectAllSaved(cluster, producers);
-    assertThat(cluster.submit(new Command.SetFeatureLevel(1)))
+    assertThat(cluster.submit(new Command.SetFeatureLevel(4)))
         .isEqualTo(refusal(Verdict.LEVEL_CANNOT_FALL));
-  }
-
-  @Test
-  void noTopicIsCompactedUntilTheLevelIsRaised() {
-    Simulation cluster = upgradedTo(Release.ofThisBuild("new").limitedTo(2));
-    var compact = List.of(SettingEdit.set(TopicSetting.CLEANUP_POLICY, "compact"));
-    var create =
-        new Command.CreateTopics(
-            List.of(new Command.NewTopic("parcels", 1, 3, TopicSettings.DEFAULT.with(compact))));
-    var alter =
-        new Command.AlterSettings(
-            Objects.requireNonNull(cluster.metadata().topic("scans")).id(), compact);
-    assertThat(cluster.submit(create)).isEqualTo(refusal(Verdict.FEATURE_OFF));
-    assertThat(cluster.submit(alter)).isEqualTo(refusal(Verdict.FEATURE_OFF));
-
-    cluster.submit(RAISE);
-    awaitLevel(cluster, 2);
-
-    assertThat(cluster.submit(create)).isEqualTo(DONE);
-    assertThat(cluster.submit(alter)).isEqualTo(DONE);
   }
 
   @Test
   void eachLinkUsesTheHighestWireVersionOfItsTwoEnds() {
     Simulation cluster = setup(NEW, NEW, OLD).start().withStream("scans");
 
-    assertThat(cluster.node(1).core().peers().wireVersionWith(2)).isEqualTo(2);
-    assertThat(cluster.node(1).core().peers().wireVersionWith(3)).isEqualTo(1);
-    assertThat(cluster.node(3).core().peers().wireVersionWith(1)).isEqualTo(1);
+    assertThat(cluster.node(1).core().peers().wireVersionWith(2)).isEqualTo(5);
+    assertThat(cluster.node(1).core().peers().wireVersionWith(3)).isEqualTo(4);
+    assertThat(cluster.node(3).core().peers().wireVersionWith(1)).isEqualTo(4);
   }
 
   @Test
   void onceTheLevelIsRaisedAnOldReleaseLeavesTheFolderAlone() {
     Simulation cluster = upgraded();
     cluster.submit(RAISE);
-    cluster.await("the level to rise", () -> cluster.metadata().isOn(Feature.COMPACTION));
+    cluster.await("the level to rise", () -> cluster.metadata().isOn(Feature.RETURNED_STREAMS));
     // Most nodes have yet to hear of that.
     cluster.nodes().forEach(SimNode::cutPower);
 
     for (SimNode node : cluster.nodes()) {
       Map<String, ByteBuffer> before = node.disk().contents();
       startOn(OLD, node);
-      assertThat(node.exitReason()).contains("is at feature level 2");
+      assertThat(node.exitReason()).contains("is at feature level 5");
       assertThat(node.disk().contents()).isEqualTo(before);
     }
 
     cluster.nodes().forEach(node -> startOn(NEW, node));
-    awaitLevel(cluster.awaitReady(), 2);
+    awaitLevel(cluster.awaitReady(), 5);
   }
 
   @Test
@@ -221,7 +169,7 @@ class UpgradeTest {
     node.host().rejoin();
 
     cluster.await("the raise to end", () -> !cluster.metadata().featureLevel().isRising());
-    awaitLevel(cluster, 1);
+    awaitLevel(cluster, 4);
     cluster.nodes().forEach(each -> restartOn(OLD, each));
     assertThat(cluster.nodes()).allMatch(SimNode::isRunning);
   }
@@ -233,12 +181,12 @@ class UpgradeTest {
     slow.disk().freeze();
     cluster.submit(RAISE);
     cluster.runFor(seconds(5));
-    assertThat(cluster.metadata().isOn(Feature.COMPACTION)).isFalse();
+    assertThat(cluster.metadata().isOn(Feature.RETURNED_STREAMS)).isFalse();
 
     controllerOf(cluster).restart();
     slow.disk().thaw();
 
-    awaitLevel(cluster, 2);
+    awaitLevel(cluster, 5);
   }
 
   @Test
@@ -249,10 +197,10 @@ class UpgradeTest {
     cluster.submit(RAISE);
     cluster.runFor(seconds(1));
 
-    assertThat(cluster.submit(new Command.SetFeatureLevel(1))).isEqualTo(DONE);
+    assertThat(cluster.submit(new Command.SetFeatureLevel(4))).isEqualTo(DONE);
     slow.disk().thaw();
 
-    awaitLevel(cluster, 1);
+    awaitLevel(cluster, 4);
     cluster.nodes().forEach(each -> restartOn(OLD, each));
     assertThat(cluster.nodes()).allMatch(SimNode::isRunning);
   }
@@ -267,7 +215,7 @@ class UpgradeTest {
     SimNode joiner = cluster.addNode();
     cluster.awaitReady();
 
-    awaitLevel(cluster, 1);
+    awaitLevel(cluster, 4);
     assertThat(joiner.isRunning()).isTrue();
   }
 
@@ -275,7 +223,7 @@ class UpgradeTest {
   void anOldNodeCannotJoinAfterARaise() {
     Simulation cluster = upgraded();
     cluster.submit(RAISE);
-    awaitLevel(cluster, 2);
+    awaitLevel(cluster, 5);
 
     releases.put(4, OLD);
     SimNode joiner = cluster.addNode();
@@ -283,10 +231,10 @@ class UpgradeTest {
 
     assertThat(joiner.exitReason())
         .startsWith(
-            "the cluster is at feature level 2, but this node (Keelson old) supports level 1.");
+            "the cluster is at feature level 5, but this node (Keelson old) supports level 4.");
     assertThat(cluster.metadata().node(4)).isNull();
     restartOn(NEW, joiner);
-    assertThat(joiner.metadata().isOn(Feature.COMPACTION)).isTrue();
+    assertThat(joiner.metadata().isOn(Feature.RETURNED_STREAMS)).isTrue();
   }
 
   @Test
@@ -297,14 +245,14 @@ class UpgradeTest {
     SimNode joiner = cluster.addNode();
     cluster.runFor(seconds(5));
 
-    assertThat(joiner.exitReason()).contains("level 1", "run `keelson feature raise` first");
+    assertThat(joiner.exitReason()).contains("level 4", "run `keelson feature raise` first");
     assertThat(cluster.metadata().node(4)).isNull();
   }
 
   @Test
   void aNodeWithNoWireVersionInCommonStopsAndTheOthersGoOn() {
     Simulation cluster = setup(OLD, OLD, OLD).start().withStream("scans");
-    var foreign = new Release("far", new Range(2, 3), OLD.featureLevels());
+    var foreign = new Release("far", new Range(5, 6), OLD.featureLevels());
 
     cluster.node(3).crash();
     startOn(foreign, cluster.node(3));
@@ -315,7 +263,7 @@ class UpgradeTest {
 
     assertThat(List.of(cluster.node(3), cluster.node(4)))
         .extracting(SimNode::exitReason)
-        .allMatch(reason -> reason.contains("runs Keelson old (wire version 1)"));
+        .allMatch(reason -> reason.contains("runs Keelson old (wire version 4)"));
     stopAndExpectAllSaved(cluster, sendForASecond(cluster));
   }
 

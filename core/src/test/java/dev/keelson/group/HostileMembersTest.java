@@ -230,8 +230,7 @@ class HostileMembersTest {
                       node.loop(),
                       new ServiceClock(node.loop(), 0),
                       requireNonNull(node.leadership(rig.partitionId)),
-                      1 << 20,
-                      () -> false);
+                      1 << 20);
               log.put(GroupRecordKey.membership(GroupCluster.GROUP, member.slot()), member);
               log.put(
                   GroupRecordKey.summary(GroupCluster.GROUP),

@@ -10,8 +10,6 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -155,40 +153,6 @@ class FullDiskTest {
     assertThat(full.store().freeBytes()).isGreaterThan(1 << 20);
     full.restart();
     assertThat(full.isRunning()).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soItDoesUnderALeaderOfAnEarlierRelease(boolean otherIsDown) {
-    Release present = Release.ofThisBuild("new").limitedTo(2);
-    var earlier = new Release("old", new Range(1, 2), present.featureLevels());
-    Simulation mixed =
-        Simulation.setup(3).releases(id -> id == 3 ? present : earlier).start().withStream("bulk");
-    SimNode full = mixed.node(3);
-    full.disk().setCapacityBytes(CAPACITY_BYTES);
-    var producer = mixed.producer("bulk").sendSteadily(200, 2_000);
-    mixed.await("a full disk", () -> full.store().isFull());
-    mixed.runFor(seconds(15));
-    SimNode leader = mixed.leaderOf("bulk");
-    SimNode other = mixed.node(3 - leader.id());
-
-    if (otherIsDown) {
-      other.crash();
-    } else {
-      other.disk().setSyncNanos(millis(500));
-    }
-    mixed.runFor(seconds(30));
-    producer.stop();
-
-    assertThat(full.exitReason()).isNull();
-    assertThat(full.store().freeBytes()).isGreaterThan(1 << 20);
-    full.restart();
-    assertThat(full.exitReason()).isNull();
-
-    full.disk().setCapacityBytes(10 * CAPACITY_BYTES);
-    other.crash();
-    mixed.runFor(seconds(10));
-    mixed.await("a publish that needs it", mixed.publish(leader, "bulk", "more")::isSaved);
   }
 
   @Test

@@ -111,14 +111,14 @@ public class PeerFuzzTest extends PortFuzzing {
         .peers()
         .rpc()
         .receive(
-            Service.EVICT_PRODUCERS,
+            Service.RETIRED,
             ByteBuffer::getInt,
             (_, _) -> {
               throw bug;
             });
 
     assertThatThrownBy(
-            () -> deliver(rig, node, frame(false, Service.EVICT_PRODUCERS, ByteBuffer.allocate(4))))
+            () -> deliver(rig, node, frame(false, Service.RETIRED, ByteBuffer.allocate(4))))
         .isSameAs(bug);
   }
 
@@ -265,11 +265,13 @@ public class PeerFuzzTest extends PortFuzzing {
       frames.add(raftFrame(partitionId, sender, raft, message));
     }
     frames.add(
-        frame(true, Service.REPAIR, ByteBuffer.allocate(16).putLong(partitionId).putLong(1)));
+        frame(
+            true,
+            Service.REPAIR,
+            ByteBuffer.allocate(20).putLong(partitionId).putLong(1).putInt(1 << 20)));
     frames.add(
         frame(true, Service.FIND_BY_TIME, ByteBuffer.allocate(16).putLong(partitionId).putLong(1)));
     frames.add(frame(true, Service.CATCH_UP_ACK, ByteBuffer.allocate(0)));
-    frames.add(frame(false, Service.EVICT_PRODUCERS, ByteBuffer.allocate(4)));
     frames.add(frame(false, Service.PRODUCER_ROOM, ByteBuffer.allocate(24).putInt(8, 1)));
     frames.add(
         frame(false, Service.FORGOTTEN_PRODUCERS, ByteBuffer.allocate(32).putLong(0, partitionId)));

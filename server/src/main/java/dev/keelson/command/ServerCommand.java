@@ -229,8 +229,8 @@ public final class ServerCommand implements Callable<Integer> {
     require(
         restartWaitSeconds == null || restartWaitSeconds >= 0, "--restart-wait must be 0 or more.");
     require(
-        maxFeatureLevel >= Feature.LEVELS.min(),
-        "--max-feature-level must be " + Feature.LEVELS.min() + " or more.");
+        maxFeatureLevel >= Feature.BASE_LEVEL,
+        "--max-feature-level must be " + Feature.BASE_LEVEL + " or more.");
     require(
         defaultPartitions >= 1 && defaultPartitions <= MAX_PARTITIONS,
         "--default-partitions must be from 1 to " + MAX_PARTITIONS + ".");

@@ -206,13 +206,6 @@ public final class NodeMonitor {
               false,
               "since a recovery, the offsets of deleted streams are kept: start the nodes that can return, and run 'keelson recover --resume-cleanup'"));
     }
-    if (description.stranded() > 0) {
-      all.add(
-          new Notice(
-              true,
-              "in %s on node %d, the oldest messages cannot be read, and the one replica that has them is kept from catching up: start and upgrade every node and run 'keelson feature raise', or set a retention to give those messages up"
-                  .formatted(Words.count(description.stranded(), "partition"), cluster.self())));
-    }
     if (replicaManager.keepsMovesWaiting()) {
       all.add(
           new Notice(

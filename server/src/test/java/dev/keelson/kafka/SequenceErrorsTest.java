@@ -21,7 +21,6 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ProducerLimits;
-import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.acl.AclOperation;
@@ -62,8 +61,6 @@ class SequenceErrorsTest {
     java.ask(3, hello, ApiVersionsResponseData.class);
     other.ask(
         3, hello.duplicate().setClientSoftwareName("librdkafka"), ApiVersionsResponseData.class);
-    int level = Feature.SAFEGUARDS.level();
-    node.cluster.apply(new Change.FeatureLevel(level, level, 0));
     // Without the controller's partition, its id would count as that of a deleted stream.
     var controller = new Placement(CONTROLLER_PARTITION, 0, List.of(), List.of(), List.of());
     node.cluster.apply(new Change.Placed(controller));

@@ -29,8 +29,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(900)
 class RollingUpgradeIT {
   private static final String KAFKA_FEATURE = "keelson.version";
-  private static final String CREATE_COMPACTED =
-      "stream create latest --set cleanup.policy=compact";
   private static final int NEW_LEVEL = Feature.LEVELS.max();
 
   private final Path previous =
@@ -67,10 +65,9 @@ class RollingUpgradeIT {
 
       assertThat(keelson(2, "status").output())
           .contains(Version.current() + " on 3 nodes", "every node supports " + NEW_LEVEL);
-      assertThat(keelson(2, CREATE_COMPACTED).err()).contains("feature level is too low");
+      assertThat(keelson(2, "feature list").output()).contains(" off ");
       assertThat(keelson(2, "feature raise").err()).contains("add --yes");
       assertThat(keelson(2, "feature raise --yes").output()).contains("now at level " + NEW_LEVEL);
-      keelson(2, CREATE_COMPACTED).output();
       updateThroughKafka(NEW_LEVEL);
       assertThat(keelson(2, "feature list").output()).doesNotContain(" off ");
       assertThat(keelson(2, "node list").output().lines().skip(1))

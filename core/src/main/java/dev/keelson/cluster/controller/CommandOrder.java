@@ -131,7 +131,7 @@ record CommandOrder(MetadataDelta delta) {
     // After a recovery or a merge, the settings may not be those that the operator has checked.
     boolean hasHistoryChanged =
         recoveredAt > basis.version() || changed.contains(hash(ALL_ACCOUNTS));
-    overtaken |= hasHistoryChanged && PausedCleanup.isPartOfAResumption(command);
+    overtaken |= hasHistoryChanged && command.equals(PausedCleanup.RESUME);
     boolean rightsMayDiffer =
         anyMayHaveChanged
             || isForgotten

@@ -71,7 +71,7 @@ public final class Controller {
   private final CreationThrottle creations;
   private final CoalescedTask step;
   private final AuditArchiver archiver;
-  private final PartitionIds partitionIds;
+  private final PartitionIds partitionIds = new PartitionIds();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
 
   /** The answers to the commands of the last delta. */
@@ -100,7 +100,6 @@ public final class Controller {
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(node -> health.canTakeReplicas(node) && rollCall.isPresent(node));
     mover = new ReplicaMover(loop, health, placer, leaders, settings.rebuildAfterNanos());
-    partitionIds = new PartitionIds(settings.release());
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
     creations = new CreationThrottle(loop, hasLeader);

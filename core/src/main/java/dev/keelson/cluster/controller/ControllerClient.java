@@ -4,13 +4,11 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
-import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
-import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
@@ -208,20 +206,11 @@ public final class ControllerClient {
     return nodes.get(loop.random().nextInt(nodes.size()));
   }
 
-  /** A link knows best, since a node that has changed its release may not have registered yet. */
-  private int wireVersionOf(int node) {
-    Node known = cache.metadata().node(node);
-    return known == null || (node != peers.self() && peers.isUp(node))
-        ? peers.wireVersionWith(node)
-        : known.release().wireVersions().max();
-  }
-
   /** One request, through all its retries. */
   private final class PendingRequest {
     private final Attempt attempt;
     private final Requester requester;
     private final int items;
-    private final boolean resumesCleanup;
     private final Consumer<CommandResult> done;
     private final Loop.Timer deadline = loop.schedule(GIVE_UP_NANOS, this::giveUp);
     private final Backoff backoff = new Backoff(loop, FIRST_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
@@ -241,7 +230,6 @@ public final class ControllerClient {
       this.attempt = attempt;
       this.requester = requester;
       items = command == null ? 1 : command.items();
-      resumesCleanup = command != null && PausedCleanup.isPartOfAResumption(command);
       basisVersion = versionAtArrival(requester);
       this.done = done;
     }
@@ -268,7 +256,7 @@ public final class ControllerClient {
         return;
       }
       int node = advised != NOBODY ? advised : whomToAsk(justFailed);
-      if (node == NOBODY || (resumesCleanup && !PausedCleanup.mayBeEndedBy(wireVersionOf(node)))) {
+      if (node == NOBODY) {
         callLater(NOBODY, node);
         return;
       }
@@ -300,8 +288,7 @@ public final class ControllerClient {
         case ControllerReply.Stale(long version, boolean overtaken) -> {
           // No earlier attempt has a newer basis, so none of them can be carried out either.
           mayBeCarriedOut = false;
-          // Some earlier controllers do not count a recovery as overtaking a resumption.
-          if ((overtaken || resumesCleanup) && !requester.isRecent(loop.nanos())) {
+          if (overtaken && !requester.isRecent(loop.nanos())) {
             refuse(Verdict.OVERTAKEN);
           } else {
             awaitVersion(version, () -> renew(version));

@@ -27,7 +27,6 @@ import dev.keelson.cluster.placement.Capacity;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +84,6 @@ final class ControllerLogic {
   void begin() {
     featureLevels.finishRaise();
     deletions.begin();
-    PausedCleanup.record(delta);
   }
 
   ControllerReply decide(ControllerRequest request) {
@@ -104,7 +102,7 @@ final class ControllerLogic {
           return new ControllerReply.NotNow();
         } else if (History.isUnmerged(theirs, delta.committed())) {
           new HistoryMerge(delta, audit, deletions, theirs).run();
-          addIfGrantsAreOn(theirs.cleanupGrantedToAll(delta.version()));
+          delta.add(theirs.cleanupGrantedToAll(delta.version()));
           delta.add(new CommandOrder(delta).receiptForAllAccounts(random.nextLong()));
         }
       }
@@ -114,23 +112,11 @@ final class ControllerLogic {
       case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
       case ControllerRequest.Checkpointed report -> deletions.checkpointed(report);
-      case ControllerRequest.GrantCleanup(var partitionIds, boolean knowsOfPause) -> {
-        if (!knowsOfPause
-            && partitionIds.stream().anyMatch(id -> PausedCleanup.covers(delta, id))) {
-          return new ControllerReply.NotNow();
-        }
-        addIfGrantsAreOn(new Change.CleanupGranted(delta.version(), partitionIds));
-      }
-      case ControllerRequest.EndCleanup(var grants) -> grants.forEach(this::addIfGrantsAreOn);
+      case ControllerRequest.GrantCleanup(var partitionIds, _) ->
+          delta.add(new Change.CleanupGranted(delta.version(), partitionIds));
+      case ControllerRequest.EndCleanup(var grants) -> grants.forEach(delta::add);
     }
     return new ControllerReply.Decided(delta.versionSoFar(), List.of(Verdict.DONE));
-  }
-
-  /** A node may have seen a level that a recovery of the controller has undone. */
-  private void addIfGrantsAreOn(Change change) {
-    if (delta.featureLevel().current() >= Feature.MORE_SAFEGUARDS.level()) {
-      delta.add(change);
-    }
   }
 
   private ControllerReply decideOnce(ControllerRequest.Submit submit) {
@@ -260,8 +246,6 @@ final class ControllerLogic {
       return Verdict.NOT_FOUND;
     } else if (replicas > 0 && topic.settings().objection(replicas) != null) {
       return Verdict.INVALID_SETTINGS;
-    } else if (!isAtLevelFor(topic.settings())) {
-      return Verdict.FEATURE_OFF;
     } else if (!topicFits(
         topic.settings(), Metadata.sizeBytesOfTopic(topic.name(), topic.settings()))) {
       return Verdict.TOO_LARGE;
@@ -428,10 +412,6 @@ final class ControllerLogic {
     }
   }
 
-  private boolean isAtLevelFor(TopicSettings settings) {
-    return !settings.compacts() || delta.committed().isOn(Feature.COMPACTION);
-  }
-
   private Verdict alter(Command.AlterSettings alter) {
     Topic topic = delta.topic(alter.topic());
     if (topic == null) {
@@ -441,8 +421,6 @@ final class ControllerLogic {
     long growthBytes = settings.sizeBytes() - topic.settings().sizeBytes();
     if (settings.objection(topic.fewestReplicas(delta::placement)) != null) {
       return Verdict.INVALID_SETTINGS;
-    } else if (!isAtLevelFor(settings)) {
-      return Verdict.FEATURE_OFF;
     } else if (growthBytes > 0 && !topicFits(settings, growthBytes)) {
       return Verdict.TOO_LARGE;
     }

@@ -80,8 +80,8 @@ public sealed interface ControllerRequest {
   /**
    * Asks for a {@link Change.CleanupGranted}.
    *
-   * @param knowsOfPause whether the sender knows cleanup to be paused. An earlier release never
-   *     does.
+   * @param knowsOfPause whether the sender knows cleanup to be paused. A controller of 0.3.0 grants
+   *     nothing that is paused to a sender that does not.
    */
   record GrantCleanup(List<Long> partitionIds, boolean knowsOfPause) implements ControllerRequest {}
 

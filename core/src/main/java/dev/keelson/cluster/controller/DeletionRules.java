@@ -12,7 +12,6 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -155,20 +154,18 @@ final class DeletionRules {
 
   /**
    * Has all that waits for a node, and every later deletion, wait for its former process. Only the
-   * operator's word may end that wait, and a lower feature level has no command for it.
+   * operator's word may end that wait.
    */
   private void retire(int node, int formerProcess) {
-    if (delta.committed().isOn(Feature.SAFEGUARDS)) {
-      var waiting = new ArrayList<>(pending().waitingFor(node));
-      added.stream().filter(deletion -> deletion.nodes().contains(node)).forEach(waiting::add);
-      var only = List.of(formerProcess);
-      waiting.stream()
-          .map(deletion -> new PendingDeletion(deletion.nameHash(), deletion.version(), only, 1))
-          .distinct()
-          .forEach(this::add);
-      add(new PendingDeletion(PendingDeletions.FORMER_PROCESSES, delta.version(), only, 1));
-      retired.add(formerProcess);
-    }
+    var waiting = new ArrayList<>(pending().waitingFor(node));
+    added.stream().filter(deletion -> deletion.nodes().contains(node)).forEach(waiting::add);
+    var only = List.of(formerProcess);
+    waiting.stream()
+        .map(deletion -> new PendingDeletion(deletion.nameHash(), deletion.version(), only, 1))
+        .distinct()
+        .forEach(this::add);
+    add(new PendingDeletion(PendingDeletions.FORMER_PROCESSES, delta.version(), only, 1));
+    retired.add(formerProcess);
   }
 
   private void release(int node, long version) {

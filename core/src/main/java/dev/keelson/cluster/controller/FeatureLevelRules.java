@@ -3,6 +3,7 @@ package dev.keelson.cluster.controller;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.FeatureLevel;
 import dev.keelson.cluster.metadata.MetadataDelta;
@@ -34,10 +35,13 @@ final class FeatureLevelRules {
   /** Ends a raise for which every node is prepared. Call this while the delta is still empty. */
   void finishRaise() {
     FeatureLevel level = delta.featureLevel();
-    if (level.isRising() && delta.committed().unpreparedNodes().isEmpty()) {
+    if (level.target() < Feature.BASE_LEVEL) {
+      if (set(Feature.BASE_LEVEL) == Verdict.DONE) {
+        PausedCleanup.record(delta);
+      }
+    } else if (level.isRising() && delta.committed().unpreparedNodes().isEmpty()) {
       settleAt(level.target());
-      int grantsLevel = Feature.MORE_SAFEGUARDS.level();
-      if (level.current() < grantsLevel && level.target() >= grantsLevel) {
+      if (delta.committed().isMigrating()) {
         delta.add(delta.committed().cleanupGrantedToAll(delta.version()));
       }
     }

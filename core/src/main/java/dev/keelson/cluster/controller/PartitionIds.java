@@ -3,8 +3,6 @@ package dev.keelson.cluster.controller;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
-import dev.keelson.schema.Feature;
-import dev.keelson.schema.Release;
 import java.nio.ByteBuffer;
 
 /**
@@ -12,9 +10,6 @@ import java.nio.ByteBuffer;
  * in its log that never committed, and a recovery may still apply it. Its ids must not be another
  * stream's by then. So each controller first commits a claim to ids beyond any that an earlier one
  * can have used, and only then gives them out.
- *
- * <p>Below {@link Feature#MORE_SAFEGUARDS} the next controller may know no claims, and give out the
- * id that follows the last committed one. So there a claim serves only one delta's creations.
  */
 final class PartitionIds {
   private static final String CLAIM = "ids/partitions";
@@ -22,15 +17,8 @@ final class PartitionIds {
   /** More partitions than the metadata has room for, and so than one delta can create. */
   private static final long GAP = 1_000_000;
 
-  /** False on a node that is held to an earlier release's levels, and so acts as that would. */
-  private final boolean makesClaims;
-
   /** The lowest id of the claim that this controller last proposed, or 0. */
   private long proposed;
-
-  PartitionIds(Release release) {
-    makesClaims = release.featureLevels().contains(Feature.MORE_SAFEGUARDS.level());
-  }
 
   /**
    * Whether the delta may create partitions. If so, it takes their ids from the claim. Call this
@@ -56,8 +44,7 @@ final class PartitionIds {
   void claim(MetadataDelta delta) {
     Metadata metadata = delta.committed();
     if (!isClaimed(metadata)) {
-      boolean isFirst =
-          allClaim(metadata) && claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
+      boolean isFirst = claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
       proposed = Math.max(claimIn(metadata), metadata.nextPartitionId()) + (isFirst ? 0 : GAP);
       delta.add(new Change.ValuePut(CLAIM, ByteBuffer.allocate(Long.BYTES).putLong(0, proposed)));
       metadata.firstMarkOfUsedNames().forEach(delta::add);
@@ -65,12 +52,7 @@ final class PartitionIds {
   }
 
   private boolean isClaimed(Metadata metadata) {
-    boolean isUsedUp = !allClaim(metadata) && metadata.nextPartitionId() > proposed;
-    return !makesClaims || (proposed > 0 && proposed == claimIn(metadata) && !isUsedUp);
-  }
-
-  private static boolean allClaim(Metadata metadata) {
-    return metadata.isOn(Feature.MORE_SAFEGUARDS);
+    return proposed > 0 && proposed == claimIn(metadata);
   }
 
   private static long claimIn(Metadata metadata) {

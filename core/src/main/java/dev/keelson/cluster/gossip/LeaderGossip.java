@@ -49,9 +49,6 @@ public final class LeaderGossip {
     static final Behind NONE = new Behind(0, List.of());
   }
 
-  /** The first wire version in which a message says of which history its leaders are. */
-  private static final int HISTORY_WIRE_VERSION = 3;
-
   record Announcement(long partitionId, int node, int epoch, Behind behind) {}
 
   record Announcements(List<Announcement> all, long historyId) {}
@@ -200,7 +197,7 @@ public final class LeaderGossip {
   }
 
   void received(int from, Announcements heard) {
-    if (heard.historyId == historyId || peers.wireVersionWith(from) < HISTORY_WIRE_VERSION) {
+    if (heard.historyId == historyId) {
       heard.all.forEach(each -> learn(from, each));
     }
   }

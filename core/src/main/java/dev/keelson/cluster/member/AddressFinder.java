@@ -29,7 +29,6 @@ import java.util.stream.Stream;
  */
 final class AddressFinder implements MovedNodes {
   private static final long CALL_NANOS = Nanos.seconds(1);
-  private static final int WIRE_VERSION = 3;
   private static final int MAX_SOUGHT_AT_ONCE = 32;
 
   /** Each end of a link first tries the other's old address, and the caller then dials again. */
@@ -116,7 +115,7 @@ final class AddressFinder implements MovedNodes {
     if (seeds.add(seed)) {
       peers.keep(Service.ADDRESSES, seeds);
     }
-    if (peers.isUp(seed) && peers.wireVersionWith(seed) >= WIRE_VERSION) {
+    if (peers.isUp(seed)) {
       var out = new Encoder();
       peers
           .rpc()

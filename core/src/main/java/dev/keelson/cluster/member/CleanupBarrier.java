@@ -6,8 +6,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.PausedCleanup;
-import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
@@ -21,7 +19,6 @@ import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,7 +37,6 @@ import java.util.function.Consumer;
  * the same command can be sent again. It belongs to the control loop.
  */
 final class CleanupBarrier {
-  private static final int WIRE_VERSION = 3;
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
   private static final long CALL_NANOS = Nanos.seconds(1);
   private static final long RETRY_NANOS = Nanos.millis(20);
@@ -87,16 +83,7 @@ final class CleanupBarrier {
 
   /** Whoever gets a grant after the change learns of the change with it. */
   private boolean mayBeDeleting(long partitionId) {
-    Metadata metadata = cluster.metadata();
-    return metadata.isOn(Feature.MORE_SAFEGUARDS)
-        ? metadata.cleanupGrants().containsKey(partitionId)
-        : metadata.placement(partitionId) != null;
-  }
-
-  /** An earlier release cannot say what it has under way, so what it leads stays pending. */
-  private boolean canAsk(int id) {
-    Node node = cluster.metadata().node(id);
-    return cluster.isUp(id) && node != null && node.release().wireVersions().max() >= WIRE_VERSION;
+    return cluster.metadata().cleanupGrants().containsKey(partitionId);
   }
 
   /** Asks the nodes of one topic's partitions again and again, each with one call at a time. */
@@ -124,7 +111,7 @@ final class CleanupBarrier {
         // Gossip may be behind on which of them leads.
         for (ReplicaSlot slot :
             requireNonNull(cluster.metadata().placement(partitionId)).allSlots()) {
-          if (canAsk(slot.node()) && !called.contains(slot.node())) {
+          if (cluster.isUp(slot.node()) && !called.contains(slot.node())) {
             byNode.computeIfAbsent(slot.node(), _ -> new ArrayList<>()).add(partitionId);
           }
         }

@@ -11,7 +11,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
-import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,14 +31,13 @@ import java.util.TreeMap;
 final class CleanupGrants {
   private static final long GAP_NANOS = Nanos.millis(250);
 
-  /** A raise of the feature level gives every partition a grant, and to settle wakes it. */
+  /** A migration or a recovery gives every partition a grant, and to settle wakes it. */
   private static final int MAX_SETTLED_PER_REVIEW = 256;
 
   private record Waiter(long partitionId, Runnable done) {}
 
   private final MetadataCache cache;
   private final ControllerClient client;
-  private final MetadataBarrier barrier;
   private final Partitions partitions;
   private final CoalescedTask request;
   private final CoalescedTask review;
@@ -56,15 +54,9 @@ final class CleanupGrants {
   /** The last partition of a review that was cut short, or 0. */
   private long reviewedUpTo;
 
-  CleanupGrants(
-      Loop loop,
-      MetadataCache cache,
-      ControllerClient client,
-      MetadataBarrier barrier,
-      Partitions partitions) {
+  CleanupGrants(Loop loop, MetadataCache cache, ControllerClient client, Partitions partitions) {
     this.cache = cache;
     this.client = client;
-    this.barrier = barrier;
     this.partitions = partitions;
     request = new CoalescedTask(loop, GAP_NANOS, this::request);
     review = new CoalescedTask(loop, GAP_NANOS, this::review);
@@ -74,24 +66,8 @@ final class CleanupGrants {
 
   /** Runs {@code done} once this node's metadata has the grant, however long that takes. */
   void await(long partitionId, Runnable done) {
-    if (isOn()) {
-      waiting.add(new Waiter(partitionId, done));
-      request.ask();
-    } else {
-      // The raise grants to all, but that grant may have been ended by now.
-      barrier.await(
-          () -> {
-            if (isOn()) {
-              await(partitionId, done);
-            } else {
-              done.run();
-            }
-          });
-    }
-  }
-
-  private boolean isOn() {
-    return cache.metadata().isOn(Feature.MORE_SAFEGUARDS);
+    waiting.add(new Waiter(partitionId, done));
+    request.ask();
   }
 
   private void request() {

@@ -44,7 +44,6 @@ import dev.keelson.peer.Founding;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -143,17 +142,9 @@ public final class ClusterMember implements Cluster {
         .bootstrapRpc()
         .respond(
             RegistrationForwarder::decode, (_, claim, reply) -> forwarder.handle(claim, reply));
-    var grants = new CleanupGrants(loop, cache, client, barrier, partitions);
+    var grants = new CleanupGrants(loop, cache, client, partitions);
     replicaManager.setDirectory(
-        new PartitionDirectory(
-            loop,
-            this,
-            gossip,
-            client,
-            barrier,
-            grants,
-            reconciler,
-            new LogSurvey(loop, peers, cache)));
+        new PartitionDirectory(loop, this, gossip, client, barrier, grants, reconciler));
     peers.duplicateIds().setRegistration(this::isRegisteredHere);
     peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
@@ -270,10 +261,9 @@ public final class ClusterMember implements Cluster {
   @Override
   public void submit(
       Actor actor, Requester requester, Command command, Consumer<CommandResult> done) {
-    boolean isOff = command instanceof Command.DeclareDead && !metadata().isOn(Feature.SAFEGUARDS);
-    if (isOff || command.items() > Command.MAX_ITEMS) {
-      Verdict verdict = isOff ? Verdict.FEATURE_OFF : Verdict.TOO_LARGE;
-      var refusal = new CommandResult.Decided(Collections.nCopies(command.items(), verdict));
+    if (command.items() > Command.MAX_ITEMS) {
+      var refusal =
+          new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.TOO_LARGE));
       loop.schedule(0, () -> done.accept(refusal));
     } else {
       loop.runOrFail(

@@ -8,10 +8,8 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.cluster.recovery.LogSurvey;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.schema.Feature;
@@ -19,7 +17,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the partition layer's questions, and reports its finished moves to the controller. */
@@ -31,7 +28,6 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   private final ControllerReporter reporter;
   private final MetadataBarrier barrier;
   private final CleanupGrants grants;
-  private final LogSurvey logs;
   private final ReplicaReconciler reconciler;
   private final Set<ControllerRequest.SettledMove> unreported = new LinkedHashSet<>();
 
@@ -42,15 +38,13 @@ final class PartitionDirectory implements ReplicaManager.Directory {
       ControllerClient client,
       MetadataBarrier barrier,
       CleanupGrants grants,
-      ReplicaReconciler reconciler,
-      LogSurvey logs) {
+      ReplicaReconciler reconciler) {
     this.gossip = gossip;
     this.loop = loop;
     this.cluster = cluster;
     reporter = new ControllerReporter(loop, client, this::nextReport);
     this.barrier = barrier;
     this.grants = grants;
-    this.logs = logs;
     this.reconciler = reconciler;
   }
 
@@ -59,12 +53,6 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     // The answer reaches the caller's shard after the assignments that were sent to it before.
     Loop caller = loop.loops().current();
     loop.execute(() -> barrier.await(() -> caller.execute(done)));
-  }
-
-  @Override
-  public void askForLog(int node, long partitionId, Consumer<@Nullable LogSummary> done) {
-    Loop caller = loop.loops().current();
-    loop.execute(() -> logs.ask(node, partitionId, log -> caller.execute(() -> done.accept(log))));
   }
 
   @Override

@@ -17,7 +17,6 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
-import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,14 +114,7 @@ final class ReplicaReconciler {
         changed -> {
           List<Long> returned =
               changed.partitionIds().stream().filter(this::returnsOldSlot).toList();
-          if (cache.metadata().isOn(Feature.SAFEGUARDS)) {
-            forgotten.addAll(returned.stream().map(this::slotIn).toList());
-          } else if (!returned.isEmpty()) {
-            LOG.warn(
-                "A recovery of the controller has undone changes that this node had acted on."
-                    + " It keeps its data, and rejoins every partition as a learner.");
-            replicaManager.recovery().renewIncarnation();
-          }
+          forgotten.addAll(returned.stream().map(this::slotIn).toList());
           changed.partitionIds().forEach(this::refresh);
           if (isCleanupPaused != PausedCleanup.isOn(cache.metadata())) {
             List.copyOf(wanted.keySet()).forEach(this::refresh);

@@ -3,7 +3,6 @@ package dev.keelson.cluster.metadata;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -204,10 +203,7 @@ public final class History {
     List<Long> known = storedIds(parent);
     for (long rival : overruled) {
       if (!known.contains(rival)) {
-        changes.add(
-            parent.isOn(Feature.SAFEGUARDS)
-                ? Fork.ofRival(0).storedFor(rival)
-                : withoutFork(rival));
+        changes.add(Fork.ofRival(0).storedFor(rival));
       }
     }
     Fork fork = Fork.at(parent, present, stalled);
@@ -219,10 +215,7 @@ public final class History {
         .filter(ancestor -> hasOwnFork(ancestor, parent))
         .skip(MAX_FORKS - 1)
         .forEach(ancestor -> changes.add(withoutFork(ancestor)));
-    changes.add(
-        parent.isOn(Feature.SAFEGUARDS) && fits
-            ? fork.storedFor(idOf(parent))
-            : withoutFork(idOf(parent)));
+    changes.add(fits ? fork.storedFor(idOf(parent)) : withoutFork(idOf(parent)));
     changes.add(withoutFork(id));
     return changes;
   }

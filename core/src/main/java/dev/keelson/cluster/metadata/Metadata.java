@@ -308,18 +308,23 @@ public final class Metadata {
         || values.containsKey(usedNameKey(name));
   }
 
+  /** Whether the cluster's folders are still being brought up to {@link Feature#BASE_LEVEL}. */
+  public boolean isMigrating() {
+    return featureLevel.current() < Feature.BASE_LEVEL;
+  }
+
   /** What goes with a stream's deletion, for {@link #mayHaveUsed}. */
   public List<Change> markAsUsed(String name) {
     String key = hasUnmarkedDeletions() ? ANY_NAME : usedNameKey(name);
-    return isOn(Feature.MORE_SAFEGUARDS) && !values.containsKey(key)
+    return !values.containsKey(key)
         ? List.of(new Change.ValuePut(key, ByteBuffer.allocate(0)))
         : List.of();
   }
 
-  /** Begins the marks, once every controller will keep them up. */
+  /** Begins the marks. */
   public List<Change> firstMarkOfUsedNames() {
     String key = hasUnmarkedDeletions() ? ANY_NAME : USED_NAMES;
-    return isOn(Feature.MORE_SAFEGUARDS) && !hasValues(USED_NAMES)
+    return !hasValues(USED_NAMES)
         ? List.of(new Change.ValuePut(key, ByteBuffer.allocate(0)))
         : List.of();
   }

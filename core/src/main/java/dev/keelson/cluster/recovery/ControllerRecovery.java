@@ -16,7 +16,6 @@ import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaRecovery;
-import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -107,10 +106,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
 
   private Metadata recovered(ControllerTail.Result tail, Start start, RecoveryOrder order) {
     Metadata newest = tail.metadata();
-    long jump = Math.max(MIN_JUMP, loop.wallMillis());
-    if (newest.isOn(Feature.SAFEGUARDS)) {
-      jump += loop.random().nextLong(MAX_RANDOM_JUMP);
-    }
+    long jump = Math.max(MIN_JUMP, loop.wallMillis()) + loop.random().nextLong(MAX_RANDOM_JUMP);
     long version = Math.max(newest.version(), start.aboveVersion) + jump;
     var metadata =
         new Metadata(
@@ -148,9 +144,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
               : old.withVersion(version);
       metadata.apply(version, List.of(new Change.Placed(next)));
     }
-    if (newest.isOn(Feature.MORE_SAFEGUARDS)) {
-      metadata.apply(version, List.of(newest.cleanupGrantedToAll(version)));
-    }
+    metadata.apply(version, List.of(newest.cleanupGrantedToAll(version)));
     return metadata;
   }
 }

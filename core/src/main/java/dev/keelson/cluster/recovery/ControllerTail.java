@@ -16,7 +16,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.RecordReader;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,8 +164,9 @@ final class ControllerTail {
     };
   }
 
+  /** The controllers that wrote an older folder made no claims to ids. */
   private boolean hasUniqueIds() {
-    return metadata.isOn(Feature.MORE_SAFEGUARDS);
+    return !metadata.isMigrating();
   }
 
   /** The receipts stay to tell a merge of the commands' targets, but no longer answer a retry. */

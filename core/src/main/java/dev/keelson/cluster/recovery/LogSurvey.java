@@ -19,9 +19,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a peer for its logs as the plan of a recovery does, which changes nothing there. A release
- * that cannot compare logs after a restart has no other way to describe them. One call serves all
- * the replicas that ask of a node.
+ * Asks a peer for its logs as the plan of a recovery does, which changes nothing there. One call
+ * serves all the partitions about which a node is asked.
  */
 public final class LogSurvey {
   private static final long GAP_NANOS = Nanos.millis(50);

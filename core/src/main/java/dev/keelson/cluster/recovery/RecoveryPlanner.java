@@ -18,7 +18,6 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.raft.Membership;
-import dev.keelson.schema.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -410,14 +409,14 @@ final class RecoveryPlanner {
                 minVoters,
                 resumeOffset,
                 List.of(),
-                metadata.isOn(Feature.MORE_SAFEGUARDS) ? survivor.savedOffset() : 0,
+                survivor.savedOffset(),
                 List.copyOf(cuts)));
   }
 
   /** Keelson's own topics have no readers that keep an offset through a recovery. */
   private long resumeOffsetOf(Placement placement, List<LogSummary> logs) {
     Topic topic = requireNonNull(metadata.topicOf(placement.partitionId()));
-    if (topic.settings().internal() || !metadata.isOn(Feature.SAFEGUARDS)) {
+    if (topic.settings().internal()) {
       return 0;
     }
     long highest =

@@ -30,20 +30,15 @@ final class GroupRecordFormat {
 
   private GroupRecordFormat() {}
 
-  /**
-   * A summary's {@code owner} and an offset's retention are left out unless {@code hasSafeguards}.
-   */
-  static byte[] encode(
-      GroupRecordKey key, @Nullable GroupRecord record, String owner, boolean hasSafeguards) {
+  static byte[] encode(GroupRecordKey key, @Nullable GroupRecord record, String owner) {
     var out = new Encoder().number(FORMAT);
     out.text(key.group()).constant(key.kind()).text(key.name()).number(key.partition());
     out.flag(record != null);
     switch (record) {
       case null -> {}
-      case Summary summary -> write(out, summary, hasSafeguards ? owner : "");
+      case Summary summary -> write(out, summary, owner);
       case Membership membership -> write(out, membership);
-      case Offset offset ->
-          write(out, offset, hasSafeguards ? offset.retentionMillis() : OFFSET_RETENTION_MILLIS);
+      case Offset offset -> write(out, offset);
     }
     return out.end().toArray();
   }
@@ -150,10 +145,10 @@ final class GroupRecordFormat {
     return held;
   }
 
-  private static void write(Encoder out, Offset offset, long retentionMillis) {
+  private static void write(Encoder out, Offset offset) {
     out.number(offset.partitionId()).number(offset.offset()).number(offset.leaderEpoch());
     out.text(offset.metadata()).number(offset.commitMillis()).number(offset.via());
-    out.tagged(1, retentionMillis, OFFSET_RETENTION_MILLIS, out::number);
+    out.tagged(1, offset.retentionMillis(), OFFSET_RETENTION_MILLIS, out::number);
   }
 
   private static Offset readOffset(Decoder in) {

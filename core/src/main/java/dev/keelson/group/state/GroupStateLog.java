@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,6 @@ public final class GroupStateLog {
   private final LeaderHandle leadership;
   private final GroupRecordTable table;
   private final long maxBacklogBytes;
-  private final BooleanSupplier hasSafeguards;
   private final Deque<byte[]> unsent = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final ServiceClock clock;
@@ -48,13 +46,7 @@ public final class GroupStateLog {
   private long loggedBytes;
   private boolean writing;
 
-  public GroupStateLog(
-      Loop loop,
-      ServiceClock clock,
-      LeaderHandle leadership,
-      long limitBytes,
-      BooleanSupplier hasSafeguards) {
-    this.hasSafeguards = hasSafeguards;
+  public GroupStateLog(Loop loop, ServiceClock clock, LeaderHandle leadership, long limitBytes) {
     this.table = new GroupRecordTable(limitBytes);
     this.maxBacklogBytes = limitBytes / 8;
     this.loop = loop;
@@ -88,9 +80,7 @@ public final class GroupStateLog {
   /** Sets a record, or with null removes it. */
   public void put(GroupRecordKey key, @Nullable GroupRecord record) {
     table.apply(key, record);
-    byte[] change =
-        GroupRecordFormat.encode(
-            key, record, table.ownerOf(key.group()), hasSafeguards.getAsBoolean());
+    byte[] change = GroupRecordFormat.encode(key, record, table.ownerOf(key.group()));
     unsent.add(change);
     unsentBytes += change.length;
     changedBytes += change.length;

@@ -123,7 +123,7 @@ public final class LocalLeader implements LeaderHandle {
   @Override
   public long startOffset() {
     // What this log lacks and another has is unavailable for now, but not out of range.
-    return Math.max(startOffset, Math.min(recent.startOffset(), replica.lowestHeldOffset()));
+    return startOffset;
   }
 
   @Override

@@ -1,12 +1,10 @@
 package dev.keelson.partition.host;
 
-import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +56,6 @@ final class LateDirectory implements Directory {
   public void whenMetadataIsCurrent(Runnable done) {
     Objects.requireNonNull(real, "only a replica that has been assigned asks")
         .whenMetadataIsCurrent(done);
-  }
-
-  @Override
-  public void askForLog(int node, long partitionId, Consumer<@Nullable LogSummary> done) {
-    Objects.requireNonNull(real, "only a replica that has been assigned asks")
-        .askForLog(node, partitionId, done);
   }
 
   @Override

@@ -10,7 +10,6 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.partition.replication.DamageRepair;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.LoopLinks;
@@ -60,7 +59,7 @@ final class ReplicaReports {
   private static ReplicaStatus.Follower describe(Replica replica, Progress follower) {
     return new ReplicaStatus.Follower(
         ReplicaSlot.nodeOf(follower.member()),
-        follower.isVoter() && !DamageRepair.keepsWaiting(replica, follower),
+        follower.isVoter(),
         replica.raft().isInTouch(follower) && !replica.hasLostItsDisk(follower.member()),
         Math.max(0, replica.log().commitIndex() - follower.durableIndex()));
   }

@@ -273,8 +273,6 @@ final class Shard {
                 new ReplicaManager.Description(
                     described,
                     repairs.count(),
-                    repairs.stranded()
-                        + (int) replicas.stream().filter(Replica::refusesSnapshot).count(),
                     conflicts.divergences(),
                     ReplicaReports.waiting(replicas, links))));
   }
@@ -441,10 +439,9 @@ final class Shard {
     /** A follower that only appends has no use for ticks, so a routine message does not wake it. */
     void receive(int from, RaftCodec.Envelope envelope) {
       if (linkChangeSeen == latestLinkChange && replica.isRoutine(from, envelope)) {
-        replication.deliver(replica, from, envelope);
+        replica.receive(from, envelope);
         return;
       }
-      replica.overhear(from, envelope);
       if (replica.accepts(envelope)) {
         active.wake(this);
         catchUpOnLinks();
@@ -452,7 +449,7 @@ final class Shard {
         if (envelope.message() instanceof Message.PreVoteResponse vote && !vote.granted()) {
           elections.onRefused(this);
         }
-        replication.deliver(replica, from, envelope);
+        replica.receive(from, envelope);
       }
     }
 

@@ -237,7 +237,7 @@ public final class LeaderAppender {
   }
 
   private boolean mayBeginHere(ByteBuffer payload) {
-    BatchSender sender = senderOf(payload);
+    BatchSender sender = Payload.sender(payload);
     return sender.startsAnywhere()
         && replica.state().isOfNewProducer(payload)
         && !mayRepeatForgotten(payload)
@@ -247,15 +247,14 @@ public final class LeaderAppender {
   }
 
   private boolean mayFollowGivenUp(ByteBuffer payload) {
-    return senderOf(payload).startsAnywhere()
+    return Payload.sender(payload).startsAnywhere()
         && replica.state().lastWroteBefore(payload, recoveryEpoch());
   }
 
   /** A replica that was short of room may have forgotten other producers than the rest. */
   private boolean othersMayKnow(ByteBuffer payload) {
     return replica.state().producersForgottenBelow() > 0
-        && replica.state().isOfNewProducer(payload)
-        && producers.mayForgetOne();
+        && replica.state().isOfNewProducer(payload);
   }
 
   /**
@@ -278,13 +277,9 @@ public final class LeaderAppender {
   }
 
   private boolean mayRepeatForgotten(ByteBuffer payload) {
-    return senderOf(payload).isOld()
+    return Payload.sender(payload).isOld()
         && replica.state().producersForgottenBelow() > 0
         && replica.state().isOfNewProducer(payload);
-  }
-
-  private BatchSender senderOf(ByteBuffer payload) {
-    return producers.mayDeclare() ? Payload.sender(payload) : BatchSender.NOBODY;
   }
 
   /** Takes room for a new producer, and has the log say whose it is. False if there is none. */
@@ -299,7 +294,7 @@ public final class LeaderAppender {
             : sender.user() != 0
                 || sender.startsAnywhere()
                 || replica.state().mustDeclareProducers();
-    if (isDue && producers.mayDeclare()) {
+    if (isDue) {
       declaredInTerm = term;
       declaredUser = sender.user();
       var command = new PartitionCommand.ProducersOf(declaredUser);
@@ -314,7 +309,7 @@ public final class LeaderAppender {
       return;
     }
     ByteBuffer payload = publish.payload();
-    if (replica.state().isOfNewProducer(payload) && !admit(senderOf(payload))) {
+    if (replica.state().isOfNewProducer(payload) && !admit(Payload.sender(payload))) {
       publish.refuse(Reason.TOO_MANY_PRODUCERS);
       return;
     }

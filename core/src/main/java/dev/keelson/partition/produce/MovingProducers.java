@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * for both ends.
  */
 public final class MovingProducers {
-  /** The first wire version that has this request. */
-  private static final int WIRE_VERSION = 4;
-
   // How long a leader goes by an answer.
   private static final long NO_NANOS = Nanos.millis(500);
   private static final long YES_NANOS = Nanos.seconds(10);
@@ -78,7 +75,7 @@ public final class MovingProducers {
   public boolean fitOn(Replica leader, long member, boolean isRepair) {
     int node = nodeOf(member);
     int producers = leader.state().producerCount();
-    if (producers == 0 || (links.isUp(node) && links.wireVersionWith(node) < WIRE_VERSION)) {
+    if (producers == 0) {
       return true;
     }
     var newcomer = new Newcomer(leader.partitionId(), member);

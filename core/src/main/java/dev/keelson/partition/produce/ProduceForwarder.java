@@ -152,17 +152,7 @@ final class ProduceForwarder {
       return;
     }
     var payload = ByteBuffer.allocate(request.payload.remaining()).put(request.payload).flip();
-    int origin = request.origin;
-    service.takeForwarded(
-        partitionId, payload, sendBack, outcome -> reply.accept(encode(knownTo(origin, outcome))));
-  }
-
-  private Outcome knownTo(int node, Outcome outcome) {
-    return outcome instanceof Refused(Reason reason)
-            && reason == Reason.TOO_MANY_PRODUCERS
-            && links.wireVersionWith(node) < ProducerRoom.WIRE_VERSION
-        ? new Refused(Reason.OVERLOADED)
-        : outcome;
+    service.takeForwarded(partitionId, payload, sendBack, outcome -> reply.accept(encode(outcome)));
   }
 
   private static ByteBuffer encode(Outcome outcome) {

@@ -8,7 +8,6 @@ import dev.keelson.peer.node.Links;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,16 +26,10 @@ import org.slf4j.LoggerFactory;
  * <p>It belongs to the control loop. The methods that are not public are for the shards.
  */
 public final class ProducerRoom implements Peers.Listener {
-  /** The first wire version that has reports of room, and the refusal for lack of it. */
-  static final int WIRE_VERSION = 3;
-
   private static final Logger LOG = LoggerFactory.getLogger(ProducerRoom.class);
 
   private static final long BETWEEN_WARNINGS_NANOS = Nanos.seconds(600);
   private static final long BETWEEN_REVIEWS_NANOS = Nanos.millis(200);
-
-  /** An earlier release that is short of room says so at each of its reviews. */
-  private static final long EVICTION_HOLDS_NANOS = Nanos.seconds(1);
 
   /** A leader that is refused asks again well within this time. */
   private static final long REFUSAL_HOLDS_NANOS = Nanos.seconds(3);
@@ -77,9 +70,7 @@ public final class ProducerRoom implements Peers.Listener {
   private volatile long capacity;
   private volatile long capacityForRepairs;
   private volatile long free;
-  private volatile int askedToKeep = Integer.MAX_VALUE;
 
-  private long askedUntilNanos;
   private long reviewedCount;
   private boolean reviewing;
   private long reviewAfterNanos;
@@ -94,7 +85,6 @@ public final class ProducerRoom implements Peers.Listener {
     free = capacity;
     links.addListener(this);
     links.rpc().receive(Service.PRODUCER_ROOM, RoomReport::decode, this::note);
-    links.rpc().receive(Service.EVICT_PRODUCERS, ByteBuffer::getInt, this::onAskedToEvict);
   }
 
   /** Takes the shards' parts, in order, before any loop runs. */
@@ -126,9 +116,6 @@ public final class ProducerRoom implements Peers.Listener {
   public void tick() {
     long nowNanos = loop.nanos();
     capacityForRepairs = limits.maxProducersForRepairs();
-    if (askedToKeep < Integer.MAX_VALUE && nowNanos >= askedUntilNanos) {
-      askedToKeep = Integer.MAX_VALUE;
-    }
     absences.forEach(
         (peer, absence) -> {
           // By now the partitions may have forgotten all that the peer was last known to hold.
@@ -198,9 +185,7 @@ public final class ProducerRoom implements Peers.Listener {
   }
 
   private void tell(int peer) {
-    if (links.wireVersionWith(peer) >= WIRE_VERSION) {
-      links.rpc().send(peer, Service.PRODUCER_ROOM, reportOf(links.self()).encode());
-    }
+    links.rpc().send(peer, Service.PRODUCER_ROOM, reportOf(links.self()).encode());
   }
 
   private void note(int node, RoomReport report) {
@@ -209,12 +194,6 @@ public final class ProducerRoom implements Peers.Listener {
     } else {
       reports.remove(node);
     }
-  }
-
-  /** Its partitions stop growing instead. */
-  private void onAskedToEvict(int node, int kept) {
-    askedToKeep = Math.min(askedToKeep, kept);
-    askedUntilNanos = loop.nanos() + EVICTION_HOLDS_NANOS;
   }
 
   @Override
@@ -259,8 +238,8 @@ public final class ProducerRoom implements Peers.Listener {
    * Takes room for one new producer of a partition that has {@code count} already, on the nodes of
    * its replicas. Returns false if one of them has none.
    */
-  boolean take(LoopLinks caller, long nowNanos, int[] nodes, int user, long stream, int count) {
-    if (count >= askedToKeep || allowance.get() == 0) {
+  boolean take(LoopLinks caller, long nowNanos, int[] nodes, int user, long stream) {
+    if (allowance.get() == 0) {
       return false;
     }
     for (int node : nodes) {

@@ -11,7 +11,6 @@ import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
-import dev.keelson.schema.Feature;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -92,21 +91,11 @@ public final class RememberedProducers {
     return lastWeight;
   }
 
-  /** Whether leaders may append {@link PartitionCommand.ProducersOf}. */
-  boolean mayDeclare() {
-    return directory.isOn(Feature.SAFEGUARDS);
-  }
-
-  /** Whether leaders may append {@link PartitionCommand.ForgetProducer}. */
-  boolean mayForgetOne() {
-    return directory.isOn(Feature.MORE_SAFEGUARDS);
-  }
-
   /** Takes room for a producer that is new to a partition which is led here, if there is any. */
   boolean admit(Replica replica, int user) {
     PartitionState state = replica.state();
     int count = state.producerCount();
-    int limit = partitionLimit();
+    int limit = PartitionState.MAX_PRODUCERS;
     if (count >= limit
         || (user != 0
             && count > limit / 2
@@ -114,11 +103,7 @@ public final class RememberedProducers {
       return false;
     }
     long stream = directory.streamOf(replica.partitionId());
-    return room.take(links, loop.nanos(), nodesOf(replica), user, stream, count);
-  }
-
-  private int partitionLimit() {
-    return PartitionState.maxProducers(mayDeclare());
+    return room.take(links, loop.nanos(), nodesOf(replica), user, stream);
   }
 
   private static int[] nodesOf(Replica replica) {
@@ -150,15 +135,14 @@ public final class RememberedProducers {
   void count() {
     long count = 0;
     long weight = 0;
-    boolean encodesAges = mayDeclare();
-    int crowded = partitionLimit() / 2;
+    int crowded = PartitionState.MAX_PRODUCERS / 2;
     anyCrowded = false;
     for (Replica replica : replicas) {
       PartitionState state = replica.state();
       count += state.producerCount();
       weight += state.producerWeight();
       anyCrowded |= state.producerCount() > crowded;
-      if (encodesAges) {
+      if (replica.assignment() != null) { // Not before a migration has begun.
         state.encodeAges();
       }
     }
@@ -204,7 +188,7 @@ public final class RememberedProducers {
     }
     state.setTime(replica.log().serviceMillis());
     if (state.mayHaveIdleProducers(room.keptMillis())
-        && (state.producerCount() > partitionLimit() / 2
+        && (state.producerCount() > PartitionState.MAX_PRODUCERS / 2
             || Arrays.stream(nodesOf(replica)).anyMatch(room::isShort))) {
       PartitionCommand command = state.forgetIdle(room.keptMillis(), assignment.recovery().epoch());
       if (command != null) {

@@ -13,7 +13,6 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Progress;
-import dev.keelson.raft.Raft;
 import dev.keelson.store.CleanupOffsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -86,11 +85,7 @@ public final class Cleanup {
         decideOnceCommitsFlow(withReports(due()));
       }
     } else if (node.links.isUp(leader)) {
-      if (node.links.wireVersionWith(leader) >= CleanupReport.WIRE_VERSION) {
-        report(leader);
-      } else {
-        decide(new CleanupOffsets(due().startOffset(), 0, 0));
-      }
+      report(leader);
     }
   }
 
@@ -114,14 +109,9 @@ public final class Cleanup {
 
   private CleanupOffsets withReports(CleanupOffsets own) {
     long startOffset = own.startOffset();
-    long compactBelow = own.compactBelow();
     long purgeBelow = own.purgeBelow();
     for (Progress follower : replica.raft().followers()) {
-      int peer = nodeOf(follower.member());
-      if (node.links.isUp(peer) && node.links.wireVersionWith(peer) < CleanupReport.WIRE_VERSION) {
-        compactBelow = 0; // That follower could not read the entry.
-      }
-      CleanupReport report = reports.get(peer);
+      CleanupReport report = reports.get(nodeOf(follower.member()));
       if (report != null && report.goesBy(policy())) {
         startOffset = Math.max(startOffset, report.startOffset());
         purgeBelow = Math.min(purgeBelow, report.purgeBelow());
@@ -129,7 +119,7 @@ public final class Cleanup {
         purgeBelow = 0;
       }
     }
-    return new CleanupOffsets(startOffset, compactBelow, purgeBelow);
+    return new CleanupOffsets(startOffset, own.compactBelow(), purgeBelow);
   }
 
   /**
@@ -191,12 +181,8 @@ public final class Cleanup {
    * The entries go straight to Raft, so a full disk, which refuses publishes, does not stop them.
    */
   private void carryOut(CleanupOffsets due) {
-    Raft raft = replica.raft();
     CleanupOffsets committed = replica.state().cleanup();
-    if (replica.isDeleted()) {
-      return;
-    }
-    if (raft.isAccepting()) {
+    if (!replica.isDeleted() && replica.raft().isAccepting()) {
       if (due.startOffset() > committed.startOffset()) {
         propose(new PartitionCommand.Trim(due.startOffset()));
       }
@@ -206,8 +192,6 @@ public final class Cleanup {
       if (due.purgeBelow() > committed.purgeBelow()) {
         propose(new PartitionCommand.Purge(due.purgeBelow()));
       }
-    } else if (!raft.isLeader() && replica.leaderNode() >= 0) {
-      allow(due.startOffset(), 0); // The leader runs a release that leaves this to each replica.
     }
   }
 
@@ -262,10 +246,7 @@ public final class Cleanup {
     if (replica.raft().isLeader()) {
       reports.put(from, report);
       CleanupOffsets committed = replica.state().cleanup();
-      boolean tellsOfCompaction =
-          isDiskFull(from)
-              && node.links.wireVersionWith(from) >= CleanupReport.COMPACT_WIRE_VERSION;
-      long compactBelow = tellsOfCompaction ? committed.compactBelow() : 0;
+      long compactBelow = isDiskFull(from) ? committed.compactBelow() : 0;
       send(from, reportOf(committed.startOffset(), committed.purgeBelow(), compactBelow));
     } else if (from == replica.leaderNode()) {
       allow(report.startOffset(), report.compactBelow());

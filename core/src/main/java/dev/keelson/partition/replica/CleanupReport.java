@@ -21,12 +21,6 @@ public record CleanupReport(
     long startOffset,
     long purgeBelow,
     long compactBelow) {
-  /** The first wire version that has this message. Earlier leaders propose no retention either. */
-  public static final int WIRE_VERSION = 2;
-
-  /** The first wire version that has {@code compactBelow}. */
-  static final int COMPACT_WIRE_VERSION = 3;
-
   int encodedBytes() {
     return (compactBelow > 0 ? 7 : 6) * Long.BYTES;
   }

@@ -14,13 +14,10 @@ import java.nio.ByteBuffer;
  * @param member the follower's member id, which a recovery changes along with the log
  */
 public record ForgottenProducers(long partitionId, long term, long member, long offset) {
-  /** The first wire version that has this message. */
-  private static final int WIRE_VERSION = 3;
-
   /** Goes right behind a probe, which makes the sender known as the leader. */
   static void tell(LoopLinks links, Replica leader, long follower) {
     long offset = leader.state().producersForgottenBelow();
-    if (offset > 0 && links.wireVersionWith(nodeOf(follower)) >= WIRE_VERSION) {
+    if (offset > 0) {
       ByteBuffer out =
           links.rpc().compose(nodeOf(follower), Service.FORGOTTEN_PRODUCERS, 4 * Long.BYTES);
       out.putLong(leader.partitionId()).putLong(leader.raft().term());

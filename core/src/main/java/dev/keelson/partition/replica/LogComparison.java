@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaManager.Versions;
@@ -15,8 +14,6 @@ import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Membership;
-import dev.keelson.raft.Message;
-import dev.keelson.raft.Raft;
 import dev.keelson.store.StoredLog;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,17 +45,14 @@ import org.jspecify.annotations.Nullable;
 public final class LogComparison {
   private static final long FIRST_RETRY_NANOS = Nanos.millis(100);
   private static final long LAST_RETRY_NANOS = Nanos.seconds(1);
-  private static final long CONTROLLER_PATIENCE_NANOS = Nanos.millis(250);
-  private static final long NEVER = Long.MAX_VALUE;
 
   private final Replica replica;
   private final LoopLinks links;
   private final Directory directory;
   private final Map<Integer, LogReport> reports = new TreeMap<>();
-  private final InferredReports inferred;
   private boolean inDoubt = true;
   private @Nullable End floor;
-  private long askedControllerAtNanos = NEVER;
+  private boolean hasAskedController;
   private boolean assignmentIsCurrent;
   private long askAtNanos = Long.MIN_VALUE;
   private long retryNanos = FIRST_RETRY_NANOS;
@@ -69,7 +62,6 @@ public final class LogComparison {
     this.directory = directory;
     this.replica = replica;
     this.links = links;
-    inferred = new InferredReports(replica.log());
   }
 
   public boolean isInDoubt() {
@@ -92,73 +84,9 @@ public final class LogComparison {
     if (isInDoubt() && replica.nanos() >= askAtNanos && canReport()) {
       askAtNanos = replica.nanos() + retryNanos;
       retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
-      List<Integer> nodes =
-          IntStream.concat(assignedAndBystanders(), nodesOf(best().membership().members()))
-              .distinct()
-              .boxed()
-              .toList();
-      nodes.forEach(node -> send(links, node, ownReport(true, versions())));
-      // A pre-vote has a leader start again with its sender, which would hinder catching up.
-      if (replica.raft().leader() == Raft.NOBODY) {
-        askEarlierReleases(nodes);
-      }
-    }
-  }
-
-  /** See {@link InferredReports}. */
-  private void askEarlierReleases(List<Integer> nodes) {
-    membersOnEarlierReleases().forEach(member -> replica.send(member, inferred.question(member)));
-    // A peer that cannot vote yet may still hear that its own disk has gone back.
-    nodes.stream()
-        .filter(node -> runsEarlierRelease(node) && links.ceilingOf(node) >= 0)
-        .forEach(
-            node -> directory.askForLog(node, replica.partitionId(), log -> onListed(node, log)));
-    if (floor == null
-        && needsController()
-        && replica.nanos() - CONTROLLER_PATIENCE_NANOS >= askedControllerAtNanos
-        && unreported().isEmpty()) {
-      inferred.askForElection(replica);
-    }
-  }
-
-  /** The peer's metadata is no newer than this node's, so it knows of no later assignment. */
-  private void onListed(int node, @Nullable LogSummary log) {
-    Versions versions = directory.versionsOf(replica.partitionId());
-    if (replica.isDeleted() || !isInDoubt() || !canReport() || versions == null) {
-      return;
-    }
-    Long term = log == null ? null : inferred.termOf(log.member());
-    if (log != null && term != null && log.generation() >= versions.recovery()) {
-      reports.put(node, LogReport.listed(log, versions, term));
-    } else if (log == null && isControllersOnlyReplica()) {
-      reports.put(node, LogReport.ofNoLog(replica.partitionId(), versions));
-    }
-    review();
-  }
-
-  private LongStream membersOnEarlierReleases() {
-    LongStream assigned =
-        assignment()
-            .slotsAndLeaving()
-            .filter(slot -> links.isUp(slot.node()))
-            .mapToLong(slot -> slot.member(requireNonNull(links.incarnationOf(slot.node()))));
-    return LongStream.concat(assigned, best().membership().members().stream().mapToLong(id -> id))
-        .filter(member -> runsEarlierRelease(nodeOf(member)))
-        .distinct();
-  }
-
-  /** Sees each of Raft's messages to this replica, even while it takes no part. */
-  void overhear(long from, Message message) {
-    if (isInDoubt() && canReport()) {
-      LogReport report = inferred.from(from, message, assignment().recovery().version());
-      if (report != null && runsEarlierRelease(nodeOf(from))) {
-        // A report that names the voters is kept, unless the log has since lost its end.
-        LogReport last = reportOf(from);
-        if (last == null || last.isInferred() || report.end().isBefore(last.end())) {
-          reports.put(nodeOf(from), report);
-        }
-        review();
-      }
+      IntStream.concat(assignedAndBystanders(), nodesOf(best().membership().members()))
+          .distinct()
+          .forEach(node -> send(links, node, ownReport(true, versions())));
     }
   }
 
@@ -201,16 +129,9 @@ public final class LogComparison {
 
   /** A report lets its receiver take part. That may be a clone, which must not be forgotten. */
   private static void send(LoopLinks links, int node, LogReport report) {
-    if (node != links.self()
-        && links.isUp(node)
-        && links.hasNotedAllRuns()
-        && links.wireVersionWith(node) >= LogReport.WIRE_VERSION) {
+    if (node != links.self() && links.isUp(node) && links.hasNotedAllRuns()) {
       report.encode(links.rpc().compose(node, Service.COMPARE_LOGS, report.encodedBytes()));
     }
-  }
-
-  private boolean runsEarlierRelease(int node) {
-    return links.isUp(node) && links.wireVersionWith(node) < LogReport.WIRE_VERSION;
   }
 
   /**
@@ -245,8 +166,8 @@ public final class LogComparison {
       endDoubt();
       return;
     }
-    if (needsController() && askedControllerAtNanos == NEVER) {
-      askedControllerAtNanos = replica.nanos();
+    if (needsController() && !hasAskedController) {
+      hasAskedController = true;
       directory.whenMetadataIsCurrent(() -> assignmentIsCurrent = true);
     }
     if (links.restartWait().hasWaitedForReachablePeers()
@@ -295,16 +216,9 @@ public final class LogComparison {
         : holders;
   }
 
-  /**
-   * An only voter can take on others with no witness, and the better log of a peer of an earlier
-   * release may have voters that its report cannot name. The controller knows of them all.
-   */
+  /** An only voter can take on others with no witness. The controller knows of them all. */
   private boolean needsController() {
-    LogReport best = best();
-    return !assignmentIsCurrent
-        && (best.isInferred()
-            ? !inferred.followsLaterElection(best.end())
-            : isOnlyVoter() && !replica.isController());
+    return !assignmentIsCurrent && isOnlyVoter() && !replica.isController();
   }
 
   /** It has no controller to ask whether it has been given others. */
@@ -390,8 +304,7 @@ public final class LogComparison {
 
   /**
    * This replica's own report, and those of the members that any of them takes for a voter. No
-   * other member would ever campaign, so its log must not set the floor. An inferred report names
-   * no voters, but the end in it is this replica's, a candidate's or a leader's.
+   * other member would ever campaign, so its log must not set the floor.
    */
   private List<LogReport> ofVoters() {
     var all = new ArrayList<>(List.of(ownReport(false, versions())));
@@ -400,19 +313,13 @@ public final class LogComparison {
         .filter(
             report ->
                 report.member() == replica.raft().self()
-                    || report.isInferred()
                     || all.stream()
                         .anyMatch(any -> any.membership().voters().contains(report.member())))
         .toList();
   }
 
-  /** Of two with the same end, one that names the voters says more. */
   private LogReport best() {
-    return ofVoters().stream()
-        .reduce(
-            (a, b) ->
-                a.end().isBefore(b.end()) || (a.end().equals(b.end()) && a.isInferred()) ? b : a)
-        .orElseThrow();
+    return ofVoters().stream().reduce((a, b) -> a.end().isBefore(b.end()) ? b : a).orElseThrow();
   }
 
   private End endAt(long index) {

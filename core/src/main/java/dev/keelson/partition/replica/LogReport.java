@@ -2,7 +2,6 @@ package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.replica.RaftCodec.natural;
 
-import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaManager.Versions;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Raft;
@@ -26,11 +25,6 @@ public record LogReport(
     long term,
     End end,
     Membership membership) {
-  /** The first wire version that has this message. */
-  static final int WIRE_VERSION = 3;
-
-  private static final long UNKNOWN = -1;
-
   /** The last entry of a log. The greater one is the more up to date (thesis 3.6.1). */
   public record End(long term, long index) {
     boolean isBefore(End other) {
@@ -49,34 +43,6 @@ public record LogReport(
         0,
         new End(0, 0),
         Membership.NONE);
-  }
-
-  /** See {@link InferredReports}. The peer's assignment and membership are not known. */
-  static LogReport inferred(
-      long partitionId, long member, long recoveryVersion, long term, End end) {
-    return new LogReport(
-        partitionId, false, true, member, recoveryVersion, UNKNOWN, term, end, Membership.NONE);
-  }
-
-  /**
-   * Made of what a peer of an earlier release tells a recovery. That may not say which assignment
-   * its voters follow, so they count as newer than any.
-   */
-  static LogReport listed(LogSummary log, Versions versions, long term) {
-    return new LogReport(
-        log.partitionId(),
-        false,
-        true,
-        log.member(),
-        versions.recovery(),
-        versions.assignment(),
-        term,
-        new End(log.lastTerm(), log.lastIndex()),
-        log.membership().at(0, Long.MAX_VALUE));
-  }
-
-  boolean isInferred() {
-    return assignmentVersion == UNKNOWN;
   }
 
   int encodedBytes() {

@@ -115,7 +115,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private boolean fenced;
 
   private final GivenUpEntries givenUp;
-  private final SnapshotGuard snapshotGuard;
+  private final StrandedPrefix stranded;
 
   public Replica(
       Loop loop, LoopLinks links, Directory directory, StoredLog log, Listener listener) {
@@ -127,7 +127,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     this.log = log;
     this.comparison = new LogComparison(this, links, directory);
     this.givenUp = new GivenUpEntries(this);
-    this.snapshotGuard = new SnapshotGuard(loop, log);
+    this.stranded = new StrandedPrefix(log);
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
@@ -219,35 +219,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** The log starts later than the state only if the replica has expired segments by itself. */
   public long startOffset() {
     return Math.max(state.startOffset(), log.startOffset());
-  }
-
-  /**
-   * The lowest offset that a replica within reach was last found to hold, or 0 if they have not
-   * been asked. That matters only if this log has a hole. Any loop may ask.
-   */
-  public long lowestHeldOffset() {
-    return lowestHeldOffset;
-  }
-
-  public void setLowestHeldOffset(long offset) {
-    lowestHeldOffset = offset;
-  }
-
-  /**
-   * The followers that were last found to hold nothing from before the start of this log. That
-   * matters only if this log has a hole.
-   */
-  public List<Long> mayTakeSnapshot() {
-    return mayTakeSnapshot;
-  }
-
-  public void setMayTakeSnapshot(List<Long> members) {
-    mayTakeSnapshot = List.copyOf(members);
-  }
-
-  /** Whether this follower stays behind, since it has messages that its leader lacks. */
-  public boolean refusesSnapshot() {
-    return snapshotGuard.keepsTheLogBehind();
   }
 
   public void assign(Assignment next) {
@@ -389,13 +360,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && (takesPart() || envelope.message() instanceof Message.RequestPreVote);
   }
 
-  /** A replica in doubt learns of its peers' logs even from messages that it does not accept. */
-  public void overhear(int fromNode, RaftCodec.Envelope envelope) {
-    if (envelope.to() == (int) raft.self()) {
-      comparison.overhear(memberOf(fromNode, envelope), envelope.message());
-    }
-  }
-
   /**
    * Whether the message is the next step of steady replication: an acknowledgment, or new messages
    * that continue this log. Such a step gives ticks nothing new to do.
@@ -422,7 +386,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public void receive(int fromNode, RaftCodec.Envelope envelope) {
     if (envelope.message() instanceof Message.InstallSnapshot install
         && install.term() >= raft.term()
-        && !snapshotGuard.admits(install, links.wireVersionWith(fromNode), assignment)) {
+        && !stranded.isSafeFrom(install)) {
       return;
     }
     raft.receive(memberOf(fromNode, envelope), envelope.message());

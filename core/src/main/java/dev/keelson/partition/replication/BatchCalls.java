@@ -21,14 +21,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The caller takes room for the reply from its {@link CopyMemory}, and ends the request with how
  * much that is. If the reply is longer, only its length is sent, and the caller asks again once it
- * has that much room. An earlier release sends the long reply itself, and that is dropped.
+ * has that much room.
  *
  * <p>A long reply may also need more time than the caller allows. A peer that has just sent the
  * length has a disk that works, so the call that follows measures the link.
  */
 final class BatchCalls {
-  private static final int ROOM_WIRE_VERSION = 4;
-
   /** Beyond this, a reply would probably come too late, and only be asked for again. */
   private static final long MAX_QUEUED_BYTES = Peers.MAX_QUEUED_BYTES / 4;
 
@@ -108,10 +106,7 @@ final class BatchCalls {
         roomBytes,
         room -> {
           var out = ByteBuffer.allocate(request.remaining() + Integer.BYTES);
-          out.put(request.duplicate());
-          if (links.wireVersionWith(peer) >= ROOM_WIRE_VERSION) {
-            out.putInt(roomBytes);
-          }
+          out.put(request.duplicate()).putInt(roomBytes);
           long sentNanos = loop.nanos();
           links
               .rpc()
@@ -165,8 +160,7 @@ final class BatchCalls {
         .rpc()
         .respond(
             service,
-            in ->
-                new Asked<>(decoder.apply(in), in.hasRemaining() ? in.getInt() : Integer.MAX_VALUE),
+            in -> new Asked<>(decoder.apply(in), in.getInt()),
             (from, asked, reply) -> serve(from, asked, server, reply));
   }
 

@@ -10,7 +10,6 @@ import dev.keelson.partition.replication.BatchCalls.Room;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
-import dev.keelson.raft.Progress;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Priority;
@@ -47,15 +46,15 @@ public final class DamageRepair {
   private record Request(long partitionId, long index) {}
 
   /** What a peer answers. */
-  sealed interface Reply {}
+  private sealed interface Reply {}
 
   private record NoReplica() implements Reply {}
 
   /** The entry that was asked for is in the peer's retained data. */
-  record Compacted() implements Reply {}
+  private record Compacted() implements Reply {}
 
   /** Where a peer's log starts, and some of its committed entries. */
-  record PeerCopy(Base base, List<Entry> entries) implements Reply {}
+  private record PeerCopy(Base base, List<Entry> entries) implements Reply {}
 
   private final Loop loop;
   private final Store store;
@@ -63,7 +62,7 @@ public final class DamageRepair {
   private final LongFunction<@Nullable Replica> replicas;
   private final Consumer<NodeEvent> events;
   private final RetainedDataCopier copier;
-  private final HoleRepair holes;
+  private final HoleFiller holes;
   private final Set<Long> underWay = new HashSet<>();
 
   public DamageRepair(
@@ -79,30 +78,20 @@ public final class DamageRepair {
     this.replicas = replicas;
     this.events = events;
     this.copier = new RetainedDataCopier(loop, store, links, calls, replicas);
-    this.holes = new HoleRepair(loop, store, links, calls, replicas, copier);
+    this.holes = new HoleFiller(loop, links, replicas, copier);
     calls.respond(
         Service.REPAIR,
         in -> new Request(in.getLong(), in.getLong()),
         (request, reply) -> serve(request.partitionId, request.index, reply));
   }
 
-  /** Called a few times a second for each replica. See {@link HoleRepair}. */
+  /** Called a few times a second for each replica. See {@link HoleFiller}. */
   public void lookForHole(Replica replica) {
     holes.review(replica);
   }
 
   public int count() {
     return underWay.size() + holes.count();
-  }
-
-  /** See {@link HoleRepair#stranded}. */
-  public int stranded() {
-    return holes.stranded();
-  }
-
-  /** Whether the follower takes nothing until its leader has closed a hole. */
-  public static boolean keepsWaiting(Replica leader, Progress follower) {
-    return HoleRepair.withholdsSnapshot(leader, follower);
   }
 
   /** Also copies the retained data, if the replica lacks it. */
@@ -146,7 +135,6 @@ public final class DamageRepair {
       return;
     }
     call(
-        calls,
         peers.getFirst(),
         replica,
         index,
@@ -165,13 +153,8 @@ public final class DamageRepair {
         });
   }
 
-  /** Asks a peer of any release for its base, and its committed entries from {@code index} on. */
-  static void call(
-      BatchCalls calls,
-      int peer,
-      Replica replica,
-      long index,
-      BiConsumer<@Nullable Reply, Room> done) {
+  /** Asks a peer for its base, and its committed entries from {@code index} on. */
+  private void call(int peer, Replica replica, long index, BiConsumer<@Nullable Reply, Room> done) {
     var request = ByteBuffer.allocate(16).putLong(replica.partitionId()).putLong(index).flip();
     calls.call(
         peer, Service.REPAIR, request, CHUNK_BYTES, REPLY_WITHIN_NANOS, DamageRepair::decode, done);

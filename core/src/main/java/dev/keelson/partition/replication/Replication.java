@@ -3,7 +3,6 @@ package dev.keelson.partition.replication;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.NodeEvent;
-import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Progress;
@@ -49,7 +48,6 @@ public final class Replication {
   private final Store store;
   private final LoopLinks links;
   private final Consumer<NodeEvent> events;
-  private final FloodGuard floodGuard;
   private final Int2ObjectHashMap<Replicator> byNode = new Int2ObjectHashMap<>();
   private final List<Replicator> replicators = new ArrayList<>();
 
@@ -58,12 +56,6 @@ public final class Replication {
     this.store = store;
     this.links = links;
     this.events = events;
-    floodGuard = new FloodGuard(loop, store, links);
-  }
-
-  /** Gives a replica a message that it {@linkplain Replica#accepts accepts}. */
-  public void deliver(Replica replica, int from, RaftCodec.Envelope envelope) {
-    floodGuard.receive(replica, from, envelope);
   }
 
   public Followers followersOf(Replica replica) {

@@ -338,9 +338,6 @@ final class Replicator {
       return false;
     }
     if (cursor.follower.nextIndex() <= replica.log().baseIndex()) {
-      if (HoleRepair.withholdsSnapshot(replica, cursor.follower)) {
-        return false;
-      }
       pace(replica.raft().sendSnapshot(cursor.follower));
       return true;
     }

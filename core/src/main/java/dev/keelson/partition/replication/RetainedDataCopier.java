@@ -50,39 +50,22 @@ final class RetainedDataCopier {
 
   private record Request(long partitionId, long history, long offset, boolean isForSetAside) {}
 
-  /** Offsets from before the start of a log, and the node that has their messages. */
-  record Span(int source, long fromOffset, long endOffset) {}
-
   /** One rebuild. It stays with a peer for as long as that peer brings it further. */
   private static final class Copy {
     final Replica replica;
     final Rebuild rebuild;
     final IntConsumer done;
     int source;
-
-    /** What is still to be copied. No replica has the messages that lie outside these. */
-    final ArrayDeque<Span> spans;
-
     int failures;
     boolean salvages;
     int expectedBytes = PIECE_BYTES;
     long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
-    Copy(Replica replica, Rebuild rebuild, List<Span> spans, IntConsumer done) {
+    Copy(Replica replica, Rebuild rebuild, int source, IntConsumer done) {
       this.replica = replica;
       this.rebuild = rebuild;
       this.done = done;
-      this.spans = new ArrayDeque<>(spans);
-      this.source = spans.getFirst().source;
-    }
-
-    /** Moves on to the next span if one is done, and returns the next offset that a replica has. */
-    long nextHeldOffset() {
-      while (!spans.isEmpty() && spans.getFirst().endOffset <= rebuild.nextOffset()) {
-        spans.removeFirst();
-        source = spans.isEmpty() ? source : spans.getFirst().source;
-      }
-      return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().fromOffset;
+      this.source = source;
     }
   }
 
@@ -111,12 +94,7 @@ final class RetainedDataCopier {
     this.throttle = new CatchUpThrottle(loop, loop.loops().shards().size());
     calls.respond(
         Service.RETAINED_DATA,
-        in ->
-            new Request(
-                in.getLong(),
-                in.getLong(),
-                RaftCodec.natural(in),
-                in.hasRemaining() && in.get() != 0),
+        in -> new Request(in.getLong(), in.getLong(), RaftCodec.natural(in), in.get() != 0),
         this::serve);
   }
 
@@ -129,22 +107,17 @@ final class RetainedDataCopier {
     if (rebuild == null) {
       done.accept(-1);
     } else {
-      var all = new Span(replica.leaderNode(), 0, Long.MAX_VALUE);
-      enqueue(new Copy(replica, rebuild, List.of(all), done));
+      enqueue(new Copy(replica, rebuild, replica.leaderNode(), done));
     }
   }
 
-  /**
-   * As {@link #copy}, for messages from before the start of the log. The spans are in the order of
-   * their starts. What lies outside them is gone everywhere, and readers are to pass over it.
-   */
-  void refill(Replica replica, List<Span> spans, IntConsumer done) {
-    Rebuild rebuild =
-        store.refill(replica.partitionId(), spans.getFirst().fromOffset, BatchFilter.INSTANCE);
+  /** As {@link #copy}, for the messages between {@code fromOffset} and the start of the log. */
+  void refill(Replica replica, int source, long fromOffset, IntConsumer done) {
+    Rebuild rebuild = store.refill(replica.partitionId(), fromOffset, BatchFilter.INSTANCE);
     if (rebuild == null) {
       done.accept(-1);
     } else {
-      enqueue(new Copy(replica, rebuild, spans, done));
+      enqueue(new Copy(replica, rebuild, source, done));
     }
   }
 
@@ -181,15 +154,6 @@ final class RetainedDataCopier {
     } else if (copy.rebuild.isStale()) {
       copy.rebuild.abandon();
       copy.done.accept(-1);
-    } else if (copy.rebuild.nextOffset() < copy.nextHeldOffset()) {
-      long gapEndOffset = Math.min(copy.nextHeldOffset(), replica.log().startOffset());
-      ByteBuffer gap = BatchFilter.INSTANCE.placeholder(gapEndOffset);
-      underWay++;
-      onReply(
-          copy,
-          copy.rebuild.nextOffset(),
-          new Piece(0, CleanerMarks.EMPTY, List.of(gap)),
-          () -> {});
     } else if (history == UNKNOWN_HISTORY
         || !replica.reachableCopies().contains(copy.source)
         || hasBetterSource(copy)) {

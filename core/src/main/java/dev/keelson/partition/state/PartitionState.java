@@ -130,9 +130,7 @@ public final class PartitionState {
   }
 
   /** How many producers a partition may have: see {@link PartitionCommand.ProducersOf}. */
-  public static int maxProducers(boolean isDeclared) {
-    return isDeclared ? ProducerStates.MAX_PRODUCERS : ProducerStates.MAX_UNDECLARED;
-  }
+  public static final int MAX_PRODUCERS = ProducerStates.MAX_PRODUCERS;
 
   /** On a leader this includes those whose first batches have yet to commit. */
   public int producerCount() {

@@ -41,9 +41,6 @@ public record DiskReport(
     }
   }
 
-  /** The first wire version whose leaders heed the two limits. */
-  public static final int LIMITS_WIRE_VERSION = 3;
-
   private static final Fitness[] FITNESSES = Fitness.values();
 
   public void write(Encoder out) {
@@ -60,13 +57,6 @@ public record DiskReport(
             in.constant(FITNESSES),
             in.tagged(1, in::number, NO_LIMIT),
             in.tagged(2, in::number, NO_LIMIT)));
-  }
-
-  /** As much of the report as a peer with this wire version reads. */
-  public DiskReport forWireVersion(int version) {
-    return version >= LIMITS_WIRE_VERSION
-        ? this
-        : new DiskReport(typicalSyncNanos, pendingNanos, fitness, NO_LIMIT, NO_LIMIT);
   }
 
   /** A node that is leaving says so in its fitness, full or not. */

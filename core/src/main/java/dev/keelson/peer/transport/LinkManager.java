@@ -338,7 +338,7 @@ public final class LinkManager implements Relays.Dialer {
         link.data().grantCredit(),
         identity.votingCeiling(),
         identity.highestTerm(),
-        health.report().forWireVersion(link.hello().release().wireVersions().max()),
+        health.report(),
         peer.isWanted(loop.nanos()),
         loop.nanos(),
         link.echoNanos(),

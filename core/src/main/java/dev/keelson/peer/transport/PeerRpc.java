@@ -150,9 +150,7 @@ public final class PeerRpc {
       Consumer<@Nullable T> done) {
     loop.requireCurrent();
     boolean mayRelay = node != self && Relays.RELAYED.contains(service);
-    if (mayRelay
-        && pathTo(node) instanceof Relays.Route route
-        && Relays.canRelay(paths.link(route.via()), service)) {
+    if (mayRelay && pathTo(node) instanceof Relays.Route route) {
       Consumer<@Nullable T> endsRouteOnFailure =
           answer -> {
             if (answer == null) {

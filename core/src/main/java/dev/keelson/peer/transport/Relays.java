@@ -63,12 +63,6 @@ final class Relays {
 
   private static final List<Service> SERVICES = List.of(Service.values());
 
-  /** A release from before wire version 3 would close the link over a service that it lacks. */
-  static boolean canRelay(@Nullable Link via, Service service) {
-    return service != Service.CLEANUP_BARRIER
-        || (via != null && via.hello().release().wireVersions().max() >= 3);
-  }
-
   /** The third node, and the session of its link to the target. */
   record Route(int via, long session) implements PeerRpc.Path {}
 

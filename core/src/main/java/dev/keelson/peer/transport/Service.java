@@ -15,7 +15,8 @@ public enum Service {
   GROUPS,
   STATUS,
   FAULT,
-  EVICT_PRODUCERS,
+  /** Not used. It keeps the numbers of the services that follow. */
+  RETIRED,
   CATCH_UP_ACK,
   FIND_ROUTE,
   RELAY,

@@ -2,12 +2,10 @@ package dev.keelson.store.compaction;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Slices;
-import dev.keelson.store.Backfill;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
-import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.compaction.CleaningPass.Bookmark;
 import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.CompactionTiming;
@@ -229,19 +227,6 @@ public final class Cleaner {
     }
     state.setRebuilding(true);
     return new RetainedCopy(context, checkpoint, log, format, replaced, -1);
-  }
-
-  /** See {@link dev.keelson.store.Store#backfill}. */
-  public @Nullable Backfill backfill(DiskLog log, Base from) {
-    LogState state = log.state();
-    if (state.isRebuilding()
-        || state.retained().exists()
-        || from.index() >= log.baseIndex()
-        || log.durableIndex() < log.baseIndex()) {
-      return null;
-    }
-    state.setRebuilding(true);
-    return new EntryCopy(context, checkpoint, log, from);
   }
 
   /** See {@link dev.keelson.store.Store#refill}. */

@@ -5,7 +5,6 @@ import dev.keelson.loop.ShardLoop;
 import dev.keelson.raft.Entry;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
-import dev.keelson.store.Backfill;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.Store;
@@ -264,13 +263,6 @@ public final class DiskStore implements Store {
     ShardStore shard = shardOf(logId);
     DiskLog log = shard.contents.log(logId);
     return log == null ? null : shard.cleaner.rebuild(log, damagedIndex, format);
-  }
-
-  @Override
-  public @Nullable Backfill backfill(long logId, StoredLog.Base from) {
-    ShardStore shard = shardOf(logId);
-    DiskLog log = shard.contents.log(logId);
-    return log == null ? null : shard.cleaner.backfill(log, from);
   }
 
   @Override

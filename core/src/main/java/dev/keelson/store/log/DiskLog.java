@@ -147,15 +147,6 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     return true;
   }
 
-  /**
-   * Has the log start with synced segments that reach from {@code start} to its base. The next
-   * checkpoint makes that durable.
-   */
-  public void prepend(Base start, List<Terms.Run> terms, List<Segment> earlier) {
-    state.prepend(start, terms, earlier);
-    sharedStartOffset.set(state.startOffset());
-  }
-
   /** A checkpoint that has the retained data of {@code rebuilt} is durable. */
   public void onRetainedDurable(LogState rebuilt) {
     if (state == rebuilt && lacksRetainedData) {

@@ -293,17 +293,6 @@ public final class LogState {
     setRetained(replacement.with(kept));
   }
 
-  void prepend(Base start, List<Terms.Run> runs, List<Segment> earlier) {
-    if (segments.isEmpty()) {
-      seal(); // New entries must not get the age of these.
-    }
-    terms.prepend(runs, base.index());
-    segments.addAll(0, earlier);
-    segmentBytes += earlier.stream().mapToLong(Segment::bytes).sum();
-    base = start;
-    baseSearch = null;
-  }
-
   public long commitIndex() {
     return commitIndex;
   }

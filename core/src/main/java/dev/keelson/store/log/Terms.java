@@ -88,13 +88,6 @@ public final class Terms {
     steps = Arrays.copyOfRange(steps, runOf(index).end, steps.length);
   }
 
-  /** Takes the terms up to {@code lastIndex} from {@code earlier}. */
-  void prepend(List<Run> earlier, long lastIndex) {
-    var all = new ArrayList<>(earlier);
-    runs().stream().filter(run -> run.firstIndex() > lastIndex).forEach(all::add);
-    become(all);
-  }
-
   private void stepTo(long index, long term, ByteBuffer packed) {
     put(packed, index - lastFirstIndex);
     put(packed, term - lastTerm);

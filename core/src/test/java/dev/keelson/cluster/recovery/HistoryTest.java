@@ -24,8 +24,6 @@ import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.Requester;
-import dev.keelson.cluster.controller.ControllerReply;
-import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
@@ -36,9 +34,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.CleanupPolicy;
-import dev.keelson.peer.transport.Service;
-import dev.keelson.schema.Feature;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.WatchedLog;
@@ -62,14 +57,6 @@ class HistoryTest {
   private static final String EVE = "u/eve/1";
   private static final String EVE_MAY = "a/eve/2/3/3/3/scans";
   private static final String EVE_MAY_NOT = "a/eve/2/3/3/2/payroll";
-
-  /** Up to this feature level, two controllers can give one partition id to different streams. */
-  private static final int IDS_MAY_BE_SHARED = 3;
-
-  private int level = Feature.LEVELS.max();
-
-  /** The nodes that run this release, though the cluster is still at {@link #level}. */
-  private List<Integer> upgradedNodes = List.of();
 
   private boolean resumesAtOnce = true;
   private Runnable beforeTheCut = () -> {};
@@ -131,29 +118,6 @@ class HistoryTest {
 
     assertThat(cluster.metadata().topic("public")).isNull();
     assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
-  }
-
-  /** The two logs look just like those of a majority that lost power before it knew of a commit. */
-  @Test
-  void norDoesItIfAnOldCopyOfAnotherVotersLogVouchesForIt() {
-    level = IDS_MAY_BE_SHARED;
-    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayroll, true);
-    startTheRest();
-
-    assertThat(cluster.metadata().topic("public")).isNull();
-    assertThat(setAsideOn(cluster.node(4))).isEqualTo(texts("salary", 2));
-  }
-
-  @Test
-  void aStreamThatAnOldCopyVouchedForTakesInNoOtherStreamsMessages() {
-    level = IDS_MAY_BE_SHARED;
-    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
-    recover(1);
-    save("public", "notice", 3);
-    startTheRest();
-
-    assertThat(cluster.readAll("public")).isEqualTo(texts("notice", 3));
-    assertThat(setAsideOn(cluster.node(4))).isEqualTo(texts("salary", 2));
   }
 
   /** To the merge it looks as if the absent nodes had deleted it. */
@@ -738,32 +702,10 @@ class HistoryTest {
     assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
   }
 
-  /** Such a recovery leaves none of the pause's values, so the test takes them away. */
+  /** A recovery below the base level raised the version and the next id alike. */
   @Test
-  void aRecoveryByAnEarlierReleasePausesCleanupToo() {
-    recoverAStreamWithARetention(Feature.LEVELS.max());
-    operator.resumeCleanup(cluster.node(7));
-    Metadata known = cluster.metadata();
-    var underAnEarlierController = new Metadata(known.clusterId(), known.nextPartitionId(), 0);
-    underAnEarlierController.apply(known.version(), known.asChanges());
-    String key = "paused-cleanup-history";
-    underAnEarlierController.apply(known.version(), List.of(new Change.ValueDeleted(key)));
-    assertThat(PausedCleanup.streamsIn(underAnEarlierController)).containsExactly("scans");
-
-    cluster.submit(new Command.DeleteValue(key));
-    save("scans", "parcel", 3);
-    cluster.runFor(seconds(60));
-    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
-
-    operator.resumeCleanup(cluster.node(7));
-    cluster.runFor(seconds(10));
-    assertThat(cluster.readAll("scans")).isEmpty();
-  }
-
-  /** Such a recovery raises the version and the next id alike, so the ids stay the lower. */
-  @Test
-  void butNotOfStreamsThatAreCreatedAfterTheUpgrade() {
-    recoverAStreamWithARetention(Feature.LEVELS.max());
+  void migrationPausesOnlyTheStreamsFromBeforeAnUnrecordedRecovery() {
+    recoverAStreamWithARetention();
     operator.resumeCleanup(cluster.node(7));
     Metadata known = cluster.metadata();
     long nextId = History.idOf(known) - 10;
@@ -781,78 +723,12 @@ class HistoryTest {
         .isEqualTo(nextId);
   }
 
-  @Test
-  void aLateFirstHalfOfAResumptionNeitherEndsNorBeginsAPause() {
-    resumesAtOnce = false;
-    ofNodes(7);
-    create("scans", List.of(4, 5, 6));
-    long version = cluster.metadata().version();
-    Command earlier = PausedCleanup.recording(cluster.metadata());
-    recoverWithout(() -> {});
-    SimNode via = cluster.node(7);
-    var late = new Requester(1, version, via.loop().nanos(), () -> true, () -> true);
-    var results = new ArrayList<CommandResult>();
-
-    Command current = PausedCleanup.recording(cluster.metadata());
-    via.core().cluster().submit(Operator.ACTOR, late, current, results::add);
-    cluster.await("an answer", () -> results.size() == 1);
-    cluster.runFor(seconds(1));
-    assertThat(PausedCleanup.isOn(cluster.metadata())).as("still paused").isTrue();
-
-    operator.resumeCleanup(via);
-    via.core().cluster().submit(Operator.ACTOR, late, earlier, results::add);
-    cluster.await("an answer", () -> results.size() == 2);
-    cluster.runFor(seconds(1));
-    assertThat(PausedCleanup.isOn(cluster.metadata())).as("paused again").isFalse();
-  }
-
-  @Test
-  void aLeaderOfAnEarlierReleaseGetsNoGrantDuringThePause() {
-    recoverAStreamWithARetention(Feature.LEVELS.max());
-    assertThat(askForAGrantAsAnEarlierRelease()).isInstanceOf(ControllerReply.NotNow.class);
-
-    operator.resumeCleanup(cluster.node(7));
-    assertThat(askForAGrantAsAnEarlierRelease()).isInstanceOf(ControllerReply.Decided.class);
-  }
-
-  /** It goes by the stored settings, and at this level it asks for no grant. */
-  @Test
-  @KnownBug(id = "N25", failsWith = "the retention that an earlier release goes by")
-  void norDoesItDeleteIfItNeedsNoGrant() {
-    recoverAStreamWithARetention(Feature.MORE_SAFEGUARDS.level() - 1);
-
-    assertThat(topic("scans").settings().cleanupPolicy().retentionMillis())
-        .as("the retention that an earlier release goes by")
-        .isEqualTo(policyInForce().retentionMillis());
-  }
-
-  private void recoverAStreamWithARetention(int atLevel) {
-    level = atLevel;
+  private void recoverAStreamWithARetention() {
     resumesAtOnce = false;
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
     alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
     recoverWithout(() -> {});
-  }
-
-  private ControllerReply askForAGrantAsAnEarlierRelease() {
-    var request = new ControllerRequest.GrantCleanup(List.of(cluster.partitionOf("scans")), false);
-    int controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION).id();
-    var replies = new ArrayList<ControllerReply>();
-    cluster
-        .leaderOf("scans")
-        .core()
-        .peers()
-        .rpc()
-        .call(
-            controller,
-            Service.CONTROLLER,
-            request.encode(),
-            seconds(5),
-            ControllerReply::decode,
-            reply -> replies.add(requireNonNull(reply)));
-    cluster.await("a reply", () -> !replies.isEmpty());
-    return replies.getFirst();
   }
 
   @ParameterizedTest
@@ -988,24 +864,8 @@ class HistoryTest {
     assertThat(nodes(4, 5, 6)).anyMatch(node -> setAsideOn(node).contains("salary"));
   }
 
-  /** Most of its nodes were present, so the merge cannot delete it, and it was never recovered. */
   @Test
-  void anAbsentNodesLogOfAnotherStreamIsNotTakenForAReplica() {
-    level = IDS_MAY_BE_SHARED;
-    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
-    start(3, 4, 5, 6);
-    cluster.runFor(seconds(10));
-    recover(1);
-    operator.awaitWhole();
-
-    assertThat(cluster.readAll("public")).isEmpty();
-    assertThat(setAsideOn(cluster.node(4))).isEqualTo(texts("salary", 2));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aNodeThatMissedTheDeletionOfAContestedStreamUndoesNoLaterChange(boolean idsMayBeShared) {
-    level = idsMayBeShared ? IDS_MAY_BE_SHARED : level;
+  void aNodeThatMissedTheDeletionOfAContestedStreamUndoesNoLaterChange() {
     Runnable changes =
         () -> {
           savePayroll();
@@ -1063,102 +923,6 @@ class HistoryTest {
     cluster.runFor(seconds(10));
     recover(1);
     operator.awaitWhole();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true"})
-  void noIdIsGivenTwiceBeforeARaiseIfEitherControllerIsUpgraded(boolean first, boolean successor) {
-    level = IDS_MAY_BE_SHARED;
-    beforeTheCut = () -> upgrade(first, successor);
-    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
-    recover(1);
-    save("public", "notice", 3);
-    startTheRest();
-
-    assertThat(cluster.metadata().featureLevel().current()).isEqualTo(level);
-    assertThat(cluster.metadata().topic("payroll")).as("the stream that had committed").isNotNull();
-    assertThat(cluster.readAll("payroll")).isEqualTo(texts("salary", 2));
-    assertThat(cluster.readAll("public")).isEqualTo(texts("notice", 3));
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "1, true, true",
-    "1, true, false",
-    "3, true, true",
-    "3, true, false",
-    "3, false, true"
-  })
-  void norDoesAPowerCutThenGiveOneStreamsMessagesToAnother(
-      int atLevel, boolean first, boolean successor) {
-    level = atLevel;
-    beforeTheCut =
-        () -> {
-          upgrade(first, successor);
-          enlargeTheMetadataWhileThreeDisksAreFrozen();
-        };
-    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), this::savePayrollAndLosePower, true);
-    start(4, 5, 6);
-    assertThat(nodes(4, 5, 6)).allMatch(node -> node.metadata().topic("payroll") == null);
-    cluster.runFor(seconds(10));
-
-    assertThat(cluster.readAll("public")).isEmpty();
-    assertThat(nodes(4, 5, 6)).anyMatch(node -> setAsideOn(node).contains("salary"));
-  }
-
-  private void upgrade(boolean theController, boolean theRest) {
-    SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
-    List<SimNode> chosen =
-        cluster.nodes().stream()
-            .filter(node -> node.equals(controller) ? theController : theRest)
-            .toList();
-    upgradedNodes = chosen.stream().map(SimNode::id).toList();
-    for (SimNode node : chosen) {
-      node.restart();
-      cluster.awaitReady().runFor(seconds(3));
-    }
-    cluster.runFor(seconds(60));
-    assertThat(cluster.leaderOf(Cluster.CONTROLLER_PARTITION)).isEqualTo(controller);
-    create("upgraded", List.of(4, 5, 6));
-    // This delta has the claim, if one is due, so that the next is the creation itself.
-    put("last");
-    cluster.runFor(seconds(60));
-  }
-
-  /** Two controllers that know no claims gave both streams one id. */
-  @Test
-  @KnownBug(id = "L10", failsWith = "the stream that had committed")
-  void aStreamWhoseIdsAnEarlierReleaseGaveAwayComesBackWithItsNodes() {
-    level = IDS_MAY_BE_SHARED;
-    recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
-    recover(1);
-    save("public", "notice", 3);
-    startTheRest();
-
-    assertThat(cluster.metadata().topic("payroll")).as("the stream that had committed").isNotNull();
-  }
-
-  @Test
-  void aStreamThatAnOldCopyVouchedForDoesNotServeAPartitionThatWasAddedToAnother() {
-    level = IDS_MAY_BE_SHARED;
-    Runnable addAndSave =
-        () -> {
-          SimNode via = cluster.node(4);
-          Topic first = requireNonNull(via.metadata().topic("first"));
-          cluster.submit(
-              via, new Command.AddPartitions(first.id(), 2, List.of(List.of(4, 5, 6)), false));
-          long added = requireNonNull(via.metadata().topic("first")).partitionId(1);
-          var producer = cluster.producer(added).via(() -> via);
-          producer.send("salary");
-          cluster.await("the message", () -> producer.unsaved() == 0);
-        };
-    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), addAndSave, true);
-    startTheRest();
-
-    if (cluster.metadata().topic("public") != null) {
-      assertThat(cluster.readAll("public")).isEmpty();
-    }
-    assertThat(setAsideOn(cluster.node(4))).containsExactly("salary");
   }
 
   /** Nodes 1 and 2 take part in the recovery with empty folders, and so have saved nothing. */
@@ -1746,13 +1510,7 @@ class HistoryTest {
   }
 
   private void ofNodes(int count) {
-    cluster =
-        Simulation.setup(count)
-            .releases(
-                id ->
-                    Release.ofThisBuild("simulated")
-                        .limitedTo(upgradedNodes.contains(id) ? Feature.LEVELS.max() : level))
-            .start();
+    cluster = Simulation.setup(count).start();
     operator = new Operator(cluster);
     cluster.runFor(seconds(5));
   }

@@ -19,7 +19,6 @@ import dev.keelson.cluster.RecoveryPlan.Obstacle;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.raft.Raft;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -457,13 +456,8 @@ class RecoveryTest {
         .allMatch(node -> requireNonNull(node.metadata().topic("lost")).partitionId(0) == lost[0]);
   }
 
-  /** Below feature level 3 the returning nodes' changes are not merged. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void replicasThatALostChangeDeletedDoNotReturnAsEmptyVoters(boolean isAtLevelTwo) {
-    if (isAtLevelTwo) {
-      form(Simulation.setup(3).releases(_ -> Release.ofThisBuild("test").limitedTo(2)));
-    }
+  @Test
+  void replicasThatALostChangeDeletedDoNotReturnAsEmptyVoters() {
     cluster.withStream("returns");
     operator.save("returns", "kept");
     var id = requireNonNull(cluster.metadata().topic("returns")).id();

@@ -42,13 +42,6 @@ public record ReplicaPeek(Loop control, Core core, Store store) {
     replicas().forEach(replica -> replica.state().epochs().keepShareAmong(Integer.MAX_VALUE, 0));
   }
 
-  /** As a leader of 0.2.0 does, which does not ask its followers what they have. */
-  public void sendSnapshotsWithoutAsking(long partitionId) {
-    Replica leader =
-        Objects.requireNonNull(((ReplicaHost) core.replicaManager()).replica(partitionId));
-    leader.setMayTakeSnapshot(leader.raft().membership().members());
-  }
-
   private List<Replica> replicas() {
     var host = (ReplicaHost) core.replicaManager();
     return store.logs().stream()

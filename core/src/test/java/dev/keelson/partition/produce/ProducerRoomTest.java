@@ -13,8 +13,6 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.host.ReplicaHost;
-import dev.keelson.schema.Range;
-import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -565,23 +563,6 @@ class ProducerRoomTest {
             .orElseThrow();
 
     assertThat(fill(own, 0) + fill("shared", 0)).isBetween(85, 100);
-  }
-
-  @Test
-  void earlierReleaseIsSentNothingThatItCannotRead() {
-    var earlier = new Release("earlier", new Range(1, 2), new Range(1, 2));
-    cluster = Simulation.setup(3).maxProducers(100).releases(_ -> earlier).start().withStream("s0");
-    long partitionId = cluster.partitionOf("s0");
-    var log = requireNonNull(cluster.leaderOf("s0").log(partitionId));
-    long lastIndex = log.lastIndex();
-
-    int admitted = fill("s0", 7);
-    Publish forwarded =
-        cluster.publish(cluster.followersOf("s0").getFirst(), "s0", new Sequence(1, 0, 0), "a");
-    cluster.runFor(millis(20));
-
-    assertThat(log.lastIndex()).isEqualTo(lastIndex + admitted);
-    assertThat(forwarded.outcome()).isEqualTo(new Outcome.Refused(Outcome.Reason.OVERLOADED));
   }
 
   @Test

@@ -5,7 +5,6 @@ import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 import dev.keelson.raft.Entry;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
-import dev.keelson.store.Backfill;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.Store;
@@ -104,11 +103,6 @@ public final class WatchedStore implements Store {
   @Override
   public @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format) {
     return store.rebuild(logId, damagedIndex, format);
-  }
-
-  @Override
-  public @Nullable Backfill backfill(long logId, StoredLog.Base from) {
-    return store.backfill(logId, from);
   }
 
   @Override

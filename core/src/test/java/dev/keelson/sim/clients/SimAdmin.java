@@ -17,7 +17,6 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.schema.Feature;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.RunSettings;
 import dev.keelson.sim.SimNode;
@@ -242,9 +241,6 @@ public final class SimAdmin {
         submit(via, new Command.ResumeNode(id), _ -> {});
       } else {
         dismissed.add(id);
-        if (!via.metadata().isOn(Feature.SAFEGUARDS)) {
-          declaredDead.add(id);
-        }
         submit(via, new Command.RemoveNode(id), _ -> {});
       }
     } else if (simulation.nodes().size() < MAX_NODES && dice.chance(0.3)) {

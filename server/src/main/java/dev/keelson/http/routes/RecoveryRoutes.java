@@ -5,8 +5,6 @@ import static org.apache.kafka.common.acl.AclOperation.ALTER;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Recoveries;
-import dev.keelson.cluster.metadata.LeaderAndEpoch;
-import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.http.network.Exchange;
@@ -30,32 +28,8 @@ public record RecoveryRoutes(Cluster cluster) {
         Route.of("POST /v1/recovery/resume-cleanup", Route.onCluster(ALTER), this::resumeCleanup));
   }
 
-  private void resumeCleanup(Exchange exchange) {
-    LeaderAndEpoch leader = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
-    Node controller = leader == null ? null : cluster.metadata().node(leader.node());
-    if (controller != null
-        && !PausedCleanup.mayBeEndedBy(controller.release().wireVersions().max())) {
-      throw new Problem(
-          Problem.Kind.CONFLICT,
-          "Nothing changed: the controller runs an earlier release, which could end the pause of a later recovery instead. Upgrade node %d, and ask again."
-              .formatted(controller.id()));
-    }
-    if (!PausedCleanup.isUnrecorded(cluster.metadata())) {
-      endPause(exchange);
-      return;
-    }
-    new CommandSubmitter(cluster)
-        .submit(
-            exchange,
-            PausedCleanup.recording(cluster.metadata()),
-            verdict -> {
-              CommandSubmitter.expectDone(verdict, Problem.badRequest("Nothing is paused."));
-              endPause(exchange);
-            });
-  }
-
   /** Finding nothing paused is a success, so that a request can be repeated. */
-  private void endPause(Exchange exchange) {
+  private void resumeCleanup(Exchange exchange) {
     new CommandSubmitter(cluster)
         .submit(
             exchange,

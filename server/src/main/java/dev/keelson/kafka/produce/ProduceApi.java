@@ -24,7 +24,6 @@ import dev.keelson.record.RecordRules;
 import dev.keelson.record.RecordScan;
 import dev.keelson.record.Refusal;
 import dev.keelson.record.SequenceQuestion;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -466,7 +465,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             resends = producer.arrived(partitionId, position);
             open++;
             call.publishedTo(partitionId);
-            mayStart = producer.mayStartAnywhere() && routing.metadata().isOn(Feature.SAFEGUARDS);
+            mayStart = producer.mayStartAnywhere();
             boolean isOld =
                 mayStart
                     && sound.maxTimeMillis()
