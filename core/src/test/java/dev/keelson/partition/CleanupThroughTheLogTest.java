@@ -37,7 +37,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No replica deletes by its own clock or its own copy of the settings. */
 class CleanupThroughTheLogTest {
   private static final int KEYS = 100;
-  private static final long RESERVE_BYTES = SimDisk.settings(1, 1 << 20).reserveBytes();
   private static final String PADDING = " ".repeat(200);
   private static final String VALUE = keyed("gone") + "value";
   private static final String TOMBSTONE = keyed("gone");

@@ -123,23 +123,6 @@ class SavedRetryTest {
     assertThat(cluster.readAll("scans")).containsExactly(LARGE, LARGE);
   }
 
-  /** A leader of an earlier release appends a question that has the producer's next number. */
-  @Test
-  void numberThatIsNextIsNeverAskedAbout() {
-    var node = new TestKafkaListener();
-    node.lead("scans");
-    node.memoryPartitions.answerToQuestions = new Outcome.OutOfSequence(5);
-    var client = node.connect();
-    client.send(12, produce("scans", numbered(5, "x".repeat(2 << 20))));
-
-    node.runMillis(100);
-
-    assertThat(errorOf(client.answer(ProduceResponseData.class)))
-        .isEqualTo(Errors.MESSAGE_TOO_LARGE);
-    assertThat(node.memoryPartitions.publishes)
-        .singleElement()
-        .matches(asked -> RecordBatches.view(asked.batch()).baseSequence() > 1 << 28);
-  }
 
   @Test
   void kafkaRefusalIsNotFinalWithoutTheLeadersWord() {

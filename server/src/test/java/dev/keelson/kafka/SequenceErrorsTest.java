@@ -298,16 +298,6 @@ class SequenceErrorsTest {
     assertThat(node.memoryPartitions.publishes).allMatch(one -> one.sender().isOld());
   }
 
-  @Test
-  void belowLevel3AnUnknownProducerIsToldSoEachTime() {
-    node.cluster.apply(new Change.FeatureLevel(2, 2, 0));
-    for (int epoch = 0; epoch < 3; epoch++) {
-      assertThat(answer(other, epoch, 1, UNKNOWN)).isEqualTo(UNKNOWN_PRODUCER_ID);
-      answer(other, epoch + 1, 0, new Outcome.Saved(0));
-    }
-
-    assertThat(node.memoryPartitions.publishes).noneMatch(one -> one.sender().startsAnywhere());
-  }
 
   @Test
   void producerThatThereIsNoRoomForIsAskedToRetry() {

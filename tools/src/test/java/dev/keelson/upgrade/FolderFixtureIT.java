@@ -26,8 +26,7 @@ class FolderFixtureIT {
   /** A copied folder needs a recovery, after which a partition goes on at an offset like this. */
   private static final String JUMPED = "1\\d{3}0{6}";
 
-  /** Its feature level is too low for a jump, so its offsets must stay exactly as they were. */
-  private static final String BEFORE_JUMPS = "0.2.0.tar.gz";
+  
 
   @TempDir Path folder;
 
@@ -79,11 +78,11 @@ class FolderFixtureIT {
     try (SecureCluster cluster = FolderFixture.startOnCopy(work)) {
 
       var facts = FolderFixture.factsOf(cluster);
-      boolean jumps = !archive.endsWith(BEFORE_JUMPS);
+      
       for (String fact : Files.readAllLines(work.resolve(FolderFixture.FACTS))) {
         assertThat(facts)
             .as(fact)
-            .anyMatch(found -> jumps ? isSameButForAJump(found, fact) : found.equals(fact));
+            .anyMatch(found -> isSameButForAJump(found, fact));
       }
       ClientAccess user =
           cluster.access(
@@ -94,7 +93,7 @@ class FolderFixtureIT {
         assertThat(FolderFixture.publishAsDevice(cluster, sequence)).contains("\"duplicate\":true");
       }
       assertThat(FolderFixture.publishAsDevice(cluster, 2))
-          .containsPattern("\"offset\":" + (jumps ? JUMPED : "2") + "\\b");
+          .containsPattern("\"offset\":" + JUMPED + "\\b");
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
     }
   }

@@ -39,7 +39,7 @@ public final class LogSurvey {
         new CoalescedTask(loop, GAP_NANOS, () -> List.copyOf(waiting.keySet()).forEach(this::call));
   }
 
-  /** See {@link dev.keelson.partition.ReplicaManager.Directory#askForLog}. */
+/** Calls back with null if the node has no such log. There is no call back if it does not answer, if its replica knows of a leader, or if its metadata is newer than this node's. */
   public void ask(int node, long partitionId, Consumer<@Nullable LogSummary> done) {
     waiting.computeIfAbsent(node, _ -> new TreeMap<>()).put(partitionId, done);
     sender.ask();

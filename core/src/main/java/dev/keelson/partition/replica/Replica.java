@@ -98,8 +98,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private volatile @Nullable Assignment assignment;
   private Membership lastMembership;
   private int lastEntryBytes;
-  private volatile long lowestHeldOffset;
-  private List<Long> mayTakeSnapshot = List.of();
   private boolean deleted;
   private boolean takesPart;
 

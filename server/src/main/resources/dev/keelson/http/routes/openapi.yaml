@@ -585,7 +585,7 @@ paths:
       summary: Say that a node will not run again from its data folder
       description: >-
         Deletions and revocations stop waiting for it. If a process that was replaced under this id
-        is awaited, this is said of that process. It needs feature level 3.
+        is awaited, this is said of that process.
       x-needs: ALTER on the cluster
       responses: *done
 
