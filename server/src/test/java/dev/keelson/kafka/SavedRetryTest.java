@@ -123,7 +123,6 @@ class SavedRetryTest {
     assertThat(cluster.readAll("scans")).containsExactly(LARGE, LARGE);
   }
 
-
   @Test
   void kafkaRefusalIsNotFinalWithoutTheLeadersWord() {
     var node = new TestKafkaListener();

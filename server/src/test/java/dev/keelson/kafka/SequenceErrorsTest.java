@@ -298,7 +298,6 @@ class SequenceErrorsTest {
     assertThat(node.memoryPartitions.publishes).allMatch(one -> one.sender().isOld());
   }
 
-
   @Test
   void producerThatThereIsNoRoomForIsAskedToRetry() {
     var refused = new Outcome.Refused(Outcome.Reason.TOO_MANY_PRODUCERS);

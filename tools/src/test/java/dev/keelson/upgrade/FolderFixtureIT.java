@@ -26,8 +26,6 @@ class FolderFixtureIT {
   /** A copied folder needs a recovery, after which a partition goes on at an offset like this. */
   private static final String JUMPED = "1\\d{3}0{6}";
 
-  
-
   @TempDir Path folder;
 
   @TestFactory
@@ -78,11 +76,9 @@ class FolderFixtureIT {
     try (SecureCluster cluster = FolderFixture.startOnCopy(work)) {
 
       var facts = FolderFixture.factsOf(cluster);
-      
+
       for (String fact : Files.readAllLines(work.resolve(FolderFixture.FACTS))) {
-        assertThat(facts)
-            .as(fact)
-            .anyMatch(found -> isSameButForAJump(found, fact));
+        assertThat(facts).as(fact).anyMatch(found -> isSameButForAJump(found, fact));
       }
       ClientAccess user =
           cluster.access(
