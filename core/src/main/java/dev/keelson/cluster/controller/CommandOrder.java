@@ -173,7 +173,7 @@ record CommandOrder(MetadataDelta delta) {
     // After a recovery or a merge, the settings may not be those that the operator has checked.
     boolean hasHistoryChanged =
         recoveredAt > basis.version() || changes.targets().contains(hash(ALL_ACCOUNTS));
-    overtaken |= hasHistoryChanged && PausedCleanup.isPartOfAResumption(command);
+    overtaken |= hasHistoryChanged && command.equals(PausedCleanup.RESUME);
     boolean rightsMayDiffer =
         isForgotten(basis) || hasHistoryChanged || changes.affect(Stream.of(account(actor.user())));
     return overtaken || rightsMayDiffer
