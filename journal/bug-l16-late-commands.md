@@ -26,7 +26,7 @@ A command for a stream that has been made again is told to ask again, and not th
 **Cost.** One system call for each attempt and each new connection. A change waits a millisecond and two round trips, unless its connection ended such a wait within 200 ms. Without Netty's native transport it waits 61 ms. A deletion of rules or passwords takes one more round at the controller. Commands for one target take a round each, where they shared one. A command that changes nothing is now written to the controller's log, unless it is a creation.
 A client must stay connected until it is answered. A request that has waited over a second may get 503 or `NOT_CONTROLLER`. The new fields are ignorable, so no feature level is needed.
 
-**Left.** A request that a proxy delivers late, on a connection that it keeps open, looks the same as a new one (`requestThatAProxyDeliversLateOnAnOpenConnectionIsNotCarriedOut`).
+**Left** (most of this is closed by [dating a request](late-requests-dated.md))**.** A request that a proxy delivers late, on a connection that it keeps open, looks the same as a new one (`requestThatAProxyDeliversLateOnAnOpenConnectionIsNotCarriedOut`).
 In one run a client sends it, gives up, and makes a later change elsewhere, and the proxy then delivers it. In the other, the later change comes first, and a client that is waiting then sends the same bytes.
 The node receives the same at the same moments, and must carry out the second. Only the client could tell them apart, and Kafka's requests carry no version or deadline for that.
 

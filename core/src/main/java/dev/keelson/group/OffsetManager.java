@@ -225,9 +225,14 @@ final class OffsetManager {
     return keys;
   }
 
+  /** Null also if the offset is of a topic that has been deleted, or no longer has that name. */
   private @Nullable Offset committed(GroupRecordKey key) {
     Offset offset = table.offset(key);
-    return offset == null || cluster.metadata().isDeleted(offset.partitionId()) ? null : offset;
+    if (offset == null || cluster.metadata().isDeleted(offset.partitionId())) {
+      return null;
+    }
+    Topic topic = cluster.metadata().topicOf(offset.partitionId());
+    return topic == null || topic.name().equals(key.name()) ? offset : null;
   }
 
   OffsetDeleteResponseData delete(OffsetDeleteRequestData request, Set<String> subscribedTopics) {

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -252,6 +253,45 @@ class StaleNodeOffsetsTest {
     holders.forEach(SimNode::resume);
 
     assertThat(answer.get()).containsExactly(Errors.NOT_COORDINATOR);
+  }
+
+  /** Its last answer comes before a commit of 42 on another connection. */
+  private Client idleWhileAnotherCommits(String software) {
+    var client = new Client(rig.coordinator());
+    var hello = new ApiVersionsRequestData().setClientSoftwareVersion("1");
+    assertThat(client.send(3, hello.setClientSoftwareName(software)).get()).isEmpty();
+    cluster.runFor(millis(10));
+    rig.await(rig.consumer().commit(42));
+    cluster.runFor(seconds(2));
+    return client;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeThatMayBeOlderThanAnotherConnectionsCommitMustBeAskedForAgain(boolean deletes) {
+    Client client = idleWhileAnotherCommits("apache-kafka-java");
+    ApiMessage change = deletes ? delete(TOPIC) : commit(TOPIC, Uuid.ZERO_UUID);
+
+    assertThat(client.send(deletes ? 0 : 9, change).get()).isEqualTo(ASK_AGAIN);
+    assertThat(committed()).isEqualTo(42);
+    cluster.runFor(seconds(2));
+
+    assertThat(client.send(deletes ? 0 : 9, change).get()).isEmpty();
+    assertThat(committed()).isEqualTo(deletes ? -1 : 7);
+  }
+
+  @Test
+  void adminClientThatDoesNotRetryCanRewindAtItsFirstAttempt() {
+    Client client = idleWhileAnotherCommits("librdkafka");
+
+    assertThat(client.send(9, commit(TOPIC, Uuid.ZERO_UUID)).get()).isEmpty();
+    assertThat(committed()).isEqualTo(7);
+  }
+
+  @Test
+  void adminClientThatDoesNotRetryCanDeleteAtItsFirstAttempt() {
+    assertThat(idleWhileAnotherCommits("librdkafka").send(0, delete(TOPIC)).get()).isEmpty();
+    assertThat(committed()).isEqualTo(-1);
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditRecord.Item;
 import dev.keelson.cluster.AuditRecord.Result;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Requester;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
@@ -147,10 +148,24 @@ record CoordinatorRelay(Groups groups, Cluster cluster) {
               Stream.of(new Call.Right(operation, ResourceType.GROUP, group)),
               topicsChangedBy(request)
                   .map(topic -> new Call.Right(AclOperation.READ, ResourceType.TOPIC, topic)));
-      groups.call(group, caller, call.requester(rights.toList()), request, version, reply);
+      Requester requester = call.requester(rights.toList());
+      if (!wouldBeRetried(call, request)) {
+        requester = requester.sentSince(requester.arrivedNanos());
+      }
+      groups.call(group, caller, requester, request, version, reply);
     } else {
       reply.refuse(Errors.GROUP_AUTHORIZATION_FAILED);
     }
+  }
+
+  /**
+   * Whether the client repeats a request that is in doubt. If not, the request is dated by its
+   * arrival, or an idle admin client could not reset or delete a group that has just been used.
+   */
+  private static boolean wouldBeRetried(Call call, ApiMessage request) {
+    return request instanceof OffsetCommitRequestData commit
+        ? !commit.memberId().isEmpty() || !call.client().isLibrdkafka()
+        : call.client().isJava();
   }
 
   private static Stream<String> topicsChangedBy(ApiMessage request) {

@@ -155,6 +155,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     patch:
       operationId: changeStream
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Change some of a stream's settings
       description: >-
         A change of retention or compaction gets 504, with a detail that begins "Pending", while a
@@ -176,6 +177,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteStream
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Delete a stream and its messages
       description: >-
         It is done, and the name can be used again, once every node that held the stream or holds
@@ -199,6 +201,7 @@ paths:
       - $ref: "#/components/parameters/name"
     put:
       operationId: addPartitions
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Raise a stream's number of partitions
       description: It succeeds if the stream has that many already. The number can never be lowered.
       x-needs: ALTER on the stream
@@ -219,6 +222,7 @@ paths:
       - $ref: "#/components/parameters/name"
     delete:
       operationId: unpinStream
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Let Keelson place the partitions that were placed by hand
       x-needs: ALTER on the cluster
       responses: *done
@@ -323,6 +327,7 @@ paths:
                   state: *groupState
                   protocolType: {type: string, description: "`consumer`, unless the members are something else, such as Connect's workers."}
                   assignor: {type: string}
+                  etag: {type: string, description: "For If-Match, and the same as the ETag header."}
                   lag: *groupLag
                   members:
                     type: array
@@ -350,6 +355,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteGroup
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Delete a group and its offsets
       x-needs: DELETE on the group
       responses:
@@ -362,6 +368,7 @@ paths:
       - *group
     post:
       operationId: resetGroup
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Move the offsets of a group that has no members
       description: It also needs READ on each stream. With a `stream`, the group need not exist yet.
       x-needs: READ on the group
@@ -388,6 +395,7 @@ paths:
                 type: object
                 properties:
                   dryRun: {type: boolean}
+                  previousEtag: {type: string, description: "The group's etag before the reset. After a dry run, give it in If-Match."}
                   partitions:
                     type: array
                     items:
@@ -837,6 +845,11 @@ components:
       in: query
       description: A publish that names none goes to partition 0. A read must name one if the stream has several.
       schema: {type: integer, minimum: 0}
+    ifMatch:
+      name: If-Match
+      in: header
+      description: The `etag` that a GET gave. If the stream, or the group's offsets, have been changed since, the answer is 412.
+      schema: {type: string}
     producerId:
       name: Producer-Id
       in: header
@@ -905,6 +918,7 @@ components:
             - urn:keelson:method-not-allowed
             - urn:keelson:sequence-gap
             - urn:keelson:conflict
+            - urn:keelson:precondition-failed
             - urn:keelson:too-large
             - urn:keelson:unsupported-encoding
             - urn:keelson:out-of-range
@@ -1001,6 +1015,7 @@ components:
         maxMessageBytes: {type: integer}
         settings: {$ref: "#/components/schemas/KafkaSettings"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        etag: {type: string, description: "For If-Match, and the same as the ETag header. A list leaves it out."}
         mayBeStale: {type: boolean, description: "True if the node could not reach the controller, so that the settings and the number of partitions may have changed."}
     Partition:
       type: object
