@@ -69,7 +69,7 @@ class GroupRoutesTest {
   void resetMovesOffsetsEitherWayThroughAnyNode() {
     for (SimNode node : cluster.nodes()) {
       SimHttpClient other = http.connect(node);
-      assertThat(offsets(reset("dispatch", "'to':'latest','stream':'scans'")))
+      assertThat(offsets(reset(other, "dispatch", "'to':'latest','stream':'scans'")))
           .containsExactly(5, 0);
       assertThat(offsets(reset(other, "dispatch", "'to':'earliest'"))).containsExactly(0, 0);
       assertThat(other.get("/v1/groups/dispatch").text("/lag")).isEqualTo("5");
@@ -81,6 +81,15 @@ class GroupRoutesTest {
         .isEqualTo(
             "{\"stream\":\"scans\",\"partition\":0,\"committedOffset\":3,\"startOffset\":0,"
                 + "\"endOffset\":5,\"lag\":2,\"member\":null}");
+  }
+
+  @Test
+  void resetThatMayBeOlderThanAnotherConnectionsMustBeAskedForAgain() {
+    offsets(reset(http.connect(cluster.node(2)), "dispatch", "'offset':1,'stream':'scans'"));
+    cluster.runFor(seconds(1));
+
+    assertThat(reset("dispatch", "'to':'latest'").status()).isEqualTo(503);
+    assertThat(offsets(reset("dispatch", "'to':'latest'"))).containsExactly(5, 0);
   }
 
   @Test
