@@ -143,7 +143,7 @@ final class CoordinatorRuntime {
     if (table.refusals() > refusalsBefore && loop.nanos() >= nextWarningNanos) {
       nextWarningNanos = loop.nanos() + WARNING_GAP_NANOS;
       LOG.warn(
-          "A consumer group has no room for a {} request from {}. Its partition's room is {}% in use. Delete groups, or raise --memory.",
+          "A consumer group has no room for a {} request from {}. Its partition's room is {}% in use. Run 'keelson group delete' for groups that are no longer used, or raise --memory.",
           request.api().name,
           user.isEmpty() ? request.envelope.caller().host() : user,
           Math.round(100 * table.fullness()));

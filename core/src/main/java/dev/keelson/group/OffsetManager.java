@@ -80,8 +80,8 @@ final class OffsetManager {
         .filter(move -> !envelope.wasFresh() || move.goesBack())
         .anyMatch(
             move ->
-                move.from() instanceof Offset from
-                    ? from.commitMillis() >= sinceMillis
+                move.from() != null
+                    ? move.from().commitMillis() >= sinceMillis
                         && move.undoesAnother(envelope.connection())
                     : deletedAtMillis >= sinceMillis);
   }

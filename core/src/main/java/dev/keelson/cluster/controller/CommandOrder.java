@@ -119,10 +119,11 @@ record CommandOrder(MetadataDelta delta) {
 
   /** To refuse a longer retention could lose messages, and to carry it out late cannot. */
   private boolean isHarmless(Command command) {
-    return command instanceof Command.CreateTopics
-        || (command instanceof Command.AlterSettings(var id, var edits)
-            && delta.topic(id) instanceof Topic topic
-            && topic.settings().with(edits).keepsAsMuchAs(topic.settings()));
+    if (command instanceof Command.AlterSettings(var id, var edits)) {
+      Topic topic = delta.topic(id);
+      return topic != null && topic.settings().with(edits).keepsAsMuchAs(topic.settings());
+    }
+    return command instanceof Command.CreateTopics;
   }
 
   /** What other connections have changed. If {@code isUnknown}, that may be anything. */

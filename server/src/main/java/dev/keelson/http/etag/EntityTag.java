@@ -1,6 +1,9 @@
-package dev.keelson.http.network;
+package dev.keelson.http.etag;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
+import dev.keelson.http.network.Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.keelson.http.routes;
+package dev.keelson.http.etag;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,7 +6,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.http.network.EntityTag;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import java.util.Comparator;
@@ -16,11 +15,11 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's ETag: its id, and the version of the metadata at which it was read. */
-record StreamTag(String streamId, long version) {
+public record StreamTag(String streamId, long version) {
   private static final Pattern FORM = Pattern.compile("\"([0-9a-f-]{36})\\.(\\d{1,18})\"");
 
   /** The newest tag in the request's If-Match, or null if that sets no condition. */
-  static @Nullable StreamTag requiredBy(Request request) {
+  public static @Nullable StreamTag requiredBy(Request request) {
     List<String> tags = EntityTag.requiredBy(request);
     return tags == null ? null : newest(tags, request.name());
   }
@@ -35,7 +34,7 @@ record StreamTag(String streamId, long version) {
   }
 
   /** Refuses a request whose If-Match names another stream, such as an earlier one of that name. */
-  static void requireSameStream(Request request, Topic topic) {
+  public static void requireSameStream(Request request, Topic topic) {
     StreamTag tag = requiredBy(request);
     if (tag != null && !tag.streamId.equals(topic.id().toString())) {
       throw Problem.changedSinceRead(topic.name());
@@ -43,12 +42,12 @@ record StreamTag(String streamId, long version) {
   }
 
   /** False if the version is unknown, or is from before a recovery of the controller. */
-  boolean isOfHistory(Metadata metadata) {
+  public boolean isOfHistory(Metadata metadata) {
     Placement controller = requireNonNull(metadata.placement(Cluster.CONTROLLER_PARTITION));
     return version >= controller.recovery().version() && version <= metadata.version();
   }
 
-  String text() {
+  public String text() {
     return "\"" + streamId + "." + version + "\"";
   }
 }

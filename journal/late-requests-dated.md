@@ -1,0 +1,63 @@
+# A request is no older than its connection's last answer
+
+This closes most of what [L16](bug-l16-late-commands.md) had left.
+
+## The problem
+
+A node knew that a request was given up only by the end of its connection. Two commits on two open connections to a paused node were both acknowledged, and the earlier won, 4 times of 4.
+A change that a proxy delivered late looked new.
+
+## The options
+
+| option | what it misses, or costs |
+|---|---|
+| Order requests by their arrival, as the kernel gives it | It fixes the paused node, and nothing that is delivered late. |
+| Refuse every rewind and destructive change once, and obey its retry | Nothing marks a retry. A consumer that commits by itself never sends the same offset twice, and some admin clients never retry, so they could never delete a topic. |
+| Have `LateRequests` count by connection | It tracks groups and members, not offsets. Processes that share a group but not a partition would keep sending each other's commits back. |
+| **Date a request by its connection's previous answer** | An idle connection is refused once if another has changed its target meanwhile. |
+| **Let the request name a version** | Exact, but only HTTP can carry it. |
+
+The last two were built. The others were only reasoned about.
+
+**Dating.** A client that waits for its answers cannot have sent a request before the previous one was answered, or before it connected. The request is *in doubt* if another connection has changed its target
+since then. The refusal is itself an answer, so the retry has a later date, and no node has to recognize it. Stock Kafka clients begin with ApiVersions, and TLS with a handshake, so their changes are never first on a connection.
+
+- For commands, the node looks through the receipts that it has anyway (`CommandOrder.mayUndoOthers`).
+- An offset's record held the node that took the commit. That field now holds a hash of the connection, so the next coordinator can judge too, with no new format. The request's age travels in an ignorable field.
+
+**Naming a version.** A stream's ETag is its id and the metadata's version. With `If-Match` that version becomes the command's basis, which the controller already checked against its receipts, so this also works
+under a controller of 0.3.0. A version in each `Topic` would give stable tags, but needs a feature level. A hash of the settings would miss the usual story, in which a retention is lowered and then put back.
+A group's tag is a hash of its offsets, and its requests are dated as well.
+
+## What the clients do with the refusal
+
+On three real nodes, each client connected, another connection changed the target, and 1.3 s later the client made its change.
+
+| client | rewinding commit | group's deletion | lower retention | topic's deletion |
+|---|---|---|---|---|
+| Java 4 | retried, 124 ms | done | done, 138 ms | done, 167 ms |
+| kafkajs | done | **failed** | done | done |
+| kafka-python 2.0.2 | retried, 129 ms | done | **error 41 in its result** | done, 195 ms |
+| librdkafka 2.0.2 | consumer: retried, 115 ms; admin: **failed** | **failed** | **failed** | **failed** |
+
+I had expected librdkafka's admin calls to share the consumer's retries. They have none. To stop a consumer and then reset or delete its group is ordinary use, and offsets can be committed again.
+So those calls are dated by their arrival, and then all succeeded. Messages cannot be had again, so the last two columns keep their error.
+
+Two more exceptions keep ordinary programs working. What only adds, such as a stream's creation or a new rule, puts nothing in doubt but that stream's deletion: clients often create on one connection and configure on another.
+And settings that keep as much are never in doubt. Otherwise a client that lowered a retention for a moment could fail to raise it again.
+
+## What failed
+
+- The first rule refused a forward commit that had merely waited for a new coordinator (`MovingCoordinatorTest.deposedCoordinatorTellsNoStaleOffset`), because the groups' clock stands still between coordinators.
+  A request that was under 0.2 s old when its node took it may now always move an offset forward.
+- I deleted the rule that a forwarded commit must not lower another node's offset. `commitThatAPausedNodeHeldDoesNotUndoLaterOnes` failed, and a node of 0.3.0 sends no age. It stays for requests with no date. Only the `held` flag went.
+- `ClientProbe` cannot go: it also guards publishes, and the changes that are dated by arrival. Nor can `LateRequests`, which covers joins, leaves and subscriptions, and the time between two nodes.
+
+## Tests
+
+`LateCommandTest`, `LateGroupRequestTest`, `StaleNodeOffsetsTest`, `ConditionalChangeTest`, `DeletingCommandsTest`.
+
+## Left
+
+With no `If-Match`, a request that a proxy delivers on a connection that it opens late is the same as a new one (`requestThatAProxyDeliversLateOnANewConnectionIsNotCarriedOut`).
+So is the second of two late requests, if it arrives after the answer to the first. Changes of nodes, quotas and the feature level have no tag, and are only dated.
