@@ -50,8 +50,6 @@ spec:
   ordinals: {start: 1}
   # `keelson init` needs every seed up, and no pod is ready before it.
   podManagementPolicy: Parallel
-  # A node is ready before its replicas have caught up, so a rollout waits longer.
-  minReadySeconds: 60
   selector:
     matchLabels: {app.kubernetes.io/name: keelson}
   template:
@@ -132,6 +130,9 @@ spec:
             failureThreshold: 6
           readinessProbe:
             httpGet: {path: /readyz, port: http, scheme: HTTPS}
+            # Time for the replicas to catch up before the next pod may stop. minReadySeconds would
+            # not give it: evictions ignore that, and so do parallel rollouts before Kubernetes 1.34.
+            initialDelaySeconds: 60
             periodSeconds: 2
             timeoutSeconds: 2
           securityContext:
