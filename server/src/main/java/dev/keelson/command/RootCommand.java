@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -21,6 +22,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public abstract class RootCommand {
   private static final String NO_COMMAND = "Missing required subcommand";
 
+  /** What no shell has expanded or unquoted. A node would make such a folder, and start empty. */
+  private static final Pattern MISTYPED_PATH = Pattern.compile("^$|^[~$=\"'\\h]|[,\\h]$|\\p{Cc}");
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -32,6 +36,7 @@ public abstract class RootCommand {
   protected final CommandLine parser() {
     return withHelp(new CommandLine(this))
         .registerConverter(Address.class, RootCommand::address)
+        .registerConverter(Path.class, RootCommand::path)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
@@ -61,6 +66,15 @@ public abstract class RootCommand {
     } catch (IllegalArgumentException e) {
       throw new CommandLine.TypeConversionException(e.getMessage());
     }
+  }
+
+  private static Path path(String text) {
+    if (MISTYPED_PATH.matcher(text).find()) {
+      throw new CommandLine.TypeConversionException(
+          "'%s' is probably not the path that you mean. Write it in full, with no ~, quotes, comma or space around it"
+              .formatted(text.replaceAll("\\p{Cc}", "?")));
+    }
+    return Path.of(text);
   }
 
   private static int explainMisuse(ParameterException misuse) {

@@ -33,9 +33,10 @@ import picocli.CommandLine.Option;
     abbreviateSynopsis = true)
 public final class ServerCommand implements Callable<Integer> {
   private static final Pattern SIZE = Pattern.compile("(\\d{1,7})([mMgG])(i?B)?");
+  private static final String SIZED_FOR_MIB = "keelson.memory.mib";
   private static final int MAX_PARTITIONS = dev.keelson.cluster.Command.MAX_ITEMS;
   private static final long NO_ROOM_BYTES = 1 << 20;
-  private static final Set<String> EVERY_ADDRESS = Set.of("0.0.0.0", "::", "[::]");
+  private static final Set<String> EVERY_ADDRESS = Set.of("0.0.0.0", "[::]");
 
   @Option(
       names = "--id",
@@ -272,7 +273,14 @@ public final class ServerCommand implements Callable<Integer> {
 
   private Address advertised(Address listened, @Nullable Address given) {
     String host = advertisedHost == null ? listened.host() : advertisedHost;
-    Address address = given == null ? new Address(host, listened.port()) : given;
+    Address address = given;
+    if (address == null) {
+      try {
+        address = new Address(Address.parseHost(host), listened.port());
+      } catch (IllegalArgumentException e) {
+        throw new CommandFailure("--advertise takes only a host, and " + e.getMessage() + ".", e);
+      }
+    }
     require(
         !EVERY_ADDRESS.contains(address.host()),
         "others cannot reach this node at " + address + ". Give its name with --advertise HOST.");
@@ -283,13 +291,17 @@ public final class ServerCommand implements Callable<Integer> {
   private Memory memory() {
     if (memory.equals("auto")) {
       // bin/keelson has worked this out, to size the heap.
-      return new Memory(Long.getLong("keelson.memory.mib", 640) << 20);
+      return new Memory(Long.getLong(SIZED_FOR_MIB, 640) << 20);
     }
     Matcher size = SIZE.matcher(memory);
     require(size.matches(), "--memory " + memory + " is not a size. Write one like 640m or 4g.");
     long bytes = Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20);
     require(
         bytes >= Memory.MIN_BYTES, "--memory must be " + (Memory.MIN_BYTES >> 20) + "m or more.");
+    // Budgets that outgrow the heap would end the node only when a disk stalls and they fill.
+    require(
+        Long.getLong(SIZED_FOR_MIB, bytes >> 20) == bytes >> 20,
+        "the JVM was not sized for --memory " + memory + ". Give it to bin/keelson as a flag.");
     return new Memory(bytes);
   }
 

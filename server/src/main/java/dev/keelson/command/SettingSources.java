@@ -1,11 +1,8 @@
 package dev.keelson.command;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -41,7 +38,7 @@ public final class SettingSources implements IDefaultValueProvider {
               .split("\\s+"));
 
   private final Map<String, String> environment;
-  private @Nullable Properties file;
+  private @Nullable Map<String, String> file;
 
   public SettingSources(Map<String, String> environment) {
     this.environment = environment;
@@ -56,35 +53,38 @@ public final class SettingSources implements IDefaultValueProvider {
     }
     String name = option.longestName().replaceFirst("^-+", "");
     String value = environment.get("KEELSON_" + name.toUpperCase(Locale.ROOT).replace('-', '_'));
-    if (value != null) {
-      return value;
+    if (value == null) {
+      value = file(option.command()).get(name);
     }
-    value = file(option.command()).getProperty(name);
-    return value == null ? null : value.strip();
+    if (value == null) {
+      return null;
+    }
+    boolean isList = !option.splitRegex().isEmpty();
+    return SettingsFile.trim(isList ? value.replaceAll("\\h*,\\h*", ",") : value);
   }
 
-  private Properties file(CommandSpec command) {
+  private Map<String, String> file(CommandSpec command) {
     if (file == null) {
       Path path = command.root().findOption(CONFIG).getValue();
       if (path == null && environment.containsKey("KEELSON_CONFIG")) {
         path = Path.of(environment.get("KEELSON_CONFIG"));
       }
       if (path == null) {
-        return new Properties();
+        return Map.of();
       }
       file = read(path, command);
     }
     return file;
   }
 
-  private static Properties read(Path path, CommandSpec command) {
-    var settings = new Properties();
-    try (var reader = Files.newBufferedReader(path)) {
-      settings.load(reader);
-    } catch (IOException e) {
-      throw new ParameterException(command.commandLine(), "cannot read the settings in " + path, e);
+  private static Map<String, String> read(Path path, CommandSpec command) {
+    Map<String, String> settings;
+    try {
+      settings = SettingsFile.read(path);
+    } catch (CommandFailure e) {
+      throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
-    for (String name : settings.stringPropertyNames()) {
+    for (String name : settings.keySet()) {
       if (!TOOL_SETTINGS.contains(name) && !hasOption(command.root().commandLine(), "--" + name)) {
         throw new ParameterException(
             command.commandLine(), path + " sets '" + name + "', which no command has");

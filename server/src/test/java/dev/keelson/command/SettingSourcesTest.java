@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.node.NodeSettings;
 import dev.keelson.peer.Address;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingSourcesTest {
   private static final String LEAST = "id=1\ndata=/var/lib/keelson\nseeds=a:1,b:2\n";
@@ -76,6 +80,76 @@ class SettingSourcesTest {
     String example = Files.readString(Path.of("deploy/keelson.conf"));
 
     assertThat(server(example, Map.of(), "--id=1").security()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "data=/var/lib/keelson\r\nmemory=4g\r\nseeds=a:1,b:2\r\n",
+        "data=/var/lib/keelson\rmemory=4g\rseeds=a:1,b:2",
+        "\uFEFFdata=/var/lib/keelson\nmemory=4g\nseeds=a:1,b:2\n",
+        "\uFEFF# it's \"ours\"; C:\\\n\n\tdata\t= /var/lib/keelson \nmemory: 4g\nseeds = a:1 , b:2,\n",
+        "data\u00a0=\u00a0/var/lib/keelson\u00a0\nmemory 4g\nseeds=a:1,\u00a0b:2\n",
+        "data=/var/lib/keelson\nmemory=4g\nmemory=4g\nseeds=a\\:1, \\ \r\n  b\\:2\n"
+      })
+  void aFileAsPeopleSaveItReadsLikeACleanOne(String file) throws IOException {
+    assertThat(server(file, Map.of(), "--id=1"))
+        .isEqualTo(server(LEAST + "memory=4g\n", Map.of(), "--id=1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '^',
+      value = {
+        "data=\"/srv/keelson\"|line 2 of .* has quotes",
+        "data = “/srv/keelson”|quotes",
+        "data=/srv/keelson # the SSD|a comment",
+        "data=/srv/keelson // the SSD|a comment",
+        "data=/srv/keelson;|a semicolon",
+        "data=/srv/keelson,|not the path",
+        "data=~/keelson|not the path",
+        "data==/srv/keelson|not the path",
+        "data=|not the path",
+        "data=/srv/${NODE}|a variable",
+        "data=data\\n1|a backslash",
+        "^data=/srv/keelson\\\nrack=a^|a backslash",
+        "data=/srv/\u200bkeelson|an invisible character",
+        "^data=/srv/a\ndata=/srv/b^|line 3 of .* a second value for 'data'",
+        "[server]|no setting"
+      })
+  void aLineThatWouldChooseAnotherFolderIsRefusedWithTheCause(String line, String cause) {
+    assertThatThrownBy(() -> server("seeds=a:1\n" + line, Map.of(), "--id=1"))
+        .hasMessageFindingMatch(cause);
+  }
+
+  @Test
+  void aFileInUtf16IsRefusedWithTheCause() throws IOException {
+    Path file = Files.writeString(folder.resolve("wide.conf"), LEAST, StandardCharsets.UTF_16);
+
+    assertThatThrownBy(() -> SettingsFile.read(file)).hasMessageContaining("Save it as UTF-8");
+  }
+
+  @Test
+  void variablesFromAFileWithWindowsLineEndsMeanTheSame() throws IOException {
+    var environment = Map.of("KEELSON_DATA", "/var/lib/keelson\r", "KEELSON_SEEDS", "a:1, b:2\r");
+
+    assertThat(server("", environment, "--id=1")).isEqualTo(server(LEAST, Map.of(), "--id=1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--seeds=a:1 b:2", "--seeds=http://a:1", "--advertise=n1:9092"})
+  void whatIsNoHostIsRefusedAtTheStart(String flag) {
+    assertThatThrownBy(() -> server(LEAST, Map.of(), flag)).hasMessageContaining("is not a host");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fd00::7", "[fd00::7]"})
+  void anIpv6HostHasBracketsInAnAddressAndNoneForKafka(String host) throws IOException {
+    Address kafka = server(LEAST, Map.of(), "--advertise=" + host).cluster().kafka();
+
+    assertThat(kafka).isEqualTo(Address.parse("[fd00::7]:9092")).hasToString("[fd00::7]:9092");
+    assertThat(kafka.bareHost()).isEqualTo("fd00::7");
   }
 
   private NodeSettings server(String file, Map<String, String> environment, String flag)

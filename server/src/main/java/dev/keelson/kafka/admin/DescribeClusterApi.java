@@ -55,7 +55,7 @@ public final class DescribeClusterApi implements Api<DescribeClusterRequestData>
           .add(
               new DescribeClusterBroker()
                   .setBrokerId(node.id())
-                  .setHost(node.kafka().host())
+                  .setHost(node.kafka().bareHost())
                   .setPort(node.kafka().port())
                   .setRack(Routing.rackOf(node))
                   .setIsFenced(!routing.isUp(node.id())));

@@ -190,7 +190,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
           .add(
               new MetadataResponseBroker()
                   .setNodeId(node.id())
-                  .setHost(node.kafka().host())
+                  .setHost(node.kafka().bareHost())
                   .setPort(node.kafka().port())
                   .setRack(Routing.rackOf(node)));
     }

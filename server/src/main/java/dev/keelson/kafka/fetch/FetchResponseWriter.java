@@ -149,7 +149,7 @@ final class FetchResponseWriter {
       addresses.add(
           new NodeEndpoint()
               .setNodeId(node.id())
-              .setHost(node.kafka().host())
+              .setHost(node.kafka().bareHost())
               .setPort(node.kafka().port())
               .setRack(Routing.rackOf(node)));
     }

@@ -55,7 +55,7 @@ record FindCoordinatorApi(Groups groups) implements Api<FindCoordinatorRequestDa
     Node node = groups.nodeFor(key);
     return node == null
         ? result.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
-        : result.setNodeId(node.id()).setHost(node.kafka().host()).setPort(node.kafka().port());
+        : result.setNodeId(node.id()).setHost(node.kafka().bareHost()).setPort(node.kafka().port());
   }
 
   private static Errors errorFor(Call call, byte keyType, String key) {

@@ -317,7 +317,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             .add(
                 new NodeEndpoint()
                     .setNodeId(node.id())
-                    .setHost(node.kafka().host())
+                    .setHost(node.kafka().bareHost())
                     .setPort(node.kafka().port())
                     .setRack(Routing.rackOf(node)));
       }

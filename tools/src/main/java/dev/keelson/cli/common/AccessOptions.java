@@ -42,6 +42,7 @@ public final class AccessOptions {
   public static String readPassword(Path file) {
     try {
       return Files.readString(file)
+          .replace("\uFEFF", "")
           .lines()
           .findFirst()
           .filter(line -> !line.isEmpty())

@@ -53,7 +53,7 @@ public final class ServerOptions {
 
   /** A client of other nodes than those that {@code --server} names. */
   public ApiClient clientOf(List<String> addresses) throws IOException {
-    List<URI> nodes = addresses.stream().map(this::address).toList();
+    List<URI> nodes = addresses.stream().map(String::strip).map(this::address).toList();
     ClientAccess access = access();
     if (access == null) {
       return new ApiClient(nodes, HttpClient.newBuilder(), Map.of());

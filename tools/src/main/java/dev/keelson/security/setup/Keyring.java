@@ -85,7 +85,8 @@ public final class Keyring {
     Files.writeString(
         commandSettings(),
         "ca=%s\nuser=%s\npassword-file=%s\n"
-            .formatted(authorityFile(), administrator, passwordFile()));
+            .formatted(authorityFile(), administrator, passwordFile())
+            .replaceAll("[#;$]", "\\\\$0"));
     var kafka = new StringBuilder();
     new ClientAccess(authorityFile(), administrator, password)
         .kafkaSettings()
