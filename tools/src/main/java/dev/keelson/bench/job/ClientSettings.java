@@ -18,6 +18,7 @@ public record ClientSettings(
     List<String> sourceAddresses,
     @Nullable ClientAccess access,
     Consumers consumers) {
+  public static final String CLIENT_ID = "bench";
 
   /** The default of the Java client's {@code socket.connection.setup.timeout.ms}. */
   public static final int JAVA_CONNECT_TIMEOUT_MILLIS = 10_000;

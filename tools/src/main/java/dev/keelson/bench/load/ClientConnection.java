@@ -1,6 +1,7 @@
 package dev.keelson.bench.load;
 
 import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.ClientSettings;
 import dev.keelson.bench.socket.Framing;
 import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.client.ScramClient;
@@ -22,7 +23,6 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /** A connection that speaks the Kafka protocol. */
 final class ClientConnection extends OrderedConnection {
-  static final String CLIENT_ID = "bench";
 
   private static final int CORRELATION_ID_AT = 8;
 
@@ -48,7 +48,7 @@ final class ClientConnection extends OrderedConnection {
         new RequestHeaderData()
             .setRequestApiKey(api.id)
             .setRequestApiVersion(version)
-            .setClientId(CLIENT_ID);
+            .setClientId(ClientSettings.CLIENT_ID);
     var sizes = new ObjectSerializationCache();
     int size = header.size(sizes, headerVersion) + request.size(sizes, version);
     ByteBuf room = ByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + size);

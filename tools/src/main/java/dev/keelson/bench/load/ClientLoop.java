@@ -24,6 +24,9 @@ import java.util.concurrent.TimeUnit;
 final class ClientLoop {
   private static final int READ_BUFFER_BYTES = 256 << 10;
 
+  /** Room for the request line and the headers, with the longest names and a password. */
+  private static final int MAX_HTTP_HEAD_BYTES = 4096;
+
   private final Job job;
   private final EventLoop eventLoop;
   private final Sockets sockets;
@@ -45,8 +48,7 @@ final class ClientLoop {
     this.payloads = new Payloads(job.seed(), job.workload().sizes());
     this.produceFrames =
         new ProduceFrames(payloads.maxBytes(), job.clients().requestTimeoutMillis());
-    this.httpRequest =
-        ByteBuffer.allocateDirect(HttpPublisher.MAX_HEAD_BYTES + payloads.maxBytes());
+    this.httpRequest = ByteBuffer.allocateDirect(MAX_HTTP_HEAD_BYTES + payloads.maxBytes());
   }
 
   /** The retry back-off of Kafka's Java client: 100 ms, doubling to 1 s, with 20% of jitter. */

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * repeats the message under the same number.
  */
 final class HttpPublisher extends Publisher implements OrderedConnection.Listener {
-  /** Room for the request line and the headers, with the longest names and a password. */
-  static final int MAX_HEAD_BYTES = 4096;
 
   private static final String SAVED_AT = "{\"offset\":";
   private static final int STATUS_AT = "HTTP/1.1 ".length();

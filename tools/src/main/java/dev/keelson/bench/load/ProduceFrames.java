@@ -2,6 +2,7 @@ package dev.keelson.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.bench.job.ClientSettings;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -16,7 +17,7 @@ final class ProduceFrames {
   /** What {@link #savedOffset} returns for an answer that needs a full parser. */
   static final long UNUSUAL = -1;
 
-  private static final byte[] CLIENT_ID = ClientConnection.CLIENT_ID.getBytes(UTF_8);
+  private static final byte[] CLIENT_ID = ClientSettings.CLIENT_ID.getBytes(UTF_8);
   private static final int MAX_OVERHEAD_BYTES = 512;
   private static final short FIRST_FLEXIBLE_VERSION = 9;
   private static final short ACKS_ALL = -1;
