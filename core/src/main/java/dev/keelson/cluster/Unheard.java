@@ -4,6 +4,7 @@ import dev.keelson.cluster.metadata.PendingDeletions;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -45,7 +46,7 @@ public record Unheard(Loop loop, Cluster cluster) {
     }
   }
 
-  private boolean isUp(int node) {
+  public boolean isUp(int node) {
     return cluster.metadata().node(node) != null && cluster.isUp(node);
   }
 
@@ -55,17 +56,22 @@ public record Unheard(Loop loop, Cluster cluster) {
   }
 
   /** What is pending and what to do, for a person. */
-  public static String explain(SortedSet<Integer> nodes) {
-    String names =
-        nodes.stream()
-            .limit(MAX_NAMED_NODES)
-            .map(node -> (node < 0 ? "the replaced node " : "node ") + idOf(node))
-            .collect(
-                Collectors.joining(", ", "", nodes.size() > MAX_NAMED_NODES ? " and more" : ""));
-    return PENDING
-        + " the change is made, but does not hold yet on "
-        + names
-        + ". Bring each back, or run `keelson node dead` for one that is gone for good."
-        + " Ask again to see whether it holds.";
+  public String explain(SortedSet<Integer> nodes) {
+    var away = new TreeSet<>(nodes);
+    away.removeIf(this::isUp);
+    String advice =
+        away.isEmpty()
+            ? "Each is up, and has yet to write it to its disk."
+            : "Bring back %s, or run `keelson node dead` for any of those that is gone for good."
+                .formatted(names(away));
+    return "%s the change is made, but does not hold yet on %s. %s Ask again to see whether it holds."
+        .formatted(PENDING, names(nodes), advice);
+  }
+
+  public static String names(SortedSet<Integer> nodes) {
+    return nodes.stream()
+        .limit(MAX_NAMED_NODES)
+        .map(node -> (node < 0 ? "the replaced node " : "node ") + idOf(node))
+        .collect(Collectors.joining(", ", "", nodes.size() > MAX_NAMED_NODES ? " and more" : ""));
   }
 }

@@ -115,9 +115,11 @@ public record ClusterStatus(
     int partitions = placements.size();
     var heard = new TreeMap<Integer, NodeStatus>();
     var latencies = new DurationHistogram();
+    var waitMillisByNode = new TreeMap<Integer, Long>();
     var backlog = new HashMap<Integer, Long>();
     for (NodeReport report : reports) {
       if (heard.putIfAbsent(report.status().node(), report.status()) == null) {
+        waitMillisByNode.put(report.status().node(), report.waitMillis());
         latencies.add(report.latencies());
         report
             .status()
@@ -166,6 +168,7 @@ public record ClusterStatus(
             counts,
             withoutRoom(placements, nodes),
             awaitedDisks,
+            waitMillisByNode,
             racks,
             exposed,
             room,

@@ -14,16 +14,20 @@ import dev.keelson.status.ClusterStatus.PartitionCounts;
 import dev.keelson.status.NodeStatus.Notice;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Works out the cluster's health, and a sentence that gives the reasons, the gravest first. */
 final class Diagnosis {
   /**
-   * A disk whose fsyncs take this long is reported even if its node calls it fit. The slow-disk
-   * detector compares a disk with its peers, so it finds nothing when all disks are slow.
+   * Publishes that take this long are reported. So are fsyncs, even if their node calls its disk
+   * fit: the slow-disk detector compares a disk with its peers, so it finds nothing when all disks
+   * are slow.
    */
   private static final double SLOW_MILLIS = 250;
 
@@ -43,6 +47,7 @@ final class Diagnosis {
       PartitionCounts partitions,
       int partitionsWithoutRoom,
       List<Integer> awaitedDisks,
+      SortedMap<Integer, Long> waitMillisByNode,
       RackAudit racks,
       ExposedStreams exposed,
       Room room,
@@ -92,6 +97,7 @@ final class Diagnosis {
     }
     findNodes(Health.DEGRADED, has(Fitness.FULL), "has a full disk", "have full disks");
     findAwaitedDisks(partitions.slowed(), awaitedDisks);
+    findWaits(waitMillisByNode);
     findRacks(racks);
     findSlowDisks();
     findSickNodes();
@@ -154,6 +160,20 @@ final class Diagnosis {
     }
   }
 
+  /** What publishers meet. It needs no known cause, so it also shows what no other finding does. */
+  private void findWaits(SortedMap<Integer, Long> waitMillisByNode) {
+    var slow = new TreeMap<>(waitMillisByNode);
+    slow.values().removeIf(millis -> millis < SLOW_MILLIS);
+    if (!slow.isEmpty()) {
+      find(
+          Health.DEGRADED,
+          "some publishes through %s wait %s or more"
+              .formatted(
+                  Words.nodes(List.copyOf(slow.keySet())),
+                  Words.latency((double) Collections.max(slow.values()))));
+    }
+  }
+
   private void findAwaitedDisks(int partitions, List<Integer> ids) {
     if (!ids.isEmpty()) {
       find(
@@ -207,11 +227,11 @@ final class Diagnosis {
     }
   }
 
-  /** The cluster stays healthy, or any user who may create streams could hold up an upgrade. */
+  /** Ordinary users alone cannot degrade the cluster in this way, and so hold up an upgrade. */
   private void findLittleRoom(int usedPercent, String what) {
     if (usedPercent >= ROOM_NOTICE_PERCENT) {
       find(
-          Health.HEALTHY,
+          usedPercent > Room.ORDINARY_USERS_PERCENT ? Health.DEGRADED : Health.HEALTHY,
           "%d%% of %s is in use, and from %d%% only administrators can add streams"
               .formatted(usedPercent, what, Room.ORDINARY_USERS_PERCENT));
     }

@@ -2,6 +2,7 @@ package dev.keelson.status;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Room;
@@ -231,8 +232,18 @@ public final class NodeMonitor {
   }
 
   private NodeReport refresh() {
+    NodeStatus status = summarize();
+    List<Notice> all = allNotices();
+    if (status.leadsController()) {
+      all.addAll(HeldDeletions.notices(new Unheard(loop, cluster)));
+    }
     report =
-        new NodeReport(summarize(), publishes.lastSecond(), describeDivergence(), allNotices());
+        new NodeReport(
+            status,
+            publishes.lastSecond(),
+            describeDivergence(),
+            all,
+            publishes.usualLongestWaitMillis());
     staleAtNanos =
         loop.nanos() + Math.max(FRESH_NANOS, replicas().size() * FRESH_NANOS_PER_REPLICA);
     return report;

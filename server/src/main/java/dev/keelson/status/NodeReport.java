@@ -17,13 +17,18 @@ import java.util.TreeMap;
  * @param latencies the histogram behind the node's {@link Traffic}. Histograms of several nodes can
  *     be added up, which quantiles cannot.
  * @param divergence says which replicas on the node disagree with their leaders; empty if none do
+ * @param waitMillis see {@link PublishStats#usualLongestWaitMillis}
  */
 record NodeReport(
-    NodeStatus status, DurationHistogram latencies, String divergence, List<Notice> notices) {
+    NodeStatus status,
+    DurationHistogram latencies,
+    String divergence,
+    List<Notice> notices,
+    long waitMillis) {
   private static final int NOTICES_TAG = 7;
 
   NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
-    this(status, latencies, divergence, List.of());
+    this(status, latencies, divergence, List.of(), 0);
   }
 
   ByteBuffer encode() {
@@ -54,6 +59,7 @@ record NodeReport(
         waiting.awaitedNodes(),
         List.<Integer>of(),
         nodes -> out.list(nodes, node -> out.number(node)));
+    out.ignorable(10, waitMillis, 0L, out::number);
     return out.end().written();
   }
 
@@ -89,6 +95,7 @@ record NodeReport(
             needRecovery,
             in.tagged(8, in::integer, 0),
             in.tagged(9, () -> in.list(in::integer), List.of()));
+    long waitMillis = in.tagged(10, in::number, 0L);
     in.end();
     return new NodeReport(
         new NodeStatus(
@@ -107,7 +114,8 @@ record NodeReport(
             sickness),
         latencies,
         divergence,
-        notices);
+        notices,
+        waitMillis);
   }
 
   private static void write(Encoder out, Event event) {

@@ -4,6 +4,7 @@ import dev.keelson.partition.Outcome;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * Counts the publishes over Kafka and HTTP together: since the start, and in the last whole second.
@@ -17,6 +18,11 @@ public final class PublishStats {
     REFUSED,
     UNKNOWN
   }
+
+  private static final int RECENT_SECONDS = 5;
+
+  /** The longest wait of a publish that ended in this second, and in each of the recent ones. */
+  private final long[] longestWaitNanos = new long[1 + RECENT_SECONDS];
 
   private final long[] outcomes = new long[Kind.values().length];
   private final DurationHistogram earlier = new DurationHistogram();
@@ -38,6 +44,7 @@ public final class PublishStats {
   void record(Outcome outcome, int batchMessages, int batchBytes, long latencyNanos) {
     if (!(outcome instanceof Outcome.OutOfSequence)) {
       thisSecond.record(latencyNanos);
+      longestWaitNanos[0] = Math.max(longestWaitNanos[0], latencyNanos);
     }
     switch (outcome) {
       case Outcome.Saved _ -> {
@@ -72,6 +79,16 @@ public final class PublishStats {
     messagesBefore = messages;
     bytesBefore = bytes;
     failuresThisSecond = 0;
+    System.arraycopy(longestWaitNanos, 0, longestWaitNanos, 1, RECENT_SECONDS);
+    longestWaitNanos[0] = 0;
+  }
+
+  /**
+   * The longest wait of a recent second, on average. A quantile would hide one slow partition among
+   * many, and the maximum would make much of one failover.
+   */
+  long usualLongestWaitMillis() {
+    return LongStream.of(longestWaitNanos).sum() / RECENT_SECONDS / 1_000_000;
   }
 
   Traffic traffic() {

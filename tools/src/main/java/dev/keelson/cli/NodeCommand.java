@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.command.CommandFailure;
@@ -95,8 +96,21 @@ final class NodeCommand {
   void remove(
       @Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node)
       throws IOException {
-    api.client().send("DELETE", "/v1/nodes/" + node, null);
-    report(api, node, "removed", "is removed, and can be switched off.");
+    ApiClient client = api.client();
+    boolean isDown =
+        client
+            .get("/v1/nodes")
+            .path("nodes")
+            .valueStream()
+            .anyMatch(each -> each.path("id").asInt() == node && !each.path("up").asBoolean());
+    client.send("DELETE", "/v1/nodes/" + node, null);
+    report(
+        api,
+        node,
+        "removed",
+        isDown
+            ? "is removed. It is down, so deletions wait for it unless 'keelson node dead' is said of it."
+            : "is removed, and can be switched off.");
   }
 
   @Command(
@@ -104,8 +118,12 @@ final class NodeCommand {
       description =
           "Say that a node which is down, removed or replaced will not run again from its data folder. Deletions and revocations stop waiting for it.")
   void dead(
-      @Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node)
+      @Mixin ApiOptions api,
+      @Mixin Confirmation confirmation,
+      @Parameters(paramLabel = "NODE", description = "Its id.") int node)
       throws IOException {
+    confirmation.requireFor(
+        "stop waiting for node " + node + ", and lose what it acknowledges if it still runs");
     api.client().send("PUT", "/v1/nodes/" + node + "/dead", null);
     report(api, node, "dead", "is no longer waited for. Never start it from that folder again.");
   }

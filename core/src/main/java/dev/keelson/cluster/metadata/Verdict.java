@@ -15,8 +15,8 @@ public enum Verdict {
   TOO_LARGE(
       "The request, or the cluster's metadata, would be too large. Ask for less, or delete streams. The last fifth of the metadata is kept for administrators."),
   BEING_DELETED(
-      "The deletion of a stream of that name is pending: nodes that are out of reach may still be serving it."
-          + " Bring them back, or run `keelson node dead` for those that are gone for good, or use another name."),
+      "The deletion of a stream of that name is pending: some nodes may still be serving it."
+          + " Try again, or use another name. `keelson status` names any absent node that it waits for."),
   NO_CAPACITY(
       "The nodes cannot run that many partitions. A node runs 80 replicas for each MiB of its"
           + " --memory. Raise --memory, add nodes, or delete streams. The last fifth of each node is kept for administrators."),

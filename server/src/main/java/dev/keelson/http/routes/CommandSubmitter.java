@@ -49,10 +49,11 @@ public record CommandSubmitter(Cluster cluster) {
                 exchange.attempt(nodes.isEmpty() ? done : () -> replyPending(exchange, nodes)));
   }
 
-  private static void replyPending(Exchange exchange, SortedSet<Integer> nodes) {
+  private void replyPending(Exchange exchange, SortedSet<Integer> nodes) {
     var pending =
         new Pending(
-            nodes.stream().map(Unheard::idOf).distinct().sorted().toList(), Unheard.explain(nodes));
+            nodes.stream().map(Unheard::idOf).distinct().sorted().toList(),
+            new Unheard(exchange.loop(), cluster).explain(nodes));
     exchange.offLoop(() -> Response.json(HttpResponseStatus.ACCEPTED, pending), exchange::reply);
   }
 

@@ -116,24 +116,23 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
     List<Deletion> gone =
         deletions.stream().filter(each -> cluster.metadata().topic(each.name()) == null).toList();
     List<String> names = gone.stream().map(Deletion::name).distinct().toList();
-    new Unheard(call.loop(), cluster)
-        .await(
-            _ -> {
-              var nodes = new TreeSet<Integer>();
-              names.forEach(name -> nodes.addAll(awaitedFor(name, version)));
-              return nodes;
-            },
-            _ -> {
-              var byName = new HashMap<String, SortedSet<Integer>>();
-              for (Deletion each : gone) {
-                var nodes = byName.computeIfAbsent(each.name(), name -> awaitedFor(name, version));
-                if (!nodes.isEmpty()) {
-                  fill(
-                      each.answer(), new Refusal(Errors.REQUEST_TIMED_OUT, Unheard.explain(nodes)));
-                }
-              }
-              call.reply(response);
-            });
+    var unheard = new Unheard(call.loop(), cluster);
+    unheard.await(
+        _ -> {
+          var nodes = new TreeSet<Integer>();
+          names.forEach(name -> nodes.addAll(awaitedFor(name, version)));
+          return nodes;
+        },
+        _ -> {
+          var byName = new HashMap<String, SortedSet<Integer>>();
+          for (Deletion each : gone) {
+            var nodes = byName.computeIfAbsent(each.name(), name -> awaitedFor(name, version));
+            if (!nodes.isEmpty()) {
+              fill(each.answer(), new Refusal(Errors.REQUEST_TIMED_OUT, unheard.explain(nodes)));
+            }
+          }
+          call.reply(response);
+        });
   }
 
   /** Pending deletions keep no IDs, so an ID that is unknown may be that of any of them. */

@@ -84,16 +84,16 @@ final class AccountCommands {
       return;
     }
     long version = cluster.metadata().version();
-    new Unheard(call.loop(), cluster)
-        .await(
-            pending -> pending.awaitedForAccounts(version),
-            nodes -> {
-              if (!nodes.isEmpty()) {
-                var error = new ApiError(Errors.REQUEST_TIMED_OUT, Unheard.explain(nodes));
-                revocations.forEach(revocation -> revocation.accept(error));
-              }
-              done.run();
-            });
+    var unheard = new Unheard(call.loop(), cluster);
+    unheard.await(
+        pending -> pending.awaitedForAccounts(version),
+        nodes -> {
+          if (!nodes.isEmpty()) {
+            var error = new ApiError(Errors.REQUEST_TIMED_OUT, unheard.explain(nodes));
+            revocations.forEach(revocation -> revocation.accept(error));
+          }
+          done.run();
+        });
   }
 
   private void submitRest(Runnable whenAllDecided) {
