@@ -21,7 +21,6 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ProducerLimits;
-import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.acl.AclOperation;
@@ -62,8 +61,6 @@ class SequenceErrorsTest {
     java.ask(3, hello, ApiVersionsResponseData.class);
     other.ask(
         3, hello.duplicate().setClientSoftwareName("librdkafka"), ApiVersionsResponseData.class);
-    int level = Feature.SAFEGUARDS.level();
-    node.cluster.apply(new Change.FeatureLevel(level, level, 0));
     // Without the controller's partition, its id would count as that of a deleted stream.
     var controller = new Placement(CONTROLLER_PARTITION, 0, List.of(), List.of(), List.of());
     node.cluster.apply(new Change.Placed(controller));
@@ -299,17 +296,6 @@ class SequenceErrorsTest {
 
     assertThat(answer(other, 3, 1, FORGOTTEN)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(node.memoryPartitions.publishes).allMatch(one -> one.sender().isOld());
-  }
-
-  @Test
-  void belowLevel3AnUnknownProducerIsToldSoEachTime() {
-    node.cluster.apply(new Change.FeatureLevel(2, 2, 0));
-    for (int epoch = 0; epoch < 3; epoch++) {
-      assertThat(answer(other, epoch, 1, UNKNOWN)).isEqualTo(UNKNOWN_PRODUCER_ID);
-      answer(other, epoch + 1, 0, new Outcome.Saved(0));
-    }
-
-    assertThat(node.memoryPartitions.publishes).noneMatch(one -> one.sender().startsAnywhere());
   }
 
   @Test

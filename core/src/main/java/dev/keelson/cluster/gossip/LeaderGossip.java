@@ -8,7 +8,6 @@ import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.node.Peers;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -49,14 +48,10 @@ public final class LeaderGossip {
     static final Behind NONE = new Behind(0, List.of());
   }
 
-  /** The first wire version in which a message says of which history its leaders are. */
-  private static final int HISTORY_WIRE_VERSION = 3;
-
   record Announcement(long partitionId, int node, int epoch, Behind behind) {}
 
   record Announcements(List<Announcement> all, long historyId) {}
 
-  private final Peers peers;
   private final int self;
   private final GossipPeers gossipPeers;
   private final MetadataCache cache;
@@ -76,9 +71,8 @@ public final class LeaderGossip {
   private boolean informed;
   private long historyId;
 
-  LeaderGossip(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
-    this.peers = peers;
-    self = peers.self();
+  LeaderGossip(Loop loop, int self, GossipPeers gossipPeers, MetadataCache cache) {
+    this.self = self;
     this.gossipPeers = gossipPeers;
     this.cache = cache;
     flood = new CoalescedTask(loop, FLOOD_GAP_NANOS, this::flood);
@@ -200,7 +194,7 @@ public final class LeaderGossip {
   }
 
   void received(int from, Announcements heard) {
-    if (heard.historyId == historyId || peers.wireVersionWith(from) < HISTORY_WIRE_VERSION) {
+    if (heard.historyId == historyId) {
       heard.all.forEach(each -> learn(from, each));
     }
   }
