@@ -4,13 +4,10 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.Command;
-import dev.keelson.cluster.metadata.Room;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 /** The status is what publishers and operators meet, whatever the cause. */
@@ -55,16 +52,6 @@ class FeltStatusTest {
   }
 
   @Test
-  void fullMetadataDegradesTheCluster() {
-    for (int i = 0; Room.of(cluster.metadata()).metadataPercent() < 85 && i < 2000; i++) {
-      cluster.submit(new Command.PutValue("filler/" + i, ByteBuffer.allocate(4_000), false));
-    }
-    cluster.runFor(seconds(1));
-
-    assertThat(verdict()).matches("degraded: 8\\d% of the metadata's room is in use.*");
-  }
-
-  @Test
   void aRemovedNodeThatHoldsUpADeletionIsNamedUntilItIsDeclaredDead() {
     SimNode gone = cluster.addNode();
     cluster.awaitReady();
@@ -91,8 +78,7 @@ class FeltStatusTest {
     assertThat(call("DELETE /v1/streams/scans", "").body())
         .contains("does not hold yet on node " + frozen.id())
         .doesNotContain("node dead");
-    assertThat(call("PUT /v1/streams/scans", "{}").body())
-        .doesNotContain("node dead");
+    assertThat(call("PUT /v1/streams/scans", "{}").body()).doesNotContain("node dead");
     assertThat(verdict()).doesNotContain("node dead");
   }
 

@@ -56,6 +56,13 @@ class FullMetadataIT {
               "dispatch", Map.of(new TopicPartition("scans", 0), new OffsetAndMetadata(0)))
           .all()
           .get();
+
+      var more =
+          IntStream.range(0, 40).mapToObj(i -> new NewTopic("s" + i, 1, (short) 1).configs(bulky));
+      admin.createTopics(more.toList()).all().get();
+      assertThat(cluster.http(cluster.admin(), "GET /v1/status").body())
+          .contains("\"health\":\"degraded\"")
+          .containsPattern("8\\d% of the metadata's room is in use");
     }
   }
 }

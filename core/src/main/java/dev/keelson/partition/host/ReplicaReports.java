@@ -130,8 +130,7 @@ final class ReplicaReports {
         awaitedNodes.addAll(awaited);
       }
       if (replica.raft().isLeader()) {
-        List<Integer> needed =
-            anySlow ? slowDisksNeeded(replica.raft().membership(), links) : List.of();
+        List<Integer> needed = anySlow ? slowDisksNeeded(replica, links) : List.of();
         slowNodes.addAll(needed);
         if (!replica.isController()) {
           slowed += needed.isEmpty() ? 0 : 1;
@@ -159,9 +158,13 @@ final class ReplicaReports {
         && !replica.raft().membership().isMajority(voter -> !replica.hasLostItsDisk(voter));
   }
 
-  private static List<Integer> slowDisksNeeded(Membership membership, LoopLinks links) {
+  private static List<Integer> slowDisksNeeded(Replica leader, LoopLinks links) {
+    Membership membership = leader.raft().membership();
     if (membership.isMajority(
-        voter -> isUp(nodeOf(voter), links) && !isSlow(nodeOf(voter), links))) {
+        voter ->
+            isUp(nodeOf(voter), links)
+                && !isSlow(nodeOf(voter), links)
+                && leader.raft().isSelfOrFollower(voter, follower -> !follower.isLagging()))) {
       return List.of();
     }
     return membership.voters().stream()

@@ -90,8 +90,11 @@ public final class DamageRepair {
     holes.review(replica);
   }
 
+  /** How many voters here are not whole. No partition counts on a learner or a deleted replica. */
   public int count() {
-    return underWay.size() + holes.count();
+    long voters =
+        underWay.stream().map(replicas::apply).filter(r -> r != null && r.raft().isVoter()).count();
+    return (int) voters + holes.count();
   }
 
   /** Also copies the retained data, if the replica lacks it. */
