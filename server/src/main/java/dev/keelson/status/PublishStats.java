@@ -84,8 +84,9 @@ public final class PublishStats {
   }
 
   /**
-   * The longest wait of a recent second, on average. A quantile would hide one slow partition among
-   * many, and the maximum would make much of one failover.
+   * The longest wait of a recent second, on average. The second under way is added, so that a wait
+   * shows at once. A quantile would hide one slow partition among many, and the maximum would make
+   * much of a failover that takes a fraction of a second.
    */
   long usualLongestWaitMillis() {
     return LongStream.of(longestWaitNanos).sum() / RECENT_SECONDS / 1_000_000;
