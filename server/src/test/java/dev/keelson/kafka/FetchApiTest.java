@@ -148,12 +148,12 @@ class FetchApiTest {
   }
 
   @Test
-  void butAReaderIsStillLedAcrossAJumpThatPrecedesTheStart() {
+  void readerIsLedAcrossAJumpThatPrecedesTheStart() {
     List.of("a", "b").forEach(value -> first.save(batch(value)));
     first.trimBefore(1, _ -> {});
     first.startsAfterAJump = true;
 
-    consumer.send(12, fetch("scans", 0));
+    consumer.send(12, fetch("scans", 0).setMaxWaitMs(0));
     node.runMillis(10);
 
     assertThat(answer().getFirst().records().sizeInBytes()).isPositive();

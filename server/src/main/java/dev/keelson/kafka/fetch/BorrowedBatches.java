@@ -40,6 +40,15 @@ final class BorrowedBatches implements LeaderHandle.BatchSink {
     return bytes;
   }
 
+  boolean hasEmptyFrom(int first) {
+    for (int i = first; i < size; i++) {
+      if (lengths[i] == EmptyRange.BATCH_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void copy(int first, int count, ByteBuffer out) {
     int at = out.position();
     for (int i = first; i < first + count; i++) {

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.fetch;
 
+import java.util.ArrayList;
+import dev.keelson.loop.Nanos;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.budget.ResponseBudget;
@@ -22,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * the partition from one fetch to the next, so an idle partition costs a fetch nothing.
  *
  * <p>Consumers take the high watermark for the end of the partition. So a fetch is given one only
- * if a ReadIndex round that began after the fetch arrived has confirmed the leader.
+ * if a ReadIndex round that began after the fetch arrived has confirmed the leader. Kafka has no
+ * way to say that it is not known, so until then the partition is left out, or gets an error.
+ *
+ * <p>Batches with no records are passed over: see {@link EmptyRange}.
  */
 final class FetchCursor {
   /** A partition as the client names it: by the topic's name, or by its ID. */
@@ -45,6 +50,7 @@ final class FetchCursor {
 
   private static final long SERVED = -1;
   private static final long UNCONFIRMED = -1;
+  private static final long MAX_ROUND_NANOS = Nanos.seconds(1);
 
   final Key key;
 
@@ -59,9 +65,13 @@ final class FetchCursor {
   private int clientEpoch = -1;
   private int maxBytes;
 
-  private long partitionId = -1;
   private @Nullable LeaderHandle leadership;
   private boolean awaitsReadIndex;
+
+  /** When the round that is under way is expected to end, and the last fetch to wait for it. */
+  private long roundDueNanos;
+
+  private long awaitedIn;
 
   /** How long the last round took, if it confirmed the leader. */
   private long roundNanos;
@@ -96,6 +106,9 @@ final class FetchCursor {
   private @Nullable KeptBatches kept;
   private int firstBorrowed;
   private int borrowedBatches;
+
+  /** The last empty batches that were read. It spares reading them again for each fetch. */
+  private @Nullable EmptyRange empty;
 
   /** Whether the staged batches go in the response that is being written. */
   private boolean sending;
@@ -176,25 +189,41 @@ final class FetchCursor {
   }
 
   /**
-   * Stops reading a partition that has been deleted. This node goes on leading such a partition
-   * until it has saved the deletion, and by then a new topic may have the same name.
+   * Stops reading a partition that no longer has its name. This node goes on leading a deleted
+   * partition until it has saved the deletion, and by then another topic may have the same name.
    */
   void leaveIfDeleted() {
-    if (partitionId >= 0 && context.routing().metadata().isDeleted(partitionId)) {
-      partitionId = -1;
-      unstage();
-      unwatch();
+    if (leadership != null) {
+      Topic topic = context.routing().topic(topicName);
+      if (topic == null || topic.partitionId(key.partition()) != leadership.partitionId()) {
+        unwatch();
+      }
     }
   }
 
-  /** Lets go of what has been deleted or forbidden since it was read. A visit gives the error. */
+  /**
+   * Lets go of what may not be sent: what is unconfirmed, or has been deleted or forbidden since it
+   * was read. A visit reads it again, or gives the error.
+   */
   void unstageIfWithdrawn(Call call) {
-    long start = leadership == null ? -1 : leadership.startOffset();
-    if (stagedBytes > 0 && (start > Math.max(stagedOffset, startWhenStaged) || !mayRead(call))) {
+    if (leadership == null) {
+      return;
+    } else if (!isConfirmed()) {
+      confirmedIn = UNCONFIRMED;
+      endOffset = -1;
+      unstageBatches();
+    } else if (hasStaged()
+        && (leadership.startOffset() > Math.max(stagedOffset, startWhenStaged) || !mayRead(call))) {
       unstage();
     }
   }
 
+  /** Whether the client can be moved on, if only by an empty batch. */
+  boolean hasStaged() {
+    return nextOffset > stagedOffset;
+  }
+
+  /** The size of the staged batches that have records. */
   int stagedBytes() {
     return stagedBytes;
   }
@@ -204,19 +233,26 @@ final class FetchCursor {
     return nextOffset < endOffset;
   }
 
+  private boolean isConfirmed() {
+    return confirmedIn == poll.fetchNumber();
+  }
+
+  /** Whether there is an error or a high watermark to tell. */
+  boolean hasAnswer() {
+    return error != Errors.NONE || isConfirmed();
+  }
+
   long startOffset() {
-    return startOffset;
+    return startOffset < 0 && leadership != null ? leadership.startOffset() : startOffset;
   }
 
   /** -1 unless the leader is confirmed for the fetch in progress. */
   long endOffset() {
-    return leadership != null && confirmedIn == poll.fetchNumber()
-        ? Math.max(endOffset, leadership.endOffset())
-        : -1;
+    return leadership != null && isConfirmed() ? Math.max(endOffset, leadership.endOffset()) : -1;
   }
 
   Errors error() {
-    return error;
+    return hasAnswer() ? error : Errors.NOT_LEADER_OR_FOLLOWER;
   }
 
   /** Whether the last read had to wait, for the disk or for memory. */
@@ -249,8 +285,11 @@ final class FetchCursor {
       startOffset = serving.startOffset();
       poll.report(this);
     }
-    if (stagedBytes == 0) {
+    if (!hasStaged()) {
       startWhenStaged = startOffset;
+    }
+    if (empty != null && empty.holds(nextOffset)) {
+      staged(0, empty.toOffset());
     }
     if (nextOffset == endOffset) {
       unservedSinceNanos = SERVED;
@@ -259,34 +298,66 @@ final class FetchCursor {
       poll.revisit(this);
     } else {
       int bytes = Math.clamp(maxBytes - (long) stagedBytes, 1, roomBytes);
+      long from = nextOffset;
       if (!borrow(serving, bytes)) {
         read(serving, bytes);
+      }
+      if (stagedBytes == 0 && nextOffset > from) {
+        poll.readOn();
       }
     }
   }
 
-  /** Begins a round for the fetch in progress, unless it has had one or another is under way. */
+  /** As {@link #confirm}, for a partition that is to be listed even if it gets no visit. */
+  void findAndConfirm(Call call) {
+    if (!reading && (leadership == null || (!isConfirmed() && leadership.isOver()))) {
+      findLeadership(call);
+    }
+    confirm();
+  }
+
+  /**
+   * Has the fetch in progress wait for a round, unless it has had one. If an earlier fetch's round
+   * is still under way, it waits for that first.
+   */
   void confirm() {
     LeaderHandle serving = leadership;
     long fetch = poll.fetchNumber();
-    if (serving != null && !serving.isOver() && confirmedIn != fetch && !awaitsReadIndex) {
-      poll.readIndexBegan(roundNanos);
+    if (serving == null || isConfirmed() || serving.isOver()) {
+      return;
+    } else if (!awaitsReadIndex) {
       long beganNanos = context.loop().nanos();
+      roundDueNanos = beganNanos + Math.min(roundNanos, MAX_ROUND_NANOS);
+      awaitRound();
       serving.readIndex(leads -> onReadIndex(serving, fetch, beganNanos, leads));
-      awaitsReadIndex = confirmedIn != fetch;
+    } else if (awaitedIn != fetch) {
+      awaitRound();
+    }
+  }
+
+  private void awaitRound() {
+    awaitsReadIndex = true;
+    if (poll.awaitReadIndex(roundDueNanos)) {
+      awaitedIn = poll.fetchNumber();
     }
   }
 
   private void onReadIndex(LeaderHandle serving, long fetch, long beganNanos, boolean leads) {
     if (serving.equals(leadership)) {
-      if (awaitsReadIndex && (confirmedIn == UNCONFIRMED || !leads)) {
+      if (confirmedIn == UNCONFIRMED || !leads) {
         poll.revisit(this);
       }
-      awaitsReadIndex = false;
       confirmedIn = leads ? fetch : UNCONFIRMED;
       roundNanos = leads ? context.loop().nanos() - beganNanos : 0;
+      stopAwaitingRound();
     }
-    poll.readIndexEnded(fetch);
+  }
+
+  private void stopAwaitingRound() {
+    if (awaitsReadIndex) {
+      awaitsReadIndex = false;
+      poll.readIndexEnded(awaitedIn);
+    }
   }
 
   private @Nullable LeaderHandle findLeadership(Call call) {
@@ -303,10 +374,6 @@ final class FetchCursor {
       case null -> {}
       case Routing.Here here -> {
         leadership = here.leadership();
-        if (stagedBytes > 0 && partitionId != leadership.partitionId()) {
-          unstage(); // It was read from a deleted topic of the same name.
-        }
-        partitionId = leadership.partitionId();
         leadership.watchOnAnyLoop(watcher);
       }
       case Routing.Elsewhere(LeaderAndEpoch leader) -> {
@@ -352,12 +419,10 @@ final class FetchCursor {
     }
   }
 
-  /**
-   * Reports an error. Batches that were already read are committed whatever has happened since, so
-   * they are sent first, and the error is found again by a later fetch.
-   */
+  /** Reports an error. Staged batches are sent first, and a later fetch finds the error again. */
   private void fail(Errors failure) {
     if (stagedBytes == 0) {
+      nextOffset = stagedOffset;
       error = failure;
       confirmation = null;
       unservedSinceNanos = SERVED;
@@ -367,13 +432,13 @@ final class FetchCursor {
     poll.answerSoon();
   }
 
-  /** Stages recent batches in place. False if there are none, or if they need a reservation. */
+  /** Stages recent batches in place. False if there are none, or they are not fit to be sent so. */
   private boolean borrow(LeaderHandle serving, int mostBytes) {
     BorrowedBatches borrowed = context.borrowed();
     int first = borrowed.size();
     long after = serving.readRecent(nextOffset, mostBytes, borrowed);
     int bytes = borrowed.bytesFrom(first);
-    if (bytes == 0 || bytes > LongPoll.ANSWER_BYTES) {
+    if (bytes == 0 || bytes > LongPoll.ANSWER_BYTES || borrowed.hasEmptyFrom(first)) {
       borrowed.truncate(first);
       return false;
     }
@@ -438,7 +503,7 @@ final class FetchCursor {
     } else if (bytes > 0 && context.responseBudget().isFull()) {
       endRead(offset, null);
     } else {
-      endRead(offset, result);
+      endRead(offset, serving.equals(leadership) ? result : null);
     }
   }
 
@@ -449,7 +514,7 @@ final class FetchCursor {
         1,
         result -> {
           context.responseBudget().charge(-bytes);
-          endRead(offset, result);
+          endRead(offset, serving.equals(leadership) ? result : null);
         });
   }
 
@@ -475,7 +540,7 @@ final class FetchCursor {
   }
 
   private void accept(long offset, ReadResult result) {
-    if (offset != nextOffset || partitionId < 0) {
+    if (offset != nextOffset) {
       return;
     }
     switch (result) {
@@ -491,14 +556,24 @@ final class FetchCursor {
   }
 
   private void keep(ReadResult.Batches read) {
-    int bytes = sizeOf(read.batches());
-    if (bytes > 0) {
-      long before = chargedBytes();
-      kept = kept == null ? new KeptBatches() : kept;
-      kept.add(read.batches(), bytes, read.mayKeep());
-      staged(bytes, RecordBatches.offsetAfter(read.batches().getLast()));
-      context.responseBudget().charge(chargedBytes() - before);
+    var batches = new ArrayList<ByteBuffer>(read.batches().size());
+    long offset = nextOffset;
+    for (ByteBuffer batch : read.batches()) {
+      if (batch.remaining() == EmptyRange.BATCH_BYTES) {
+        empty = EmptyRange.of(empty, offset, batch);
+      } else {
+        batches.add(batch);
+      }
+      offset = RecordBatches.offsetAfter(batch);
     }
+    int bytes = sizeOf(batches);
+    long before = chargedBytes();
+    if (bytes > 0) {
+      kept = kept == null ? new KeptBatches() : kept;
+      kept.add(batches, bytes, read.mayKeep());
+    }
+    staged(bytes, offset);
+    context.responseBudget().charge(chargedBytes() - before);
   }
 
   private void staged(int bytes, long offsetAfter) {
@@ -514,7 +589,12 @@ final class FetchCursor {
   }
 
   int sendingBytes() {
-    return sending ? stagedBytes : 0;
+    return sending ? stagedBytes + (emptyEnding() == null ? 0 : EmptyRange.BATCH_BYTES) : 0;
+  }
+
+  /** The offsets with no records that follow the staged batches, if there are any. */
+  @Nullable EmptyRange emptyEnding() {
+    return empty != null && empty.toOffset() == nextOffset ? empty : null;
   }
 
   @Nullable KeptBatches kept() {
@@ -534,18 +614,18 @@ final class FetchCursor {
     }
     error = Errors.NONE;
     hint = null;
-    if (confirmedIn != UNCONFIRMED && confirmedIn != poll.fetchNumber()) {
-      endOffset = -1; // As the client was told, so the next response must list the partition again.
-      poll.revisit(this);
-    }
   }
 
   /** Forgets what has been read, and any error in reading it, and goes back to the client. */
   void unstage() {
+    unstageBatches();
+    error = Errors.NONE;
+  }
+
+  private void unstageBatches() {
     releaseStaged();
     stagedOffset = clientOffset;
     nextOffset = clientOffset;
-    error = Errors.NONE;
     if (!closed) {
       poll.revisit(this);
     }
@@ -561,13 +641,12 @@ final class FetchCursor {
 
   void close() {
     closed = true;
-    unstage();
     unwatch();
   }
 
   /**
-   * Stops watching the partition. It also leaves the queue for a large batch, which was to be read
-   * through the same leader handle.
+   * Stops watching the partition, and forgets all that was read there. It also leaves the queue for
+   * a large batch.
    */
   private void unwatch() {
     if (reservation != null) {
@@ -579,7 +658,11 @@ final class FetchCursor {
       leadership.unwatch(watcher);
       leadership = null;
       confirmedIn = UNCONFIRMED;
-      awaitsReadIndex = false;
+      startOffset = -1;
+      endOffset = -1;
+      empty = null;
+      unstage();
+      stopAwaitingRound();
     }
   }
 

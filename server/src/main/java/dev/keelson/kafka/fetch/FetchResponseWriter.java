@@ -232,6 +232,10 @@ final class FetchResponseWriter {
     if (cursor.sendingBytes() > 0) {
       putKept(out, cursor.kept());
       cursor.copyBorrowed(out);
+      EmptyRange ending = cursor.emptyEnding();
+      if (ending != null) {
+        out.put(ending.batch());
+      }
     }
     LeaderAndEpoch hint = hintOf(cursor);
     if (hint == null) {

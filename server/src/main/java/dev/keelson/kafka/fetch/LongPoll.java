@@ -1,5 +1,6 @@
 package dev.keelson.kafka.fetch;
 
+import java.util.function.Predicate;
 import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
@@ -43,8 +44,13 @@ final class LongPoll {
   private static final long BRIEF_WAIT_NANOS = Nanos.millis(10);
   private static final long BRIEF_FOR_NANOS = Nanos.millis(100);
   private static final long MAX_DISK_WAIT_NANOS = Nanos.millis(500);
-  private static final long READ_INDEX_SLACK_NANOS = Nanos.millis(50);
-  private static final long MAX_READ_INDEX_WAIT_NANOS = Nanos.seconds(1);
+
+  /** How late a round may be before its partition is left out of an answer. */
+  private static final long SLACK_TO_OMIT_NANOS = Nanos.millis(50);
+
+  /** The same for an answer that must list it, with an error at which some clients rebalance. */
+  private static final long SLACK_TO_FAIL_NANOS = Nanos.seconds(1);
+
   private static final long UNCLAIMED_NANOS = Nanos.seconds(1);
 
   /** What is read ahead for a client that takes longer to come back might be let go unclaimed. */
@@ -63,7 +69,6 @@ final class LongPoll {
       int minBytes,
       int maxBytes,
       long startNanos,
-      long deadlineNanos,
       @Nullable List<FetchCursor> listed) {}
 
   private final FetchContext context;
@@ -87,6 +92,10 @@ final class LongPoll {
   private volatile boolean serveDue;
 
   private @Nullable Fetch fetch;
+
+  /** When the fetch stops waiting for new messages. It still waits for those that are there. */
+  private long deadlineNanos;
+
   private long notBeforeNanos;
   private int stagedBytes;
   private int diskReads;
@@ -96,14 +105,16 @@ final class LongPoll {
   /** Whether the answer is due, and waits only for its rounds. */
   private boolean closing;
 
-  // A fetch waits a little for the rounds that it began, so as to give all the high watermarks.
+  // The rounds that the fetch waits for, and when the last of them is expected to end.
   private int readIndexes;
   private long readIndexesDueNanos;
+  private long slackNanos;
 
   /** Whether the last response came from the disk, for a client that had been prompt to ask. */
   private boolean replaying;
 
   private boolean urgent;
+  private boolean readsOn;
 
   private boolean awaitsMetadata;
 
@@ -127,15 +138,15 @@ final class LongPoll {
             Math.min(Math.min(request.minBytes(), request.maxBytes()), MAX_MIN_BYTES),
             request.maxBytes(),
             loop.nanos(),
-            loop.nanos() + waitNanos,
             listed);
-
+    deadlineNanos = loop.nanos() + waitNanos;
     fetchNumber++;
     readIndexes = 0;
+    slackNanos = listed == null ? SLACK_TO_OMIT_NANOS : SLACK_TO_FAIL_NANOS;
     closing = false;
-    // These are likely to be in the answer, and their rounds can pass while the fetch waits anyway.
-    (listed == null ? sent : listed).forEach(FetchCursor::confirm);
     sent.forEach(FetchCursor::followClient);
+    // These are likely to be in the answer, and their rounds can pass while the fetch waits anyway.
+    confirm(fetch, sent);
     sent.clear();
     call.holdLaterRequests();
     call.onInterrupt(answer);
@@ -168,6 +179,7 @@ final class LongPoll {
       return;
     }
     serveDue = false;
+    readsOn = false;
     if (awaitsReadIndexes()) {
       return;
     } else if (closing) {
@@ -186,13 +198,15 @@ final class LongPoll {
   }
 
   /**
-   * Answers at once, for the sake of a request behind this fetch. That is how a consumer checks its
+   * Stops waiting for new messages, for the sake of a request behind this fetch. That is how a consumer checks its
    * position with a partition's new leader. It will then want to add the partition to a fetch, and
    * by then it has sent the next, so that one must be brief too.
    */
   private void makeWay() {
     briefUntilNanos = loop.nanos() + BRIEF_FOR_NANOS;
-    answer();
+    deadlineNanos = loop.nanos();
+    notBeforeNanos = Math.min(notBeforeNanos, deadlineNanos);
+    serve();
   }
 
   private int roomBytes() {
@@ -209,15 +223,15 @@ final class LongPoll {
   private void answerOrWait(Fetch current) {
     long dueNanos =
         diskReads > 0 && stagedBytes == 0
-            ? Math.max(current.deadlineNanos(), current.startNanos() + MAX_DISK_WAIT_NANOS)
-            : current.deadlineNanos();
+            ? Math.max(deadlineNanos, current.startNanos() + MAX_DISK_WAIT_NANOS)
+            : deadlineNanos;
     // When memory is wanted, no fetch may sit on what it has read while it waits for more.
     boolean enough =
         stagedBytes
                 >= Math.min(
                     current.minBytes(), context.responseBudget().isWanted() ? 1 : roomBytes())
             && (stagedBytes > 0 || diskReads == 0);
-    if (awaitsReadIndexes()) {
+    if (awaitsReadIndexes() || (readsOn && stagedBytes == 0)) {
       return;
     } else if (urgent || enough || loop.nanos() >= dueNanos) {
       answerWhenConfirmed(current);
@@ -229,17 +243,27 @@ final class LongPoll {
 
   private void answerWhenConfirmed(Fetch current) {
     closing = true;
-    (current.listed() == null ? toReport : current.listed()).forEach(FetchCursor::confirm);
+    confirm(current, toReport);
     if (!awaitsReadIndexes()) {
       answer();
     }
   }
 
+  /** Confirms all that a full fetch lists, or else these of an incremental one's partitions. */
+  private static void confirm(Fetch current, List<FetchCursor> ifIncremental) {
+    if (current.listed() == null) {
+      ifIncremental.forEach(FetchCursor::confirm);
+    } else {
+      current.listed().forEach(cursor -> cursor.findAndConfirm(current.call()));
+    }
+  }
+
   /** If so, the fetch is served again when they have ended, or have taken too long. */
   private boolean awaitsReadIndexes() {
-    boolean waits = readIndexes > 0 && loop.nanos() < readIndexesDueNanos;
+    long untilNanos = readIndexesDueNanos + slackNanos;
+    boolean waits = readIndexes > 0 && loop.nanos() < untilNanos;
     if (waits) {
-      deadline.ringBy(readIndexesDueNanos);
+      deadline.ringBy(untilNanos);
     }
     return waits;
   }
@@ -282,6 +306,7 @@ final class LongPoll {
     List<FetchCursor> listed = current.listed() == null ? toReport : current.listed();
     boolean prompt = current.startNanos() - notBeforeNanos < PROMPT_NANOS;
     toReport.forEach(cursor -> cursor.unstageIfWithdrawn(current.call()));
+    keepForReport(FetchCursor::hasAnswer);
     boolean replays = chooseBatches(Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
     replaying = replays && prompt;
     if (!toReport.isEmpty()) {
@@ -290,7 +315,8 @@ final class LongPoll {
     ByteBuf frame =
         new FetchResponseWriter(context, current.call(), listed).write(current.sessionId());
     listed.forEach(FetchCursor::answered);
-    keepUnsentForReport();
+    keepForReport(FetchCursor::hasStaged);
+    toReport.forEach(this::revisit);
     keepBorrowed();
     if (mayReadAhead()) {
       visitCursors(current);
@@ -309,7 +335,7 @@ final class LongPoll {
     boolean replays = false;
     for (FetchCursor cursor : toReport) {
       // The first batches go whatever their size, or a consumer could be stuck behind a large one.
-      if (cursor.stagedBytes() > 0 && (bytes == 0 || bytes + cursor.stagedBytes() <= maxBytes)) {
+      if (cursor.hasStaged() && (bytes == 0 || bytes + cursor.stagedBytes() <= maxBytes)) {
         bytes += cursor.stagedBytes();
         replays |= cursor.isCold();
         cursor.send();
@@ -331,18 +357,17 @@ final class LongPoll {
     return replays || !toVisit.isEmpty() ? ResponsePace.SHORTEST_NANOS : keepingUpNanos;
   }
 
-  private void keepUnsentForReport() {
-    int unsent = 0;
+  private void keepForReport(Predicate<FetchCursor> stays) {
+    int staying = 0;
     for (int i = 0; i < toReport.size(); i++) {
       FetchCursor cursor = toReport.get(i);
-      if (cursor.stagedBytes() > 0) {
-        toReport.set(unsent++, cursor);
-        revisit(cursor);
+      if (stays.test(cursor)) {
+        toReport.set(staying++, cursor);
       } else {
         cursor.unmarkForReport();
       }
     }
-    toReport.subList(unsent, toReport.size()).clear();
+    toReport.subList(staying, toReport.size()).clear();
   }
 
   /** Who has signed in on the connection, or empty. */
@@ -424,6 +449,12 @@ final class LongPoll {
     }
   }
 
+  /** A cursor has found only empty batches, and there may be messages behind them. */
+  void readOn() {
+    readsOn = true;
+    wake();
+  }
+
   void answerSoon() {
     urgent = true;
   }
@@ -438,14 +469,17 @@ final class LongPoll {
   }
 
   /** Where the replicas are far apart, a fixed wait would never see a round end. */
-  void readIndexBegan(long lastRoundNanos) {
-    long dueNanos =
-        loop.nanos() + Math.min(lastRoundNanos + READ_INDEX_SLACK_NANOS, MAX_READ_INDEX_WAIT_NANOS);
+  /** False if the round is already too late to be waited for. */
+  boolean awaitReadIndex(long dueNanos) {
+    if (dueNanos + slackNanos <= loop.nanos()) {
+      return false;
+    }
     readIndexesDueNanos = readIndexes++ == 0 ? dueNanos : Math.max(readIndexesDueNanos, dueNanos);
+    return true;
   }
 
-  void readIndexEnded(long begunIn) {
-    readIndexes -= begunIn == fetchNumber ? 1 : 0;
+  void readIndexEnded(long awaitedIn) {
+    readIndexes -= awaitedIn == fetchNumber ? 1 : 0;
     wake();
   }
 

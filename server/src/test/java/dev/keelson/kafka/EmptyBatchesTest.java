@@ -1,0 +1,97 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.KafkaRequests.batch;
+import static dev.keelson.kafka.KafkaRequests.fetch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.Payload;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a fetch makes of the batches with no records that compaction and recoveries leave. */
+class EmptyBatchesTest {
+  private final TestKafkaListener node = new TestKafkaListener();
+  private final MemoryPartitions.Led scans = node.lead("scans");
+  private final TestKafkaListener.Wire consumer = node.connect();
+
+  @Test
+  void consumerThatStaysBeforeALastEmptyBatchWaitsAndCostsOneDiskRead() {
+    saveEmpty(5);
+    scans.onDisk = true;
+
+    for (int i = 0; i < 3; i++) {
+      consumer.send(11, fetch("scans", 0).setMaxWaitMs(5_000));
+      node.runMillis(20);
+      assertThat(scans.diskReads).hasSize(i == 0 ? 1 : 0);
+      scans.finishDiskReads();
+      node.runMillis(4_979);
+      assertThat(consumer.hasAnswer()).isFalse();
+      node.runMillis(20);
+      assertThat(batches()).containsExactly("0 records up to 5");
+    }
+  }
+
+  @Test
+  void messageEndsTheWaitOfAConsumerThatStaysBeforeAnEmptyBatch() {
+    saveEmpty(5);
+    consumer.send(11, fetch("scans", 0));
+    node.runMillis(100);
+
+    scans.save(batch("a"));
+
+    assertThat(batches()).containsExactly("1 records up to 6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void messageBehindEmptyBatchesIsSentHoweverLittleTheFetchAsksOrWaitsFor(boolean onDisk) {
+    List.of(1 << 30, 5, 5).forEach(this::saveEmpty);
+    scans.save(batch("a"));
+    scans.onDisk = onDisk;
+    FetchRequestData request = fetch("scans", 0).setMaxWaitMs(0).setMinBytes(0);
+    request.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(1);
+
+    consumer.send(11, request);
+    for (int i = 0; i < 4; i++) {
+      scans.finishDiskReads();
+      node.runMillis(1);
+    }
+
+    assertThat(batches()).containsExactly("1 records up to " + scans.endOffset());
+  }
+
+  @Test
+  void answerHasAnEmptyBatchOnlyAsItsLast() {
+    for (String value : List.of("a", "b")) {
+      scans.save(batch(value));
+      List.of(5, 5).forEach(this::saveEmpty);
+    }
+
+    consumer.send(11, fetch("scans", 0));
+
+    assertThat(batches())
+        .containsExactly("1 records up to 1", "1 records up to 12", "0 records up to 22");
+  }
+
+  private void saveEmpty(int offsets) {
+    scans.save(Payload.batch(BatchFilter.gap(0, offsets)));
+  }
+
+  private List<String> batches() {
+    var answer = consumer.answer(FetchResponseData.class);
+    var batches = new ArrayList<String>();
+    var records = (MemoryRecords) answer.responses().getFirst().partitions().getFirst().records();
+    for (var batch : records.batches()) {
+      batch.ensureValid();
+      batches.add(batch.countOrNull() + " records up to " + batch.nextOffset());
+    }
+    return batches;
+  }
+}
