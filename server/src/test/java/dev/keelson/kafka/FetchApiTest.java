@@ -389,7 +389,7 @@ class FetchApiTest {
   }
 
   @Test
-  void norIsWhatAFetchHasGatheredWhileItWaits() {
+  void whatAFetchHasGatheredOfADeletedTopicIsNotServedAsItsNamesakes() {
     first.save(batch("deleted"));
     consumer.send(12, fetch("scans", 0).setMinBytes(10_000).setMaxWaitMs(500));
     node.runMillis(10);
