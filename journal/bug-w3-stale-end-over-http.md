@@ -10,10 +10,10 @@ A description could be stale with no fault too, since it came from a cached repo
 **Fix.** `FetchRouter` confirms the leadership before every read and search. `ConfirmedEnds` does so for each partition in a description, and takes the offsets afterwards.
 Both give up after 2 s, on the asking loop. [Confirmed answers](confirmed-answers.md) lists the other routes.
 
-A Kafka fetch's high watermark was stale in the same way, and `kcat -e` takes it for the end. It is now -1 unless a round that began after the fetch arrived has confirmed the leader.
+A Kafka fetch's high watermark was stale in the same way, and `kcat -e` takes it for the end. It is now given only if a round that began after the fetch arrived has confirmed the leader. The -1 that it first got otherwise [has been replaced](fetch-confirmed-or-nothing.md).
 Confirming only a connection's first fetch, and the first after a standstill, was not enough: a leader that had just been cut off gave its readers too low an end until it noticed.
 
-**Test.** `StaleAnswersTest`, and `UnconfirmedAnswersTest` for fetches, such as `leaderThatIsCutOffDoesNotTellItsReadersOfTheEnd`. The simulator now checks the end offset of every such read in its random runs.
+**Test.** `StaleAnswersTest`, and `HighWatermarkTest` for fetches, such as `leaderThatIsCutOffDoesNotTellItsReadersOfTheEnd`. The simulator now checks the end offset of every such read in its random runs.
 
 **Cost.** A round trip to one follower for each HTTP page or burst of events. Describing a stream wakes its idle partitions for a moment.
 
@@ -31,4 +31,4 @@ Found by: a tester of the fix above, by reading.
 **Tried, and undone.** Once messages had waited for a slow round, they waited only the 50 ms for the next ten times as long. Most answers then had no high watermark, and Java's consumer keeps the last one that it saw.
 A tester of that fix found its lag negative in 95% of polls, with nodes 70 ms apart. A wrong answer is worse than the delay, which is at most a second for each fetch.
 
-**Test.** `UnconfirmedAnswersTest.partitionWithSlowRoundsSeldomHoldsUpTheMessagesOfAnother` is expected to fail.
+**Test.** `HighWatermarkTest.partitionWithSlowRoundsSeldomHoldsUpTheMessagesOfAnother` is expected to fail.

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 record EmptyRange(long fromOffset, long toOffset, int leaderEpoch) {
   static final int BATCH_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
-  /** The range of an empty batch that was read at {@code offset}, with the one that it continues. */
+  /**
+   * The range of an empty batch that was read at {@code offset}, with the one that it continues.
+   */
   static EmptyRange of(@Nullable EmptyRange last, long offset, ByteBuffer batch) {
     return new EmptyRange(
         last != null && last.toOffset == offset ? last.fromOffset : offset,

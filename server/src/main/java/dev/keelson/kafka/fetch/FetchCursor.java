@@ -1,16 +1,16 @@
 package dev.keelson.kafka.fetch;
 
-import java.util.ArrayList;
-import dev.keelson.loop.Nanos;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.Routing;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Uuid;
@@ -327,6 +327,7 @@ final class FetchCursor {
       return;
     } else if (!awaitsReadIndex) {
       long beganNanos = context.loop().nanos();
+      // Where the replicas are far apart, a fixed wait would never see a round end.
       roundDueNanos = beganNanos + Math.min(roundNanos, MAX_ROUND_NANOS);
       awaitRound();
       serving.readIndex(leads -> onReadIndex(serving, fetch, beganNanos, leads));

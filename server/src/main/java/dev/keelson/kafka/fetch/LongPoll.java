@@ -1,6 +1,5 @@
 package dev.keelson.kafka.fetch;
 
-import java.util.function.Predicate;
 import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,9 +198,9 @@ final class LongPoll {
   }
 
   /**
-   * Stops waiting for new messages, for the sake of a request behind this fetch. That is how a consumer checks its
-   * position with a partition's new leader. It will then want to add the partition to a fetch, and
-   * by then it has sent the next, so that one must be brief too.
+   * Stops waiting for new messages, for the sake of a request behind this fetch. That is how a
+   * consumer checks its position with a partition's new leader. It will then want to add the
+   * partition to a fetch, and by then it has sent the next, so that one must be brief too.
    */
   private void makeWay() {
     briefUntilNanos = loop.nanos() + BRIEF_FOR_NANOS;
@@ -468,7 +468,6 @@ final class LongPoll {
     return fetchNumber;
   }
 
-  /** Where the replicas are far apart, a fixed wait would never see a round end. */
   /** False if the round is already too late to be waited for. */
   boolean awaitReadIndex(long dueNanos) {
     if (dueNanos + slackNanos <= loop.nanos()) {
