@@ -19,9 +19,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a peer for its logs as the plan of a recovery does, which changes nothing there. A release
- * that cannot compare logs after a restart has no other way to describe them. One call serves all
- * the replicas that ask of a node.
+ * Asks a peer for its logs as the plan of a recovery does, which changes nothing there. One call
+ * serves all the partitions about which a node is asked.
  */
 public final class LogSurvey {
   private static final long GAP_NANOS = Nanos.millis(50);
@@ -40,7 +39,10 @@ public final class LogSurvey {
         new CoalescedTask(loop, GAP_NANOS, () -> List.copyOf(waiting.keySet()).forEach(this::call));
   }
 
-  /** See {@link dev.keelson.partition.ReplicaManager.Directory#askForLog}. */
+  /**
+   * Calls back with null if the node has no such log. There is no call back if it does not answer,
+   * if its replica knows of a leader, or if its metadata is newer than this node's.
+   */
   public void ask(int node, long partitionId, Consumer<@Nullable LogSummary> done) {
     waiting.computeIfAbsent(node, _ -> new TreeMap<>()).put(partitionId, done);
     sender.ask();
