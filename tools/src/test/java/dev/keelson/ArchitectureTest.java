@@ -43,7 +43,7 @@ class ArchitectureTest {
       kafka kafka.audit kafka.admin kafka.configs kafka.replicas
       kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget
-      http http.groups http.routes http.network
+      http http.groups http.routes http.etag http.network
       fault
       metrics
       status status.history
