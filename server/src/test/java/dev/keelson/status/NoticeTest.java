@@ -12,6 +12,8 @@ class NoticeTest {
     assertThat(Notice.of(2, 1, 0.8))
         .containsExactly(
             new Notice(true, "node 2 cannot compact 1 partition (see its log)"),
-            new Notice(false, "80% of the room for some consumer groups on node 2 is in use"));
+            new Notice(
+                false,
+                "80% of the room for some consumer groups on node 2 is in use: run 'keelson group delete' for those that are no longer used"));
   }
 }
