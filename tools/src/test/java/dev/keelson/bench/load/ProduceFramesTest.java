@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import dev.keelson.bench.job.ClientSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -101,7 +102,7 @@ class ProduceFramesTest {
     request
         .topicData()
         .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
-    var header = new RequestHeader(ApiKeys.PRODUCE, version, ClientConnection.CLIENT_ID, 0);
+    var header = new RequestHeader(ApiKeys.PRODUCE, version, ClientSettings.CLIENT_ID, 0);
     return RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
   }
 }
