@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Holds the code to the layout in docs/architecture.md. */
@@ -42,12 +44,11 @@ class ArchitectureTest {
       node node.net node.memory
       kafka kafka.audit kafka.admin kafka.configs kafka.replicas
       kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
-        kafka.network kafka.budget
+        kafka.network kafka.budget kafka.dialect
       http http.groups http.routes http.network
       fault
       metrics
       status status.history
-      quota
       security
       socket
       boot
@@ -56,6 +57,7 @@ class ArchitectureTest {
   private static final String CORE =
       """
       core
+      door quota access
       group group.assignor group.state
       cluster.member cluster.recovery cluster.controller cluster.audit cluster.balance
         cluster.gossip cluster.placement
@@ -86,6 +88,9 @@ class ArchitectureTest {
   private static final String[] SIMULATED =
       packages(
           "core",
+          "door",
+          "quota",
+          "access",
           "group",
           "cluster",
           "record",
@@ -104,6 +109,9 @@ class ArchitectureTest {
    * Wraps work for an executor that it is given in a {@code FutureTask}, to be able to cancel it.
    */
   private static final String BATCH_VALIDATOR = "dev\\.keelson\\.record\\.BatchValidator.*";
+
+  /** Draws the salt of a new password. */
+  private static final String CREDENTIAL = "dev\\.keelson\\.access\\.Credential";
 
   /**
    * On one thread these iterate in the same order in every run. As with a {@code HashMap}, a hash
@@ -217,7 +225,7 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(SIMULATED)
         .and()
-        .haveNameNotMatching(REAL_DISK + "|" + BATCH_VALIDATOR)
+        .haveNameNotMatching(REAL_DISK + "|" + BATCH_VALIDATOR + "|" + CREDENTIAL)
         .should()
         .dependOnClassesThat()
         .haveNameMatching(THREADS_AND_IO)
@@ -258,6 +266,48 @@ class ArchitectureTest {
                 "it decodes records",
                 access -> access.getTarget().getFullName().matches(OTHER_DECODERS)))
         .check(CODE);
+  }
+
+  @Test
+  void listenersLeaveThePublishingAndTheChecksOfABatchToTheFrontDoor() {
+    assertThat(
+            callersOf(
+                "(Partitions\\.publish|SequenceQuestion\\.\\w+|Recompression\\.of|RecordBatches\\.checkHeader"
+                    + "|RecordRules\\.(admit|conversionOf)|BatchValidator\\.scan(Now|Later)|Partitions\\.isCongested)",
+                "dev.keelson.kafka",
+                "dev.keelson.http"))
+        .isEmpty();
+  }
+
+  /** A fetch waits for its partitions by itself, and has {@code Routing} begin the round. */
+  @Test
+  void listenersLeaveTheConfirmationOfMetadataToOneClass() {
+    assertThat(
+            callersOf(
+                "Cluster\\.(confirmMetadata|isSyncedWithController)",
+                "dev.keelson.kafka",
+                "dev.keelson.http"))
+        .containsExactly("Routing");
+  }
+
+  @Test
+  void onlyTheTableOfDialectsSeesAClientsBrand() {
+    assertThat(callersOf("ApiVersionsRequestData\\.clientSoftwareName|Dialect\\.of", ROOT))
+        .containsExactly("ApiVersionsApi", "ClientContext");
+  }
+
+  /** The classes in those packages that use a method whose class and name match. */
+  private static Set<String> callersOf(String methods, String... packagePrefixes) {
+    var pattern = Pattern.compile(".*\\.(" + methods + ")\\(.*");
+    var callers = new TreeSet<String>();
+    for (JavaClass type : CODE) {
+      if (Stream.of(packagePrefixes).anyMatch(type.getName()::startsWith)
+          && type.getAccessesFromSelf().stream()
+              .anyMatch(use -> pattern.matcher(use.getTarget().getFullName()).matches())) {
+        callers.add(topLevel(type).getSimpleName());
+      }
+    }
+    return callers;
   }
 
   private static Map<JavaClass, Set<JavaClass>> usesByTopLevelClass() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster as one node sees it. Only {@link #submit} needs the controller. It is for the control
  * loop, but the shards may look up {@link #metadata}, leaders and which nodes are up, and call
- * {@link #isSyncedWithController}, {@link #confirmMetadata} and {@link #isOutOfTouch}.
+ * {@link #isSyncedWithController} and {@link #confirmMetadata}.
  */
 public interface Cluster {
   /** The controller's own partition, which belongs to no topic. */
@@ -53,13 +53,6 @@ public interface Cluster {
    * that something does not exist, or that a list is whole.
    */
   BooleanSupplier confirmMetadata();
-
-  /**
-   * Whether this node has no peer and leads nothing, or was so or stood still in the last seconds.
-   * Only then may a publish's refusal be put off for want of the controller's word. A node that
-   * goes on saving messages must refuse the bad ones, or the good ones would wait behind them.
-   */
-  boolean isOutOfTouch();
 
   /**
    * The partition's newest known leader, which may have died since. If none has been announced, the

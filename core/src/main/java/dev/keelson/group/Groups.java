@@ -175,9 +175,9 @@ public final class Groups {
   /**
    * The partitions whose groups this node lists. A client asks every node, and joins the lists.
    *
-   * @param mayOverlap whether the client drops duplicates. Java's does. It also asks a node that
-   *     has refused again, and keeps what the others said before they took that node's partitions.
-   *     So each replica's node lists a partition for it, whoever leads.
+   * @param mayOverlap whether the client drops duplicates. Such a client also asks a node that has
+   *     refused again, and keeps what the others said before they took that node's partitions. So
+   *     each replica's node lists a partition for it, whoever leads.
    */
   public List<Long> listedPartitions(boolean mayOverlap) {
     return partitionIds().stream()

@@ -27,6 +27,9 @@ public final class BatchValidator {
   /** What starting a codec costs, however small the batch. */
   private static final long CODEC_WORK = 4 << 10;
 
+  private static final RecordScan.Result CORRUPT =
+      new RecordScan.Unsound(Refusal.of(Errors.CORRUPT_MESSAGE));
+
   private final Loop loop;
   private final Executor background;
   private final Executor onLoop;
@@ -58,13 +61,18 @@ public final class BatchValidator {
   }
 
   /**
-   * Checks a publish in the background. Leave {@code bytes} alone until {@code done}, which runs on
-   * the loop.
+   * Checks a publish in the background, and converts it to {@code codec} if there is one. Leave
+   * {@code bytes} alone until {@code done}, which runs on the loop.
    *
    * @return a task that abandons the scan if it has not begun, and lets go of its memory
    */
-  public Runnable scanLater(ByteBuffer bytes, Consumer<RecordScan.Result> done) {
-    return inBackground(() -> RecordScan.of(bytes), done);
+  public Runnable scanLater(
+      ByteBuffer bytes,
+      RecordRules.@Nullable Codec codec,
+      int maxBytes,
+      Consumer<Recompression> done) {
+    return inBackground(
+        () -> Recompression.of(bytes, codec, maxBytes), new Recompression(bytes, CORRUPT), done);
   }
 
   /** As {@link #scanLater}, to find a record in a stored batch. */
@@ -74,6 +82,7 @@ public final class BatchValidator {
     Runnable _ =
         inBackground(
             () -> RecordScan.run(bytes, batch, DecodeLimits.forStored(), sought),
+            CORRUPT,
             result -> {
               if (result instanceof RecordScan.Unsound(Refusal refusal)) {
                 LOG.warn(
@@ -85,19 +94,18 @@ public final class BatchValidator {
             });
   }
 
-  private Runnable inBackground(
-      Supplier<RecordScan.Result> scan, Consumer<RecordScan.Result> done) {
-    var job = new FutureTask<>(() -> runAndReport(scan, done), true);
+  private <T> Runnable inBackground(Supplier<T> scan, T ifItThrows, Consumer<T> done) {
+    var job = new FutureTask<>(() -> runAndReport(scan, ifItThrows, done), true);
     background.execute(job);
     return () -> job.cancel(false);
   }
 
-  private void runAndReport(Supplier<RecordScan.Result> scan, Consumer<RecordScan.Result> done) {
-    RecordScan.Result result = new RecordScan.Unsound(Refusal.of(Errors.CORRUPT_MESSAGE));
+  private <T> void runAndReport(Supplier<T> scan, T ifItThrows, Consumer<T> done) {
+    T result = ifItThrows;
     try {
       result = scan.get();
     } finally {
-      RecordScan.Result outcome = result;
+      T outcome = result;
       onLoop.execute(() -> done.accept(outcome));
     }
   }

@@ -10,6 +10,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.Crc32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch in the codec that its topic asks for, or the reason why it cannot be. The records are
@@ -22,10 +23,14 @@ public record Recompression(ByteBuffer batch, RecordScan.Result scan) {
   private static final int ATTRIBUTES_OFFSET = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
   private static final int CODEC_MASK = 0x07;
 
-  /** Checks and converts a batch whose header is valid. Never call it on the loop. */
-  public static Recompression of(ByteBuffer batch, RecordRules.Codec codec, int maxBytes) {
+  /**
+   * Checks a batch whose header is valid, and converts it if there is a codec. Never convert on a
+   * loop.
+   */
+  public static Recompression of(
+      ByteBuffer batch, RecordRules.@Nullable Codec codec, int maxBytes) {
     RecordScan.Result scan = RecordScan.of(batch);
-    if (scan instanceof RecordScan.Unsound) {
+    if (codec == null || scan instanceof RecordScan.Unsound) {
       return new Recompression(batch, scan);
     }
     ByteBuffer converted = convert(batch, codec, maxBytes);

@@ -35,6 +35,7 @@ final class CrowdedRun {
             .keepProducersNanos(keptNanos)
             .trace(trace)
             .startUnformed();
+    simulation.usesFrontDoor = true;
     simulation.trace.add("", () -> "seed " + seed + ", with room for " + room + ": " + settings);
     crowd =
         new SimCrowd(

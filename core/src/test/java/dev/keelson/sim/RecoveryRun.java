@@ -93,6 +93,7 @@ public final class RecoveryRun {
 
   /** Throws if an invariant breaks, or a message is lost that no plan gave up. */
   public Simulation run() {
+    cluster.usesFrontDoor = true;
     for (int disasters = 1 + random.nextInt(2); disasters > 0; disasters--) {
       switch (random.nextInt(4)) {
         case 0 -> pauseAMajority();

@@ -47,6 +47,7 @@ final class SeededRun {
     var dice = new Dice(new SplittableRandom(~seed));
     RunSettings settings = RunSettings.draw(dice);
     Simulation simulation = settings.setup(seed).trace(trace).startUnformed();
+    simulation.usesFrontDoor = true;
     simulation.trace.add("", () -> "seed " + seed + ": " + settings);
     var nemesis = new Nemesis(simulation, settings);
     var workload = new SimWorkload(simulation, settings);

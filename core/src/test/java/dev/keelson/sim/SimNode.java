@@ -5,6 +5,7 @@ import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.core.Core;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
@@ -53,6 +54,7 @@ public final class SimNode {
   private final List<NodeEvent> events = new ArrayList<>();
   private boolean mayDiverge;
   private @Nullable Running process;
+  private @Nullable FrontDoor door;
   private @Nullable SimLoop lastLoop;
 
   private @Nullable String exitReason;
@@ -105,6 +107,14 @@ public final class SimNode {
 
   public Core core() {
     return running().core;
+  }
+
+  /** Made on first use. */
+  public FrontDoor door() {
+    if (door == null) {
+      door = new FrontDoor(loop(), core().partitions(), core().cluster(), loop(), loop());
+    }
+    return door;
   }
 
   public SimLoop loop() {
@@ -341,6 +351,7 @@ public final class SimNode {
     var core = new Core(loop, host.start(loop), store, settings);
     var links = (Links) core.peers();
     var linked = loop.loops().each(each -> new LinkedProcesses(simulation, links.of(each)));
+    door = null;
     process = new Running(loop, opened, store, core, linked);
     core.partitions().onLeadership(this::leadershipBegan);
     core.replicaManager().onEvent(this::happened);

@@ -54,6 +54,10 @@ public final class Simulation {
   public final SimLoop world;
   public final Trace trace;
   public final RunHistory history;
+
+  /** Whether publishes go through the front door, as in random runs, or straight to partitions. */
+  public boolean usesFrontDoor;
+
   private final SimNetwork network;
   private final List<SimNode> nodes = new ArrayList<>();
   private final Map<String, Long> streams = new HashMap<>();

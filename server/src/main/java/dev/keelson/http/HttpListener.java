@@ -3,6 +3,7 @@ package dev.keelson.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.groups.GroupRoutes;
@@ -34,7 +35,6 @@ import dev.keelson.loop.ShardLoop;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
-import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.Poller;
 import dev.keelson.status.NodeMonitor;
@@ -65,7 +65,7 @@ public final class HttpListener {
       Partitions partitions,
       Cluster cluster,
       Groups groups,
-      Quotas quotas,
+      FrontDoor door,
       NodeMonitor monitor,
       Metrics metrics) {}
 
@@ -115,13 +115,13 @@ public final class HttpListener {
     var collector =
         new StatusCollector(
             loop, node.peers(), node.partitions(), cluster, monitor, faults != null);
-    var topics = new TopicLookup(loop, cluster);
+    var topics = new TopicLookup(node.door(), cluster);
     var bodies = new HttpBudget(loop, account, bufferBytes, true);
     var pages = new HttpBudget(loop, account, bufferBytes, true);
     var tails = new HttpBudget(loop, account, bufferBytes / 4, true);
     var answers = new HttpBudget(loop, account, bufferBytes / 4, false);
 
-    routes.addAll(new PublishRoutes(loop, node.partitions(), topics, monitor::published).routes());
+    routes.addAll(new PublishRoutes().routes());
     routes.addAll(new ReadRoutes(loop, node.partitions(), topics, pages, tails).routes());
     routes.addAll(new StreamRoutes(cluster, topics, collector).routes());
     var scanner = new BatchValidator(loop, background, loop);
@@ -144,11 +144,10 @@ public final class HttpListener {
             pollers,
             () -> shards.get(Math.floorMod(nextShard++, shards.size())),
             cluster,
-            node.quotas(),
+            node.door(),
             new Router(routes, hosts),
             new HttpWorkers(background),
-            loop.loops().each(each -> new AdmissionQueue(each, node.partitions()::isCongested)),
-            loop.loops().each(each -> new AdmissionQueue(each, () -> false)),
+            loop.loops().each(AdmissionQueue::new),
             AdmissionQueue.slow(loop),
             bodies,
             answers,

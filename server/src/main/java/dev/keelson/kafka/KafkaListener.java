@@ -1,6 +1,7 @@
 package dev.keelson.kafka;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.kafka.admin.AutoTopicCreator;
 import dev.keelson.kafka.admin.CreatePartitionsApi;
 import dev.keelson.kafka.admin.CreateTopicsApi;
@@ -28,7 +29,6 @@ import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.produce.InitProducerIdApi;
 import dev.keelson.kafka.produce.ProduceApi;
-import dev.keelson.kafka.produce.Recompressor;
 import dev.keelson.kafka.replicas.AlterReassignmentsApi;
 import dev.keelson.kafka.replicas.AlterReplicaLogDirsApi;
 import dev.keelson.kafka.replicas.DataFolder;
@@ -44,9 +44,7 @@ import dev.keelson.kafka.security.DescribeClientQuotasApi;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.metrics.PublishListener;
 import dev.keelson.partition.Partitions;
-import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.Poller;
 import io.netty.channel.Channel;
@@ -66,7 +64,6 @@ public final class KafkaListener implements ApiRegistry {
 
   private final Dispatcher dispatcher;
 
-  private final Quotas quotas;
   private final Connections connections;
   private final ProduceApi produce;
   private boolean wasReady;
@@ -80,19 +77,18 @@ public final class KafkaListener implements ApiRegistry {
    *     clients have not read. Connections are bounded by the caller.
    * @param account what requests in progress and fetch sessions borrow from
    * @param background for large batches and answers. It gets at most one task a connection.
-   * @param compression likewise, for converting batches to their topics' codecs
    * @param pollers with which the shards read their sockets, if they can
    */
   public KafkaListener(
       Loop loop,
       Partitions partitions,
       Cluster cluster,
+      FrontDoor door,
       BrokerSettings settings,
       DataFolder folder,
       long limitBytes,
       HeapAccount account,
       Executor background,
-      Executor compression,
       List<Poller> pollers) {
     if (ImplicitLinkedHashMultiCollection.class.getSuperclass() != AbstractCollection.class) {
       throw new IllegalStateException(
@@ -101,26 +97,16 @@ public final class KafkaListener implements ApiRegistry {
     this.partitions = partitions;
     this.cluster = cluster;
 
-    this.quotas = new Quotas(loop, cluster);
-
-    partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
     this.metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
     this.dispatcher = new Dispatcher(loop, cluster, AuditedApi::isDenial);
     var versions = new ApiVersionsApi(dispatcher::signatures, routing::isThisNode);
     dispatcher.register(versions);
     this.connections =
-        new Connections(loop, pollers, partitions, dispatcher, quotas, limitBytes, account);
+        new Connections(loop, pollers, partitions, dispatcher, door, limitBytes, account);
     var validator = new BatchValidator(loop, background, loop);
     var slowResponses = new SlowResponses(loop, background);
-    this.produce =
-        new ProduceApi(
-            loop,
-            partitions,
-            routing,
-            metadataWaiters,
-            loop.loops().each(each -> new BatchValidator(each, background, each)),
-            new Recompressor(compression));
+    this.produce = new ProduceApi(loop, partitions, routing);
     register(produce);
     register(new InitProducerIdApi(loop));
     register(
@@ -175,10 +161,6 @@ public final class KafkaListener implements ApiRegistry {
     dispatcher.authorizeWith(authorizer);
   }
 
-  public void onPublish(PublishListener listener) {
-    produce.onPublish(listener);
-  }
-
   /** Takes a new connection, behind whatever handlers (such as TLS) its pipeline already has. */
   public void serve(Channel channel) {
     // A node that has yet to catch up would tell clients that their topics do not exist.
@@ -211,11 +193,6 @@ public final class KafkaListener implements ApiRegistry {
   /** For the APIs that are registered afterwards. */
   public MetadataWaiters metadataWaiters() {
     return metadataWaiters;
-  }
-
-  /** For the HTTP listener to charge too. */
-  public Quotas quotas() {
-    return quotas;
   }
 
   public KafkaStats stats() {

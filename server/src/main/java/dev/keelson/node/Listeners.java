@@ -1,6 +1,8 @@
 package dev.keelson.node;
 
+import dev.keelson.access.Accounts;
 import dev.keelson.core.Core;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.ConsumerSettings;
 import dev.keelson.group.Groups;
@@ -25,7 +27,6 @@ import dev.keelson.node.net.ClientPorts;
 import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
 import dev.keelson.peer.node.Peers;
-import dev.keelson.security.Accounts;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.security.Passwords;
 import dev.keelson.status.NodeMonitor;
@@ -61,12 +62,17 @@ final class Listeners {
     // Not shared with the HTTP listener, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
 
+    var door =
+        new FrontDoor(
+            loop, core.partitions(), core.cluster(), workers, threads("keelson-compress-", 2));
+
     long kafkaBytes = memory.kafkaListenerBytes();
     kafka =
         new KafkaListener(
             loop,
             core.partitions(),
             core.cluster(),
+            door,
             settings.broker(),
             new DataFolder(
                 settings.data().toAbsolutePath().toString(),
@@ -76,7 +82,6 @@ final class Listeners {
             kafkaBytes,
             heap.account(),
             workers,
-            threads("keelson-compress-", 2),
             loop.pollers());
     var assignor =
         new TargetAssignor(
@@ -108,7 +113,9 @@ final class Listeners {
       SaslAuthorizer.install(kafka, core.cluster(), accounts);
       authorizer =
           new PasswordAuthorizer(
-              accounts, new Passwords(accounts, threads("keelson-hash-", 1), loop));
+              accounts,
+              new Passwords(accounts, threads("keelson-hash-", 1), loop),
+              door.confirmations());
     }
     monitor =
         new NodeMonitor(loop, store, core.partitions(), core.replicaManager(), core.cluster());
@@ -127,14 +134,7 @@ final class Listeners {
         groups::fullness);
     var parts =
         new HttpListener.Parts(
-            loop,
-            core.peers(),
-            core.partitions(),
-            core.cluster(),
-            groups,
-            kafka.quotas(),
-            monitor,
-            metrics);
+            loop, core.peers(), core.partitions(), core.cluster(), groups, door, monitor, metrics);
     http =
         new HttpListener(
             parts,
@@ -144,11 +144,11 @@ final class Listeners {
             faults,
             threads("keelson-http-", 2),
             loop.pollers());
-    kafka.onPublish(monitor::published);
+    door.onPublish(monitor::published);
 
     NodeMetrics.register(metrics, monitor);
     NodeMetrics.registerRelease(metrics, Version.current(), core.cluster());
-    QuotaMetrics.register(metrics, kafka.quotas());
+    QuotaMetrics.register(metrics, door.quotas());
     GroupMetrics.register(metrics, monitor, core.cluster(), groups);
     measure(loop, store, core, memory, heap);
     http.warmUp();

@@ -1,5 +1,6 @@
 package dev.keelson.node;
 
+import dev.keelson.access.Accounts;
 import dev.keelson.core.Core;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.fault.FaultyCpu;
@@ -15,7 +16,6 @@ import dev.keelson.node.net.Wire;
 import dev.keelson.peer.fault.FaultyNetwork;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.Links;
-import dev.keelson.security.Accounts;
 import dev.keelson.security.NodeSecrets;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.DiskThreads;
@@ -103,8 +103,7 @@ public final class Server {
         new MemoryAdvice(settings.memory(), loop.nanos(), store.appendedPosition(), LOG::warn);
     loop.every(
         MemoryAdvice.PERIOD_NANOS, () -> advice.review(loop.nanos(), store.appendedPosition()));
-    var accounts =
-        secrets == null ? null : new Accounts(loop, core.cluster(), secrets.administrator());
+    var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
     var listeners =
         new Listeners(
             loop, store, core, settings, heap, settings.consumerSessionMillis(), accounts, faults);

@@ -1,5 +1,6 @@
 package dev.keelson.security;
 
+import dev.keelson.access.Administrator;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;

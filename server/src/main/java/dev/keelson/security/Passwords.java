@@ -2,9 +2,13 @@ package dev.keelson.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.access.Accounts;
+import dev.keelson.access.Credential;
+import dev.keelson.access.Identity;
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.loop.Loop;
+import dev.keelson.schema.Digests;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,21 +58,13 @@ public final class Passwords {
     new SecureRandom().nextBytes(secret);
   }
 
-  private static MessageDigest newDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
-  }
-
   /** Calls {@code done} once: at once, or later on the control loop. Any loop may call. */
   public void check(String user, String password, Consumer<Finding> done) {
-    MessageDigest sha256 = newDigest();
+    MessageDigest sha256 = Digests.sha256();
     sha256.update(secret);
     byte[] digest = sha256.digest(password.getBytes(UTF_8));
     Verified known = verified.get(user);
-    boolean isCurrent = known != null && accounts.isCurrent(known.finding().identity());
+    boolean isCurrent = known != null && known.finding().identity().isCurrent();
     if (known != null && isCurrent && MessageDigest.isEqual(known.digest(), digest)) {
       done.accept(known.finding());
       return;
@@ -116,7 +112,7 @@ public final class Passwords {
             control.execute(
                 () -> {
                   waiting--;
-                  done.accept(right ? new Right(new Identity(user, credential)) : new Wrong());
+                  done.accept(right ? new Right(accounts.identify(user, credential)) : new Wrong());
                 });
           });
     }
@@ -132,14 +128,14 @@ public final class Passwords {
     hashers.execute(
         () -> {
           boolean right = credential.accepts(password);
-          control.execute(() -> finish(check, new Identity(check.user(), credential), right));
+          control.execute(() -> finish(check, accounts.identify(check.user(), credential), right));
         });
   }
 
   private void finish(Check check, Identity identity, boolean right) {
     newestChecks.remove(check.user(), check);
     waiting -= check.waiting().size();
-    Finding finding = right && accounts.isCurrent(identity) ? new Right(identity) : new Wrong();
+    Finding finding = right && identity.isCurrent() ? new Right(identity) : new Wrong();
     if (finding instanceof Right proven) {
       verified.put(check.user(), new Verified(check.digest(), proven));
     }

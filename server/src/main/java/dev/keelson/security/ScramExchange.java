@@ -2,8 +2,12 @@ package dev.keelson.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.access.Accounts;
+import dev.keelson.access.Credential;
+import dev.keelson.access.Identity;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
@@ -26,7 +30,7 @@ public final class ScramExchange {
 
   private record AwaitingClaim() implements Step {}
 
-  private record AwaitingProof(Matcher claim, Identity claimed, String nonce, String challenge)
+  private record AwaitingProof(Matcher claim, Credential credential, String nonce, String challenge)
       implements Step {}
 
   private record Over(@Nullable Identity proven) implements Step {}
@@ -34,6 +38,8 @@ public final class ScramExchange {
   private final Accounts accounts;
   private final ScramMechanism mechanism;
   private Step step = new AwaitingClaim();
+  private String user = "";
+  private List<Credential> passwordsAtClaim = List.of();
 
   public ScramExchange(Accounts accounts, ScramMechanism mechanism) {
     this.accounts = accounts;
@@ -59,11 +65,17 @@ public final class ScramExchange {
     return step instanceof Over over ? over.proven() : null;
   }
 
+  /** Whether the user's passwords are still those against which the claim was checked. */
+  public boolean usedCurrentPasswords() {
+    return accounts.credentials(user).equals(passwordsAtClaim);
+  }
+
   private @Nullable String challenge(Matcher claim) {
     if (!claim.matches()) {
       return null;
     }
-    String user = claim.group("user");
+    user = claim.group("user");
+    passwordsAtClaim = accounts.credentials(user);
     if (claim.group("actAs") != null && !claim.group("actAs").equals(user)) {
       return null;
     }
@@ -71,7 +83,7 @@ public final class ScramExchange {
     String nonce = claim.group("nonce") + ScramFormatter.secureRandomString(RANDOM);
     String challenge =
         "r=" + nonce + ",s=" + base64(credential.salt()) + ",i=" + credential.iterations();
-    step = new AwaitingProof(claim, new Identity(user, credential), nonce, challenge);
+    step = new AwaitingProof(claim, credential, nonce, challenge);
     return challenge;
   }
 
@@ -88,11 +100,12 @@ public final class ScramExchange {
         ScramFormatter.authMessage(
             awaited.claim().group("bare"), awaited.challenge(), response.group("unproved"));
     byte[] signature =
-        awaited.claimed().proof().countersign(transcript, fromBase64(response.group("proof")));
-    if (signature == null || !accounts.isCurrent(awaited.claimed())) {
+        awaited.credential().countersign(transcript, fromBase64(response.group("proof")));
+    Identity claimed = accounts.identify(user, awaited.credential());
+    if (signature == null || !claimed.isCurrent()) {
       return null;
     }
-    step = new Over(awaited.claimed());
+    step = new Over(claimed);
     return "v=" + base64(signature);
   }
 

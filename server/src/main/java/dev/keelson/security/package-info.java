@@ -1,7 +1,6 @@
 /**
- * Who a client is and what it may do, and the certificates behind TLS. Users and rules live in the
- * cluster's metadata, and are read on any loop. Files are touched only at start and by the command
- * line; slow hashing runs on an executor.
+ * Signing in with a password, and the certificates behind TLS. Files are touched only at start and
+ * by the command line; slow hashing runs on an executor.
  */
 @NullMarked
 package dev.keelson.security;

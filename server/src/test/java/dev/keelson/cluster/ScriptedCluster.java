@@ -42,7 +42,6 @@ public final class ScriptedCluster implements Cluster {
 
   public boolean checked = true;
   public boolean reachesController = true;
-  public boolean outOfTouch;
 
   private final Loop loop;
   private final Metadata metadata = new Metadata(7, 1, 0);
@@ -126,11 +125,6 @@ public final class ScriptedCluster implements Cluster {
   @Override
   public BooleanSupplier confirmMetadata() {
     return () -> checked && reachesController;
-  }
-
-  @Override
-  public boolean isOutOfTouch() {
-    return outOfTouch;
   }
 
   @Override

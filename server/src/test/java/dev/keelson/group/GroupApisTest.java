@@ -9,6 +9,7 @@ import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
@@ -100,6 +101,8 @@ class GroupApisTest {
             node.loop(),
             core.partitions(),
             core.cluster(),
+            new FrontDoor(
+                node.loop(), core.partitions(), core.cluster(), Runnable::run, Runnable::run),
             BrokerSettings.DEFAULT,
             new DataFolder(
                 "/data",
@@ -108,7 +111,6 @@ class GroupApisTest {
                 done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             48 << 20,
             HeapAccount.unlimited(),
-            Runnable::run,
             Runnable::run,
             List.of());
     GroupApis.register(

@@ -11,6 +11,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.http.SimHttp;
 import dev.keelson.kafka.KafkaListener;
@@ -85,11 +86,12 @@ class StaleNodeOffsetsTest {
               node.loop(),
               core.partitions(),
               core.cluster(),
+              new FrontDoor(
+                  node.loop(), core.partitions(), core.cluster(), Runnable::run, Runnable::run),
               BrokerSettings.DEFAULT,
               new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
               48 << 20,
               HeapAccount.unlimited(),
-              Runnable::run,
               Runnable::run,
               List.of());
       GroupApis.register(

@@ -1,6 +1,7 @@
 package dev.keelson.http;
 
 import dev.keelson.core.Core;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
@@ -11,7 +12,6 @@ import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.metrics.QuotaMetrics;
-import dev.keelson.quota.Quotas;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.status.NodeMonitor;
@@ -88,8 +88,10 @@ public final class SimHttp {
     var groups = SimGroups.on(node, heap);
     groupsByNode.put(node.id(), groups);
     GroupMetrics.register(metrics, monitor, core.cluster(), groups);
-    var quotas = new Quotas(node.loop(), core.cluster());
-    QuotaMetrics.register(metrics, quotas);
+    var door =
+        new FrontDoor(node.loop(), core.partitions(), core.cluster(), node.loop(), node.loop());
+    door.onPublish(monitor::published);
+    QuotaMetrics.register(metrics, door.quotas());
     var parts =
         new HttpListener.Parts(
             node.loop(),
@@ -97,7 +99,7 @@ public final class SimHttp {
             core.partitions(),
             core.cluster(),
             groups,
-            quotas,
+            door,
             monitor,
             metrics);
     listeners.put(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.core.Core;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.group.SimGroups;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
@@ -105,6 +106,7 @@ class KafkaHangUpTest {
             loop,
             core.partitions(),
             core.cluster(),
+            new FrontDoor(loop, core.partitions(), core.cluster(), loop, loop),
             BrokerSettings.DEFAULT,
             new DataFolder(
                 "/data",
@@ -113,7 +115,6 @@ class KafkaHangUpTest {
                 done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             48 << 20,
             heap,
-            loop,
             loop,
             List.of());
     GroupApis.register(

@@ -3,20 +3,21 @@ package dev.keelson.kafka;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.access.Accounts;
+import dev.keelson.access.Administrator;
+import dev.keelson.access.Credential;
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.security.Accounts;
-import dev.keelson.security.Administrator;
-import dev.keelson.security.Credential;
-import dev.keelson.security.StoredAccounts;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
@@ -145,14 +146,15 @@ class LateGrantTest {
             node.loop(),
             core.partitions(),
             core.cluster(),
+            new FrontDoor(
+                node.loop(), core.partitions(), core.cluster(), Runnable::run, Runnable::run),
             BrokerSettings.DEFAULT,
             new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
             48 << 20,
             HeapAccount.unlimited(),
             Runnable::run,
-            Runnable::run,
             List.of());
-    var accounts = new Accounts(node.loop(), core.cluster(), new Administrator("", List.of()));
+    var accounts = new Accounts(core.cluster(), new Administrator("", List.of()));
     SaslAuthorizer.install(listener, core.cluster(), accounts);
     listener.authorizeWith(KafkaAuthorizer.OPEN);
     var channel = new EmbeddedChannel();

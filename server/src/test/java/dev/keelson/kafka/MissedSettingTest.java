@@ -7,7 +7,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.SimHttp;
@@ -33,7 +32,7 @@ class MissedSettingTest {
   private static final String LARGE = "x".repeat(5_000);
 
   @Test
-  void overHttp() {
+  void nodeThatIsCutOffAloneDoesNotRefuseByAnOldLimit() {
     Simulation cluster = Simulation.ofNodes(3).withStream("scans");
     var http = new SimHttp(cluster);
     var operator = http.connect(cluster.node(1));
@@ -49,7 +48,7 @@ class MissedSettingTest {
   }
 
   @Test
-  void overKafka() {
+  void producerIsRefusedForGoodOnlyWithTheControllersWord() {
     var node = new TestKafkaListener();
     node.lead("scans");
     var client = node.connect();
@@ -58,7 +57,6 @@ class MissedSettingTest {
         .isEqualTo(Errors.MESSAGE_TOO_LARGE);
 
     node.cluster.reachesController = false;
-    node.cluster.outOfTouch = true;
     client.send(12, produce("scans", batch(large)));
     node.runMillis(3_000);
 
@@ -67,52 +65,44 @@ class MissedSettingTest {
   }
 
   @Test
-  void missingControllerDoesNotKeepAProducerRetrying() {
+  void refusalInDoubtDelaysAConnectionOnceAndItsOtherMessagesAreSaved() {
     var node = new TestKafkaListener();
     node.lead("scans");
     var client = node.connect();
+    var large = batch("x".repeat(2 << 20));
     node.cluster.reachesController = false;
-
-    client.send(12, produce("scans", batch("x".repeat(2 << 20))));
+    client.send(12, produce("scans", large));
     node.runMillis(3_000);
-
     assertThat(errorOf(client.answer(ProduceResponseData.class)))
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+
+    assertThat(errorOf(client.ask(12, produce("scans", large), ProduceResponseData.class)))
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(errorOf(client.ask(12, produce("scans", batch("x")), ProduceResponseData.class)))
+        .isEqualTo(Errors.NONE);
+
+    node.cluster.reachesController = true;
+    assertThat(errorOf(client.ask(12, produce("scans", large), ProduceResponseData.class)))
         .isEqualTo(Errors.MESSAGE_TOO_LARGE);
   }
 
   @Test
-  void norADevice() {
+  void withNoControllerMessagesThatFitAreSavedAndTheOthersAreRefusedOnceItIsBack() {
     Simulation cluster = withStreamOnNodes4And5();
     var http = new SimHttp(cluster);
     cluster.cutOff(List.of(cluster.node(4), cluster.node(5)));
     cluster.runFor(seconds(10));
 
     for (int node = 4; node <= 5; node++) {
-      assertThat(http.connect(cluster.node(node)).call(PUBLISH, LARGE).status()).isEqualTo(413);
+      assertThat(http.connect(cluster.node(node)).call(PUBLISH, LARGE).status()).isEqualTo(503);
       assertThat(http.connect(cluster.node(node)).call(PUBLISH, "x").status()).isEqualTo(200);
     }
-  }
-
-  @Test
-  void norDoesANodeWhoseOnlyPeerKeepsPausing() {
-    Simulation cluster = withStreamOnNodes4And5();
-    var http = new SimHttp(cluster);
-    cluster.cutOff(List.of(cluster.node(4), cluster.node(5)));
+    cluster.network().heal();
     cluster.runFor(seconds(10));
-    assertThat(http.connect(cluster.node(5)).call(PUBLISH, LARGE).status()).isEqualTo(413);
-    for (int pause = 0; pause < 3; pause++) {
-      cluster.runFor(seconds(2));
-      cluster.node(4).pause();
-      cluster.runFor(seconds(2));
-      cluster.node(4).resume();
-    }
-
-    assertThat(http.connect(cluster.node(5)).call(PUBLISH, LARGE).status()).isEqualTo(413);
+    assertThat(http.connect(cluster.node(4)).call(PUBLISH, LARGE).status()).isEqualTo(413);
   }
 
-  /** Nodes 4 and 5 see the same as in {@link #norADevice}. */
   @Test
-  @KnownBug(id = "W6", failsWith = "413")
   void nodesThatAreCutOffTogetherDoNotRefuseByAnOldLimit() {
     Simulation cluster = withStreamOnNodes4And5();
     var http = new SimHttp(cluster);
@@ -125,8 +115,7 @@ class MissedSettingTest {
   }
 
   @Test
-  @KnownBug(id = "W6", failsWith = "MESSAGE_TOO_LARGE")
-  void norOverKafka() {
+  void nodesThatAreCutOffTogetherDoNotRefuseAProducerByAnOldLimit() {
     Simulation cluster = withStreamOnNodes4And5();
     cluster.cutOff(List.of(cluster.node(4), cluster.node(5)));
     cluster.runFor(seconds(10));
@@ -141,17 +130,10 @@ class MissedSettingTest {
   }
 
   @Test
-  @KnownBug(id = "W6", failsWith = "final refusals")
-  void refusalReachesAProducerThatLosesItsConnectionAtEachPause() {
-    assertThat(answersBetweenPauses(LARGE)).as("final refusals").contains(Errors.MESSAGE_TOO_LARGE);
-  }
-
-  @Test
-  void messageThatFitsIsSavedBetweenThosePauses() {
+  void messageThatFitsIsSavedBetweenPausesWithNoController() {
     assertThat(answersBetweenPauses("x")).hasSize(5).containsOnly(Errors.NONE);
   }
 
-  /** Why a new connection waits for a controller that the node has already found to be away. */
   @Test
   void limitThatIsRaisedAsTheControllerReturnsHoldsForANewConnection() {
     Simulation cluster = withStreamOnNodes4And5();
@@ -161,7 +143,7 @@ class MissedSettingTest {
     cluster.runFor(seconds(10));
     EmbeddedChannel first = publishOnNewConnection(node, listener, LARGE);
     cluster.runFor(seconds(3));
-    assertThat(answerOn(first)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    assertThat(answerOn(first)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     var operator = new SimHttp(cluster).connect(cluster.node(1));
     assertThat(operator.call(CONFIGURE, "{\"maxMessageBytes\":100000}").status()).isLessThan(300);
 

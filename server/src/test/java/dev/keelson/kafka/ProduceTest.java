@@ -282,6 +282,7 @@ class ProduceTest {
 
   @Test
   void waitsForATopicThatThisNodeHasYetToHearOf() {
+    node.cluster.reachesController = false; // Its word would bring the topic with it.
     client.send(12, produce("new", batch("a")));
     node.runMillis(20);
     node.lead("new");

@@ -41,7 +41,7 @@ class QuotaTest {
 
     node.runMillis(100);
     assertThat(client.hasAnswer()).isTrue();
-    assertThat(node.listener.quotas().throttledRequests().get("producer_byte_rate")).isPositive();
+    assertThat(node.door.quotas().throttledRequests().get("producer_byte_rate")).isPositive();
   }
 
   @Test

@@ -4,7 +4,10 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.access.Accounts;
+import dev.keelson.access.Administrator;
 import dev.keelson.core.Core;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.group.SimGroups;
 import dev.keelson.kafka.HostileRequests.Keys;
 import dev.keelson.kafka.configs.BrokerSettings;
@@ -15,8 +18,6 @@ import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.security.Accounts;
-import dev.keelson.security.Administrator;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
@@ -156,6 +157,7 @@ class RequestCostTest {
               loop,
               core.partitions(),
               core.cluster(),
+              new FrontDoor(loop, core.partitions(), core.cluster(), loop, loop),
               new BrokerSettings(false, 1),
               new DataFolder(
                   "/data",
@@ -166,7 +168,6 @@ class RequestCostTest {
               48 << 20,
               heap,
               loop,
-              loop,
               List.of());
       GroupApis.register(
           listener,
@@ -175,9 +176,7 @@ class RequestCostTest {
           core.cluster(),
           listener.metadataWaiters());
       SaslAuthorizer.install(
-          listener,
-          core.cluster(),
-          new Accounts(loop, core.cluster(), new Administrator("", List.of())));
+          listener, core.cluster(), new Accounts(core.cluster(), new Administrator("", List.of())));
       listener.authorizeWith(this);
       loop.setCycleCost(this::endCycle);
 

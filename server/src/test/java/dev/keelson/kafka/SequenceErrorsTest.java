@@ -387,7 +387,6 @@ class SequenceErrorsTest {
 
   private void refuseInDoubt(int sequence, boolean isDenied) {
     node.cluster.reachesController = false;
-    node.cluster.outOfTouch = true;
     lacksGrant = isDenied;
     var record = new SimpleRecord(node.loop.wallMillis(), new byte[isDenied ? 1 : 2 << 20]);
     var records =
@@ -408,11 +407,6 @@ class SequenceErrorsTest {
     public boolean allows(
         ClientContext client, AclOperation operation, ResourceType type, String name) {
       return !lacksGrant;
-    }
-
-    @Override
-    public boolean mayLackGrants() {
-      return lacksGrant;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.door.FrontDoor;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
@@ -15,11 +16,16 @@ public final class SimKafka {
         node.loop(),
         node.core().partitions(),
         node.core().cluster(),
+        new FrontDoor(
+            node.loop(),
+            node.core().partitions(),
+            node.core().cluster(),
+            Runnable::run,
+            Runnable::run),
         BrokerSettings.DEFAULT,
         new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
         48 << 20,
         HeapAccount.unlimited(),
-        Runnable::run,
         Runnable::run,
         List.of());
   }

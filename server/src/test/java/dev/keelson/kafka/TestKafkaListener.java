@@ -3,6 +3,7 @@ package dev.keelson.kafka;
 import dev.keelson.cluster.ScriptedCluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
@@ -44,6 +45,8 @@ final class TestKafkaListener {
   final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
   final HeapAccount heap = HeapAccount.unlimited();
   final List<ReplicaStatus> replicas = new ArrayList<>();
+  final FrontDoor door =
+      new FrontDoor(loop, memoryPartitions, cluster, background::add, background::add);
   final KafkaListener listener;
 
   TestKafkaListener() {
@@ -60,11 +63,11 @@ final class TestKafkaListener {
             loop,
             memoryPartitions,
             cluster,
+            door,
             settings,
             new DataFolder("/data", 1_000, () -> 400, done -> done.accept(replicas)),
             limitBytes,
             heap,
-            background::add,
             background::add,
             List.of());
   }

@@ -5,7 +5,12 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
+import dev.keelson.access.Accounts;
+import dev.keelson.access.Administrator;
+import dev.keelson.access.Credential;
+import dev.keelson.access.Identity;
+import dev.keelson.access.Rights;
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -19,11 +24,13 @@ import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -31,11 +38,15 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.resource.PatternType;
@@ -54,8 +65,8 @@ class MissedGrantTest {
   private final SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
   private final SimNode node = cluster.node(controller.id() % 3 + 1);
   private final Accounts accounts =
-      new Accounts(node.loop(), node.core().cluster(), Administrator.of("admin", "secret"));
-  private String lastAnswer = "";
+      new Accounts(node.core().cluster(), Administrator.of("admin", "secret"));
+  private byte[] lastAnswer = {};
 
   @BeforeEach
   void addAnn() {
@@ -93,14 +104,25 @@ class MissedGrantTest {
   }
 
   @Test
-  void onlyNodeOfAClusterMissesNothingInAPause() {
+  void onlyNodeOfAClusterRefusesAWrongPasswordRightAfterAPause() {
     Simulation small = Simulation.ofNodes(1).awaitReady();
     SimNode only = small.node(1);
-    var its = new Accounts(only.loop(), only.core().cluster(), Administrator.of("admin", "secret"));
+    var its = new Accounts(only.core().cluster(), Administrator.of("admin", "secret"));
+    var client = new SimHttp(small).connect(only, authorizerOn(only, its));
     only.pause();
     small.runFor(seconds(2));
+    only.resume();
 
-    assertThat(its.mayLackPasswords()).isFalse();
+    assertThat(client.get(READ, authorization("bob")).status()).isEqualTo(401);
+  }
+
+  @Test
+  void userWhoWasAddedAMomentAfterACutIsNotRefused() {
+    addLoneStream();
+    cluster.cutOff(List.of(node));
+    addUser("bob");
+
+    assertThat(get(READ, "bob")).isEqualTo(503);
   }
 
   @Test
@@ -118,7 +140,7 @@ class MissedGrantTest {
   }
 
   @Test
-  void soDoesARequestThatWouldBeDenied() {
+  void withNoControllerNeitherMetadataNorFetchIsDenied() {
     addLoneStream();
     KafkaListener listener = listenerThatAllowsOnlyLone();
     var topic = new FetchRequestData.FetchTopic().setTopic("scans");
@@ -129,13 +151,13 @@ class MissedGrantTest {
     cutOff();
     standStill();
 
-    assertThat(answersTo(listener, 11, metadata("scans"))).isZero();
+    assertThat(errorOfMetadata(listener, "scans")).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
     assertThat(answersTo(listener, 11, fetch)).isZero();
-    assertThat(answersTo(listener, 11, metadata("lone"))).isOne();
+    assertThat(errorOfMetadata(listener, "lone")).isEqualTo(Errors.NONE);
   }
 
   @Test
-  void publishKeepsItsConnection() {
+  void publishWhoseRightIsInDoubtKeepsItsConnection() {
     addLoneStream();
     KafkaListener listener = listenerThatAllowsOnlyLone();
     var topic = new ProduceRequestData.TopicProduceData().setName("scans");
@@ -146,23 +168,24 @@ class MissedGrantTest {
     standStill();
 
     assertThat(answersTo(listener, 11, publish)).isOne();
-    assertThat(lastAnswer).contains("may have missed a grant");
+    assertThat(new String(lastAnswer, UTF_8)).contains("may have missed a grant");
   }
 
   @Test
-  void nodeThatGoesOnServingWithoutAControllerEndsItsDoubt() {
+  void doubtEndsOnceTheControllerIsBack() {
     addLoneStream();
     KafkaListener listener = listenerThatAllowsOnlyLone();
     cutOff();
-    standStill();
+    assertThat(get(READ, "ann")).isEqualTo(503);
+    cluster.network().heal();
     cluster.runFor(seconds(4));
 
     assertThat(get(READ, "ann")).isEqualTo(403);
-    assertThat(answersTo(listener, 11, metadata("scans"))).isOne();
+    assertThat(errorOfMetadata(listener, "scans")).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
   }
 
   @Test
-  void soDoesOneThatKeepsPausing() {
+  void nodeThatKeepsPausingWhileCutOffRefusesNoRight() {
     addLoneStream();
     cutOff();
     for (int pause = 0; pause < 3; pause++) {
@@ -170,11 +193,11 @@ class MissedGrantTest {
       standStill();
     }
 
-    assertThat(get(READ, "ann")).isEqualTo(403);
+    assertThat(get(READ, "ann")).isEqualTo(503);
   }
 
   @Test
-  void butALongPauseIsAlwaysDoubted() {
+  void nodeThatWakesFromALongPauseWhileCutOffRefusesNoRight() {
     addLoneStream();
     cutOff();
     standStill();
@@ -186,46 +209,46 @@ class MissedGrantTest {
     assertThat(get(READ, "ann")).isEqualTo(503);
   }
 
-  @Test
-  void soIsEachPauseWhileTheControllerIsThere() {
-    for (int pause = 0; pause < 3; pause++) {
-      standStill();
-      assertThat(node.core().cluster().isOutOfTouch()).isTrue();
-      cluster.runFor(seconds(4));
-      assertThat(node.core().cluster().isOutOfTouch()).isFalse();
-    }
-  }
-
   /** The node sees the same as if the other two had died. */
   @Test
-  @KnownBug(id = "W6", failsWith = "403")
   void nodeThatGoesOnServingWhileCutOffDoesNotRefuseANewRight() {
     addLoneStream();
     cutOff();
-    letAnnReadLone();
+    letRead("ann");
 
     assertThat(get(READ, "ann")).isIn(200, 503);
   }
 
   @Test
-  @KnownBug(id = "W6", failsWith = "final denials")
-  void norOverKafka() {
+  void nodeThatGoesOnServingWhileCutOffDoesNotRefuseAKafkaClientANewRight() {
     addLoneStream();
     KafkaListener listener =
         listenerThatAllows(
-            (operation, type, name) -> accounts.allows("ann", operation, type, name));
+            (operation, type, name) ->
+                accounts.allows(new Identity("ann", () -> true), operation, type, name));
     cutOff();
-    letAnnReadLone();
+    letRead("ann");
 
-    int answers = answersTo(listener, 11, metadata("lone"));
-
-    boolean isAllowed = accounts.allows("ann", AclOperation.DESCRIBE, ResourceType.TOPIC, "lone");
-    assertThat(isAllowed ? 0 : answers).as("final denials").isZero();
+    assertThat(errorOfMetadata(listener, "lone")).isIn(Errors.NONE, Errors.LEADER_NOT_AVAILABLE);
   }
 
-  private void letAnnReadLone() {
+  @Test
+  void rulesHoldForAnIdentityWithNoPasswordUntilItsProofLapses() {
+    letRead("truck-7");
+    var isCertificateValid = new AtomicBoolean(true);
+    var truck = new Identity("truck-7", isCertificateValid::get);
+
+    assertThat(accounts.credentials("truck-7")).isEmpty();
+    assertThat(accounts.allows(truck, AclOperation.READ, ResourceType.TOPIC, "lone")).isTrue();
+    assertThat(accounts.allows(truck, AclOperation.WRITE, ResourceType.TOPIC, "lone")).isFalse();
+    isCertificateValid.set(false);
+    assertThat(accounts.allows(truck, AclOperation.READ, ResourceType.TOPIC, "lone")).isFalse();
+  }
+
+  private void letRead(String user) {
     var lone = new ResourcePattern(ResourceType.TOPIC, "lone", PatternType.LITERAL);
-    var read = new AccessControlEntry("User:ann", "*", AclOperation.READ, AclPermissionType.ALLOW);
+    var read =
+        new AccessControlEntry("User:" + user, "*", AclOperation.READ, AclPermissionType.ALLOW);
     cluster.submit(controller, StoredAccounts.put(new AclBinding(lone, read)));
     cluster.runFor(seconds(5));
   }
@@ -259,14 +282,25 @@ class MissedGrantTest {
   }
 
   private int get(String path, String user) {
-    var authorizer =
-        new PasswordAuthorizer(accounts, new Passwords(accounts, Runnable::run, node.loop()));
-    String claim = Base64.getEncoder().encodeToString((user + ":secret").getBytes(UTF_8));
-    return http.connect(node, authorizer).get(path, "Authorization: Basic " + claim).status();
+    return http.connect(node, authorizerOn(node, accounts)).get(path, authorization(user)).status();
   }
 
-  private interface Rights {
-    boolean allow(AclOperation operation, ResourceType type, String name);
+  private static PasswordAuthorizer authorizerOn(SimNode node, Accounts accounts) {
+    var passwords = new Passwords(accounts, Runnable::run, node.loop());
+    return new PasswordAuthorizer(accounts, passwords, node.door().confirmations());
+  }
+
+  private static String authorization(String user) {
+    return "Authorization: Basic "
+        + Base64.getEncoder().encodeToString((user + ":secret").getBytes(UTF_8));
+  }
+
+  private Errors errorOfMetadata(KafkaListener listener, String topic) {
+    assertThat(answersTo(listener, 11, metadata(topic))).isOne();
+    var in = new ByteBufferAccessor(ByteBuffer.wrap(lastAnswer).position(4));
+    assertThat(new ResponseHeaderData(in, (short) 1).correlationId()).isOne();
+    return Errors.forCode(
+        new MetadataResponseData(in, (short) 11).topics().find(topic).errorCode());
   }
 
   private KafkaListener listenerThatAllowsOnlyLone() {
@@ -288,11 +322,6 @@ class MissedGrantTest {
               ClientContext client, AclOperation operation, ResourceType type, String name) {
             return rights.allow(operation, type, name);
           }
-
-          @Override
-          public boolean mayLackGrants() {
-            return new SaslAuthorizer(accounts).mayLackGrants();
-          }
         });
     return listener;
   }
@@ -312,9 +341,9 @@ class MissedGrantTest {
           RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
       var frame = Unpooled.buffer().writeInt(body.remaining()).writeBytes(body);
       node.loop().execute(() -> channel.writeInbound(frame));
-      cluster.runFor(millis(500));
+      cluster.runFor(millis(2_500));
       if (channel.outboundMessages().peek() instanceof ByteBuf answer) {
-        lastAnswer = answer.toString(UTF_8);
+        lastAnswer = ByteBufUtil.getBytes(answer);
       }
       if (channel.releaseOutbound()) {
         answers++;

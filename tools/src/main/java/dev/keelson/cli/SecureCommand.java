@@ -2,8 +2,8 @@ package dev.keelson.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.command.CommandFailure;
-import dev.keelson.security.StoredAccounts;
 import dev.keelson.security.setup.Keyring;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -71,11 +71,6 @@ public final class ClusterMember implements Cluster {
    */
   private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(5);
 
-  private static final long PAUSE_NANOS = Nanos.seconds(1);
-
-  /** Time for gossip to bring a node what it has missed. */
-  private static final long CATCH_UP_NANOS = Nanos.seconds(3);
-
   private final Loop loop;
   private final Peers peers;
   private final Partitions partitions;
@@ -99,10 +94,6 @@ public final class ClusterMember implements Cluster {
   private long historyId;
   private boolean caughtUp;
   private boolean isCutOff;
-  private volatile long inTouchAtNanos;
-  private volatile long inTouchFromNanos;
-  private volatile long doubtedGapNanos = PAUSE_NANOS;
-  private long roundAtLastDoubt = -1;
 
   private boolean awaitingController = true;
 
@@ -219,12 +210,6 @@ public final class ClusterMember implements Cluster {
   @Override
   public BooleanSupplier confirmMetadata() {
     return barrier.confirm();
-  }
-
-  @Override
-  public boolean isOutOfTouch() {
-    long nowNanos = loop.nanos();
-    return nowNanos - inTouchAtNanos > doubtedGapNanos || nowNanos < inTouchFromNanos;
   }
 
   @Override
@@ -354,28 +339,7 @@ public final class ClusterMember implements Cluster {
     return metadata;
   }
 
-  /**
-   * While the controller stays silent, only the first short pause or time alone casts doubt.
-   * Otherwise a node that keeps pausing would never refuse anything for good, nor would its only
-   * peer.
-   */
-  private void noteIfOutOfTouch() {
-    long nowNanos = loop.nanos();
-    boolean isAlone = partitions.isCutOff() && neighbours().isEmpty();
-    if (nowNanos - inTouchAtNanos > doubtedGapNanos
-        || (isAlone && doubtedGapNanos == PAUSE_NANOS)) {
-      inTouchFromNanos = nowNanos + CATCH_UP_NANOS;
-      roundAtLastDoubt = barrier.confirmedRound();
-    }
-    if (!isAlone) {
-      boolean isSilent = barrier.isUnansweredSince(roundAtLastDoubt);
-      doubtedGapNanos = isSilent ? CATCH_UP_NANOS : PAUSE_NANOS;
-      inTouchAtNanos = nowNanos;
-    }
-  }
-
   private void check() {
-    noteIfOutOfTouch();
     gossip.health().check(replicaManager.disk().fitness(), replicaManager.keepsMovesWaiting());
     registration.check();
     if (registration.wasAnswered()) {

@@ -51,15 +51,6 @@ final class MetadataBarrier {
     return () -> confirmedRound >= round;
   }
 
-  long confirmedRound() {
-    return confirmedRound;
-  }
-
-  /** Whether the controller has been asked since it confirmed that round, and has not answered. */
-  boolean isUnansweredSince(long round) {
-    return confirmedRound == round && roundsBegun > round;
-  }
-
   void await(Runnable done) {
     waiting.add(done);
     sender.ask();

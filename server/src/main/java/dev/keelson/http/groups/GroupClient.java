@@ -6,7 +6,6 @@ import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.http.groups.GroupReport.Answers;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.quota.Quotas;
@@ -44,7 +43,7 @@ record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
   /** A group that does not exist is answered for too: see {@link Answers#exists}. */
   void read(String group, Consumer<Answers> done, Consumer<Errors> refused) {
     if (groups.partitionIds().isEmpty()) {
-      ConfirmedMetadata.require(cluster, exchange, () -> readConfirmed(group, done, refused));
+      exchange.requireConfirmation(() -> readConfirmed(group, done, refused));
     } else {
       readConfirmed(group, done, refused);
     }

@@ -1,7 +1,6 @@
 package dev.keelson.http.groups;
 
 import dev.keelson.http.groups.GroupReport.Answers;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Request;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,8 +41,7 @@ final class GroupPager {
 
   void start() {
     if (client.groups().partitionIds().isEmpty()) {
-      ConfirmedMetadata.await(
-          client.cluster(), client.exchange(), () -> list(true), () -> list(false));
+      client.exchange().awaitConfirmation(() -> list(true), () -> list(false));
     } else {
       list(true);
     }

@@ -3,7 +3,6 @@ package dev.keelson.http.groups;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.http.groups.GroupReport.Answers;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Permission;
 import dev.keelson.http.network.Problem;
@@ -79,7 +78,7 @@ final class OffsetReset {
       begin(now);
     } else {
       // That a stream does not exist, or has no further partitions, needs the controller's word.
-      ConfirmedMetadata.require(client.cluster(), exchange, () -> begin(now));
+      exchange.requireConfirmation(() -> begin(now));
     }
   }
 

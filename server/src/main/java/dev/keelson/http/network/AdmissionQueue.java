@@ -2,44 +2,34 @@ package dev.keelson.http.network;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
-/**
- * A first-in, first-out queue that runs a few tasks in each cycle of the loop, and none while
- * {@code isBlocked} is true.
- */
+/** A first-in, first-out queue that runs a few tasks in each cycle of the loop. */
 public final class AdmissionQueue {
-  private static final long RECHECK_NANOS = Nanos.millis(1);
   private static final int PASSES_AT_ONCE = 32;
   private static final int SLOW_PASSES_AT_ONCE = 4;
+  private static final long SLOW_REST_NANOS = Nanos.millis(1);
 
   private final Loop loop;
-  private final BooleanSupplier isBlocked;
   private final int passesAtOnce;
   private final long restNanos;
-  private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
-  private boolean rechecking;
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private boolean willRun;
 
-  public AdmissionQueue(Loop loop, BooleanSupplier isShut) {
-    this(loop, isShut, PASSES_AT_ONCE, 0);
+  public AdmissionQueue(Loop loop) {
+    this(loop, PASSES_AT_ONCE, 0);
   }
 
   /** A queue that leaves the loop idle for most of the time, however many tasks wait. */
   public static AdmissionQueue slow(Loop loop) {
-    return new AdmissionQueue(loop, () -> false, SLOW_PASSES_AT_ONCE, RECHECK_NANOS);
+    return new AdmissionQueue(loop, SLOW_PASSES_AT_ONCE, SLOW_REST_NANOS);
   }
 
-  private AdmissionQueue(Loop loop, BooleanSupplier isShut, int passesAtOnce, long restNanos) {
+  private AdmissionQueue(Loop loop, int passesAtOnce, long restNanos) {
     this.passesAtOnce = passesAtOnce;
     this.restNanos = restNanos;
     this.loop = loop;
-    this.isBlocked = isShut;
-  }
-
-  public boolean isOpen() {
-    return waiting.isEmpty() && !isBlocked.getAsBoolean();
   }
 
   /**
@@ -48,26 +38,21 @@ public final class AdmissionQueue {
    */
   public void queue(Runnable proceed) {
     waiting.add(proceed);
-    recheckIn(restNanos);
+    runLater();
   }
 
-  void cancel(Runnable proceed) {
-    waiting.remove(proceed);
-  }
-
-  private void recheckIn(long delayNanos) {
-    if (!rechecking && !waiting.isEmpty()) {
-      rechecking = true;
-      loop.schedule(delayNanos, this::recheck);
+  private void runLater() {
+    if (!willRun && !waiting.isEmpty()) {
+      willRun = true;
+      loop.schedule(restNanos, this::runSome);
     }
   }
 
-  private void recheck() {
-    int passed = 0;
-    for (; passed < passesAtOnce && !waiting.isEmpty() && !isBlocked.getAsBoolean(); passed++) {
-      waiting.removeFirst().run();
+  private void runSome() {
+    for (int i = 0; i < passesAtOnce && !waiting.isEmpty(); i++) {
+      waiting.remove().run();
     }
-    rechecking = false;
-    recheckIn(passed == passesAtOnce ? restNanos : RECHECK_NANOS);
+    willRun = false;
+    runLater();
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.AuditRecord.Result;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.door.ClientSession;
 import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
@@ -33,6 +34,7 @@ public final class Exchange {
 
   private final Loop loop;
   private final HttpWorkers workers;
+  private final ClientSession session;
   private final Route route;
   private final HttpAuthorizer.Admitted admitted;
   private final Body body;
@@ -43,6 +45,10 @@ public final class Exchange {
   private Runnable onAnswer = () -> {};
   private Runnable onAbandoned = () -> {};
   private @Nullable Requester requester;
+
+  /** What {@link #require} has just refused, by metadata that has yet to be confirmed. */
+  private @Nullable Permission refused;
+
   private boolean streaming;
   private boolean answered;
 
@@ -58,6 +64,7 @@ public final class Exchange {
     this.connection = connection;
     this.loop = loop;
     this.workers = workers;
+    this.session = connection.session;
     this.request = request;
     this.route = request.route();
     this.admitted = admitted;
@@ -129,12 +136,12 @@ public final class Exchange {
     }
   }
 
-  private boolean isStillAllowed() {
+  public boolean isStillAllowed() {
     return admitted.isStillAllowed().getAsBoolean()
         && (required.isEmpty() || required.stream().allMatch(admitted.may()));
   }
 
-  private static Problem noLongerAllowed() {
+  public static Problem noLongerAllowed() {
     return new Problem(Problem.Kind.FORBIDDEN, Verdict.NO_LONGER_ALLOWED.explanation());
   }
 
@@ -166,9 +173,8 @@ public final class Exchange {
   /** Throws the {@link Problem} that refuses the request, unless its user has the permission. */
   public void require(Permission permission) {
     if (!may(permission)) {
-      throw admitted.mayLackGrants().getAsBoolean()
-          ? Problem.cannotSignIn()
-          : Problem.forbidden(user(), permission);
+      refused = permission;
+      throw Problem.forbidden(user(), permission);
     }
     required.add(permission);
   }
@@ -178,11 +184,29 @@ public final class Exchange {
     return body;
   }
 
-  /** Says how long the request's messages waited for their outcome. */
-  public void publishTook(long nanos) {
-    if (connection != null) {
-      connection.publishTook(nanos);
-    }
+  public ClientSession session() {
+    return session;
+  }
+
+  /**
+   * Runs {@code then} once the metadata is confirmed, or else answers 503: see {@link
+   * Confirmations}.
+   */
+  public void requireConfirmation(Runnable then) {
+    awaitConfirmation(then, () -> fail(Problem.unconfirmed()));
+  }
+
+  public void awaitConfirmation(Runnable then, Runnable otherwise) {
+    session.confirmations().await(isConfirmed -> resume(isConfirmed ? then : otherwise));
+  }
+
+  /** Runs a step that follows a wait, unless the user has lost the right to the request. */
+  public void resume(Runnable step) {
+    attempt(
+        () -> {
+          requireStillAllowed();
+          step.run();
+        });
   }
 
   public void whenAnswered(Runnable task) {
@@ -332,6 +356,15 @@ public final class Exchange {
   }
 
   public void fail(RuntimeException failure) {
+    Permission inDoubt = refused;
+    refused = null;
+    if (inDoubt != null) {
+      session
+          .confirmations()
+          .ofRefusal(
+              () -> !may(inDoubt), isFinal -> fail(isFinal ? failure : Problem.cannotSignIn()));
+      return;
+    }
     Problem problem;
     if (failure instanceof Problem expected) {
       problem = expected;

@@ -22,17 +22,9 @@ public interface HttpAuthorizer {
    *
    * @param may decides on whatever else the request turns out to need
    * @param isStillAllowed whether the same decision would be made now. Any loop may ask.
-   * @param mayLackGrants whether what {@code may} refuses could have been granted meanwhile
    */
-  record Admitted(
-      String user,
-      Predicate<Permission> may,
-      BooleanSupplier isStillAllowed,
-      BooleanSupplier mayLackGrants)
+  record Admitted(String user, Predicate<Permission> may, BooleanSupplier isStillAllowed)
       implements Decision {
-    public Admitted(String user, Predicate<Permission> may, BooleanSupplier isStillAllowed) {
-      this(user, may, isStillAllowed, () -> false);
-    }
 
     public Admitted(String user, Predicate<Permission> may) {
       this(user, may, () -> true);

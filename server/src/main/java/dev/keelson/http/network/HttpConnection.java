@@ -1,12 +1,14 @@
 package dev.keelson.http.network;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.door.ClientSession;
+import dev.keelson.door.FrontDoor;
+import dev.keelson.door.PublishLine;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.quota.LargePublishPacer;
-import dev.keelson.quota.Quotas;
 import dev.keelson.socket.ClientProbe;
 import dev.keelson.socket.LoopSocket;
 import dev.keelson.socket.Poller;
@@ -58,10 +60,9 @@ public final class HttpConnection implements LoopSocket.Handler {
       List<Poller> pollers,
       Supplier<ShardLoop> nextShard,
       Cluster cluster,
-      Quotas quotas,
+      FrontDoor door,
       Router router,
       HttpWorkers workers,
-      PerLoop<AdmissionQueue> congestion,
       PerLoop<AdmissionQueue> pipelined,
       AdmissionQueue pipelinedByStrangers,
       HttpBudget bodies,
@@ -120,7 +121,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   private final HttpAuthorizer authorizer;
   private final LongConsumer onHeldBytes;
   private final HttpQuota quota;
-  private final LargePublishPacer.Client pacer;
+  final ClientSession session;
   private final RequestParser parser = new RequestParser();
   private final Runnable evict;
   private @Nullable Unsent unsent;
@@ -156,8 +157,8 @@ public final class HttpConnection implements LoopSocket.Handler {
     isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     socket = new LoopSocket(channel, shared.control(), shared.pollers(), this);
     evict = socket::abort;
-    quota = new HttpQuota(shared.control().loops(), shared.quotas().newMeter());
-    pacer = shared.quotas().largePublishes().newClient();
+    session = shared.door().connect(false);
+    quota = new HttpQuota(shared.control().loops(), session.quota());
     deadlineNanos = shared.control().nanos() + FIRST_REQUEST_NANOS;
     deadlineCheck = socket.owner().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
   }
@@ -334,17 +335,18 @@ public final class HttpConnection implements LoopSocket.Handler {
     // A long body must not be left unread half way, while it holds memory that others wait for.
     socket.setPublisher(
         request.route().carriesMessages() && declaredBytes > 0 && declaredBytes < MAX_READ_BYTES);
+    PublishLine line = shared.door().lines().get();
     if (!request.route().carriesMessages()) {
       awaitBody(request, user, null);
-    } else if (!pacer.tryAdmit(declaredBytes)) {
+    } else if (!session.pacer().tryAdmit(declaredBytes)) {
       awaitRoom(
           socket.owner().schedule(LargePublishPacer.RECHECK_NANOS, () -> start(request, user)));
-    } else if (shared.congestion().get().isOpen()) {
+    } else if (!line.isClosed()) {
       reserveBody(request, user);
     } else {
       Runnable proceed = () -> reserveBody(request, user);
-      shared.congestion().get().queue(proceed);
-      awaitRoom(() -> shared.congestion().get().cancel(proceed));
+      line.join(proceed);
+      awaitRoom(() -> line.leave(proceed));
     }
   }
 
@@ -514,10 +516,6 @@ public final class HttpConnection implements LoopSocket.Handler {
 
   void endEvents(byte[] events) {
     send(Unpooled.EMPTY_BUFFER, Unpooled.wrappedBuffer(events), null, this::close);
-  }
-
-  void publishTook(long nanos) {
-    pacer.onAnswered(nanos);
   }
 
   /** Tells whether the client has been there at some time since the partition was made. */

@@ -74,6 +74,11 @@ public final class Problem extends RuntimeException {
     return new Problem(Kind.UNAVAILABLE, detail).withHeader(HttpHeaderNames.RETRY_AFTER, "1");
   }
 
+  public static Problem unconfirmed() {
+    return unavailable(
+        "This node cannot reach the controller, and may have missed a change. Try another.");
+  }
+
   /** Never sent, since the client has gone. It is thrown only to end the work on a request. */
   public static Problem clientGone() {
     return unavailable("The client has gone.");

@@ -2,6 +2,7 @@ package dev.keelson.http.routes;
 
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.http.network.Exchange;
@@ -9,7 +10,6 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
-import dev.keelson.security.StoredAccounts;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;

@@ -6,7 +6,6 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.FeatureStatus;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
@@ -57,7 +56,7 @@ public record FeatureRoutes(Cluster cluster) {
   /** Probes need an answer at once, with or without a controller. */
   private void show(Exchange exchange) {
     if ("true".equals(exchange.request().parameter("confirmed"))) {
-      ConfirmedMetadata.require(cluster, exchange, () -> showAsLastHeard(exchange));
+      exchange.requireConfirmation(() -> showAsLastHeard(exchange));
     } else {
       showAsLastHeard(exchange);
     }

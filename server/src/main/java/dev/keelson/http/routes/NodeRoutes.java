@@ -6,7 +6,6 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Unheard;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
@@ -36,8 +35,7 @@ public record NodeRoutes(Cluster cluster, CommandSubmitter commands, StatusColle
     if (!cluster.isReady()) {
       throw TopicLookup.notCaughtUp();
     }
-    ConfirmedMetadata.await(
-        cluster, exchange, () -> list(exchange, true), () -> list(exchange, false));
+    exchange.awaitConfirmation(() -> list(exchange, true), () -> list(exchange, false));
   }
 
   private void list(Exchange exchange, boolean isConfirmed) {

@@ -1,38 +1,31 @@
 package dev.keelson.http.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.apache.kafka.common.acl.AclOperation.WRITE;
 
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.http.network.AdmissionQueue;
+import dev.keelson.door.OfferedBatch;
+import dev.keelson.door.Publication;
+import dev.keelson.door.PublishLine;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
-import dev.keelson.loop.Loop;
-import dev.keelson.loop.PerLoop;
-import dev.keelson.metrics.PublishListener;
-import dev.keelson.metrics.PublishReports;
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerLimits;
-import dev.keelson.record.Recompression;
-import dev.keelson.record.RecordBatches;
-import dev.keelson.record.RecordRules;
-import dev.keelson.record.RecordScan;
 import dev.keelson.record.Refusal;
-import dev.keelson.record.SequenceQuestion;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.ByteBuffer;
 import java.util.List;
-import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishing for devices: one message as the body, or a batch as JSON. It runs on the connection's
- * shard.
+ * Publishing for devices: one message as the body, or a batch as JSON. It builds a record batch of
+ * them, takes that through the front door, and words the answer, on the connection's shard.
  */
 public final class PublishRoutes {
   /** Below this, copying and checksumming a body costs less than a trip to another thread. */
@@ -43,28 +36,6 @@ public final class PublishRoutes {
 
   private interface BodyFormat {
     List<SimpleRecord> messagesIn(byte[] body);
-  }
-
-  private record Packed(ByteBuffer batch, int messagesInBody, @Nullable Problem refusal) {}
-
-  private final Loop loop;
-  private final Partitions partitions;
-  private final TopicLookup topics;
-  private final PerLoop<PublishReports> reports;
-
-  /**
-   * Holds publishes back while the node is congested. The connection checked that before reading
-   * the body, but congestion may have begun since.
-   */
-  private final PerLoop<AdmissionQueue> congestion;
-
-  public PublishRoutes(
-      Loop loop, Partitions partitions, TopicLookup topics, PublishListener listener) {
-    this.loop = loop;
-    this.partitions = partitions;
-    this.topics = topics;
-    reports = loop.loops().each(each -> new PublishReports(each, listener));
-    congestion = loop.loops().each(each -> new AdmissionQueue(each, partitions::isCongested));
   }
 
   public List<Route> routes() {
@@ -81,198 +52,209 @@ public final class PublishRoutes {
       throw Problem.badRequest("Give a Content-Length. Without one, the message would be empty.");
     }
     byte[] key = exchange.request().binaryParameter("key");
-    long nowMillis = loop.wallMillis();
-    BodyFormat raw = body -> List.of(new SimpleRecord(nowMillis, key, body));
-    topics.find(exchange, topic -> new Publish(exchange, topic, raw, false).start());
+    long nowMillis = exchange.loop().wallMillis();
+    new Publish(exchange, body -> List.of(new SimpleRecord(nowMillis, key, body)), false).start();
   }
 
   private void publishBatch(Exchange exchange) {
     if (exchange.request().binaryParameter("key") != null) {
       throw Problem.badRequest("In a batch, each message has its key in the body.");
     }
-    long nowMillis = loop.wallMillis();
-    BodyFormat json = body -> BatchBodyParser.parse(body, nowMillis);
-    topics.find(exchange, topic -> new Publish(exchange, topic, json, true).start());
+    long nowMillis = exchange.loop().wallMillis();
+    new Publish(exchange, body -> BatchBodyParser.parse(body, nowMillis), true).start();
   }
 
   /**
    * The publishing of one request's messages. If the first of them turn out to be saved already,
    * the rest are sent again as a shorter batch, in a second round.
    */
-  private final class Publish {
+  private final class Publish extends Publication {
     private final Exchange exchange;
-    private final Topic topic;
-    private final long partitionId;
     private final HttpProducer producer;
     private final BodyFormat form;
     private final boolean batchForm;
-    private final RecordRules rules;
-    private final long arrivedMillis = loop.wallMillis();
-    private final long startNanos = loop.nanos();
+    private final Batch batch;
     private int messages;
 
-    Publish(Exchange exchange, Topic topic, BodyFormat form, boolean batchForm) {
-      TopicLookup.refuseInternal(topic);
+    /** How many of the messages are known to have been saved by an earlier request. */
+    private int saved;
+
+    Publish(Exchange exchange, BodyFormat form, boolean batchForm) {
+      // The right to write to the stream is the one for which the request was admitted.
+      super(exchange.session(), (_, _, _) -> exchange.isStillAllowed(), true);
       this.exchange = exchange;
-      this.topic = topic;
-      this.partitionId = topics.partitionToPublishTo(topic, exchange.request());
       this.producer = HttpProducer.of(exchange.user(), exchange.request());
       this.form = form;
       this.batchForm = batchForm;
-      this.rules = topic.settings().recordRules();
+      batch = new Batch(exchange.request());
+      add(batch);
     }
+
+    private final class Batch extends OfferedBatch {
+      private @Nullable Outcome outcome;
+      private @Nullable Refusal refusal;
+
+      Batch(Request request) {
+        super(
+            Publish.this,
+            request.name(),
+            null,
+            request.parameter("partition", 0, Integer.MAX_VALUE, ANY_PARTITION));
+      }
+
+      /**
+       * Returns how many messages the body has. A second round parses it again, because the parsed
+       * messages may be many times its size and so are not kept.
+       */
+      int buildFrom(byte[] body) {
+        List<SimpleRecord> all = form.messagesIn(body);
+        setBuilt(producer.batchOf(all, saved));
+        return all.size();
+      }
+
+      @Override
+      protected long producerKey(DefaultRecordBatch header) {
+        return producer.key();
+      }
+
+      @Override
+      protected BatchSender onSend(DefaultRecordBatch header, long maxTimeMillis) {
+        return producer.sender();
+      }
+
+      @Override
+      protected void onOutcome(Outcome outcome) {
+        this.outcome = outcome;
+        refusal = null;
+      }
+
+      @Override
+      protected void onRefusal(Refusal refusal) {
+        this.refusal = refusal;
+      }
+    }
+
+    @Override
+    protected void attempt(Runnable step) {
+      exchange.attempt(step);
+    }
+
+    /** A connection has one request at a time. */
+    @Override
+    protected void onWait() {}
 
     /**
      * A device numbers from 0 again in a stream that has been made again. An attempt that it gave
      * up before then would take the number of a new message, which would pass for a duplicate.
      */
-    void start() {
-      if (producer.isNameless()) {
-        sendFrom(0);
+    @Override
+    protected void onLookedUp() {
+      if (batch.partitionId() < 0) {
+        publishAll();
+      } else if (producer.isNameless()) {
+        build();
       } else {
-        exchange.unlessOlderThan(partitionId, () -> sendFrom(0));
+        exchange.unlessOlderThan(batch.partitionId(), this::build);
       }
     }
 
-    /** The first {@code saved} messages are known to have been saved by an earlier request. */
-    void sendFrom(int saved) {
+    private void build() {
       if (!exchange.body().reclaim()) {
         throw Problem.unavailable(
             "The batch overlaps what is saved, and this node was too short of memory to keep the"
                 + " rest of it. Send it again with the same Sequence.");
       }
       byte[] body = exchange.body().bytes();
-      if (body.length > (batchForm ? INLINE_JSON_BYTES : INLINE_BYTES) || rules.codec() != null) {
-        exchange.offLoop(() -> pack(body, saved), packed -> send(packed, saved));
+      if (body.length > (batchForm ? INLINE_JSON_BYTES : INLINE_BYTES) || isCompressed()) {
+        exchange.offLoop(() -> batch.buildFrom(body), this::send);
       } else {
-        send(pack(body, saved), saved);
+        send(batch.buildFrom(body));
+      }
+    }
+
+    private boolean isCompressed() {
+      return requireNonNull(batch.topic()).settings().recordRules().codec() != null;
+    }
+
+    /**
+     * The connection took its turn before it read the body, but congestion may have begun since.
+     */
+    private void send(int messagesInBody) {
+      messages = messagesInBody;
+      PublishLine line = exchange.session().door().lines().get();
+      if (line.isClosed()) {
+        line.join(() -> attempt(this::publishAll));
+      } else {
+        publishAll();
       }
     }
 
     /**
-     * Builds the batch. A second round parses the body again, because the parsed messages may be
-     * many times its size and so are not kept.
+     * The partition's budget covers the batch from here on. A stalled partition can fill only part
+     * of that budget, but could fill all of the budget for bodies. So the body, which only a second
+     * round would need, is given up as soon as another request needs its memory.
      */
-    private Packed pack(byte[] body, int saved) {
-      List<SimpleRecord> all = form.messagesIn(body);
-      return conform(producer.batchOf(all, saved), all.size());
-    }
-
-    /** Holds the batch to the stream's settings, as the Kafka listener does. */
-    private Packed conform(ByteBuffer batch, int messagesInBody) {
-      if (rules.equals(TopicSettings.DEFAULT.recordRules())) {
-        return new Packed(batch, messagesInBody, null);
-      }
-      RecordRules.Codec codec = rules.conversionOf(RecordBatches.view(batch));
-      var converted =
-          codec == null
-              ? new Recompression(batch, RecordScan.of(batch))
-              : Recompression.of(batch, codec, topic.settings().maxMessageBytes());
-      Refusal refusal =
-          switch (converted.scan()) {
-            case RecordScan.Unsound unsound -> unsound.refusal();
-            case RecordScan.Sound sound ->
-                rules.admit(RecordBatches.view(converted.batch()), sound, () -> arrivedMillis);
-          };
-      if (refusal == null) {
-        return new Packed(converted.batch(), messagesInBody, null);
-      }
-      Problem problem =
-          refusal.error() == Errors.MESSAGE_TOO_LARGE
-              ? new Problem(Problem.Kind.TOO_LARGE, refusal.message())
-                  .with("maxBytes", topic.settings().maxMessageBytes())
-              : Problem.badRequest(refusal.message());
-      return new Packed(batch, messagesInBody, problem);
-    }
-
-    private void send(Packed packed, int saved) {
-      int bytes = packed.batch().remaining();
-      int maxBytes = topic.settings().maxMessageBytes();
-      Problem refusal = packed.refusal();
-      if (refusal == null && bytes > maxBytes) {
-        refusal =
-            new Problem(
-                    Problem.Kind.TOO_LARGE,
-                    "Stored, this would take %d bytes, and %s takes %d at once at most."
-                        .formatted(bytes, topic.name(), maxBytes))
-                .with("maxBytes", maxBytes);
-      }
-      messages = packed.messagesInBody();
-      if (refusal != null) {
-        refuseUnlessSaved(packed, saved, refusal);
-      } else if (congestion.get().isOpen()) {
-        publish(packed, saved);
-      } else {
-        congestion.get().queue(() -> exchange.attempt(() -> publish(packed, saved)));
-      }
-    }
-
-    /** The settings may have admitted an earlier attempt. */
-    private void refuseUnlessSaved(Packed packed, int saved, Problem refusal) {
-      if (producer.isNameless()) {
-        topics.refuseBySettings(exchange, topic, refusal);
-        return;
-      }
-      exchange.requireStillAllowed();
-      spareBody(saved);
-      SequenceQuestion.about(partitionId, producer.key(), RecordBatches.view(packed.batch()))
-          .ask(partitions, answer -> exchange.attempt(() -> judge(answer, saved, refusal)));
-    }
-
-    private void judge(Outcome answer, int saved, Problem refusal) {
-      switch (answer) {
-        case Outcome.Duplicate(long offset, _) -> acknowledge(saved == 0 ? offset : -1, messages);
-        case Outcome.OutOfSequence(int expected) when expected > producer.sequence() + saved ->
-            resumeAt(expected, saved);
-        // A final refusal would seem to hold for the saved messages too.
-        case Outcome.OutOfSequence(int expected) when expected > producer.sequence() ->
-            throw new Problem(
-                    Problem.Kind.SEQUENCE_GAP,
-                    "The messages before %d were saved earlier, and the rest are not stored. %s"
-                        .formatted(expected, refusal.getMessage()))
-                .with("expected", expected);
-        case Outcome.OutOfSequence _ -> topics.refuseBySettings(exchange, topic, refusal);
-        case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
-        case Outcome.Saved _, Outcome.Unknown _ ->
-            throw Problem.unavailable(
-                "No leader could say whether an earlier attempt was saved. Send it again with the"
-                    + " same Sequence.");
-      }
-    }
-
-    private void spareBody(int saved) {
+    @Override
+    protected void onHandedOver() {
       if (messages - saved == 1 || producer.isNameless()) {
-        // There can be no second round.
-        exchange.body().drop();
+        exchange.body().drop(); // There can be no second round.
       } else {
         exchange.body().keepWhileThereIsRoom();
       }
     }
 
-    /**
-     * Hands the batch to its partition, whose budget covers it from here on. A stalled partition
-     * can fill only part of that budget, but could fill all of the budget for bodies. So the body,
-     * which only a second round would need, is given up as soon as another request needs its
-     * memory.
-     */
-    private void publish(Packed packed, int saved) {
-      exchange.requireStillAllowed();
-      int bytes = packed.batch().remaining();
-      spareBody(saved);
-      partitions.publish(
-          partitionId,
-          producer.key(),
-          producer.sender(),
-          packed.batch(),
-          outcome -> {
-            long tookNanos = loop.nanos() - startNanos;
-            exchange.publishTook(tookNanos);
-            reports.get().add(outcome, messages - saved, bytes, tookNanos);
-            exchange.attempt(() -> conclude(outcome, saved));
-          });
+    @Override
+    protected void onAnswered() {
+      Refusal refusal = batch.refusal;
+      attempt(
+          refusal == null ? () -> conclude(requireNonNull(batch.outcome)) : () -> refuse(refusal));
     }
 
-    private void conclude(Outcome outcome, int saved) {
+    private void refuse(Refusal refusal) {
+      int expected = batch.expectedSequence();
+      if (expected > producer.sequence() + saved) {
+        resumeAt(expected);
+      } else if (expected > producer.sequence()) {
+        // A final refusal would seem to hold for the saved messages too.
+        throw new Problem(
+                Problem.Kind.SEQUENCE_GAP,
+                "The messages before %d were saved earlier, and the rest are not stored. %s"
+                    .formatted(expected, problemOf(refusal).getMessage()))
+            .with("expected", expected);
+      } else {
+        throw problemOf(refusal);
+      }
+    }
+
+    private Problem problemOf(Refusal refusal) {
+      Topic topic = batch.topic();
+      return switch (refusal.error()) {
+        case NOT_LEADER_OR_FOLLOWER, NOT_ENOUGH_REPLICAS -> Problem.unavailable(refusal.message());
+        case TOPIC_AUTHORIZATION_FAILED -> Exchange.noLongerAllowed();
+        case UNKNOWN_TOPIC_OR_PARTITION ->
+            topic == null
+                ? TopicLookup.noSuchStream(exchange.request().name())
+                : Problem.badRequest(
+                    "partition is '%s'. Give a whole number from 0 to %d."
+                        .formatted(
+                            exchange.request().parameter("partition"), topic.partitions() - 1));
+        case INVALID_TOPIC_EXCEPTION -> TopicLookup.keptByKeelson(requireNonNull(topic));
+        case MESSAGE_TOO_LARGE -> tooLarge(requireNonNull(topic), refusal);
+        default -> Problem.badRequest(refusal.message());
+      };
+    }
+
+    private Problem tooLarge(Topic topic, Refusal refusal) {
+      int maxBytes = topic.settings().maxMessageBytes();
+      String detail =
+          isCompressed() || batch.sizeBytes() <= maxBytes
+              ? refusal.message()
+              : "Stored, this would take %d bytes, and %s takes %d at once at most."
+                  .formatted(batch.sizeBytes(), topic.name(), maxBytes);
+      return new Problem(Problem.Kind.TOO_LARGE, detail).with("maxBytes", maxBytes);
+    }
+
+    private void conclude(Outcome outcome) {
       switch (outcome) {
         case Outcome.Saved(long offset, _) -> acknowledge(offset, saved);
         case Outcome.Duplicate duplicate when duplicate.perhapsOfItself() ->
@@ -282,7 +264,7 @@ public final class PublishRoutes {
                     + " stored the message. Send it again with the same Sequence.");
         // In a second round, the offset is not that of the request's first message.
         case Outcome.Duplicate(long offset, _) -> acknowledge(saved == 0 ? offset : -1, messages);
-        case Outcome.OutOfSequence(int expected) -> resumeAt(expected, saved);
+        case Outcome.OutOfSequence(int expected) -> resumeAt(expected);
         case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
         case Outcome.Unknown() ->
             throw new Problem(
@@ -298,12 +280,13 @@ public final class PublishRoutes {
      * Handles a sequence number that the leader did not expect, by skipping the messages that are
      * saved already. Each round skips more than the last, so the rounds end.
      */
-    private void resumeAt(int expected, int saved) {
+    private void resumeAt(int expected) {
       long overlap = (long) expected - producer.sequence();
       if (overlap >= messages) {
         acknowledge(-1, messages);
       } else if (overlap > saved) {
-        sendFrom((int) overlap);
+        saved = (int) overlap;
+        build();
       } else {
         throw new Problem(
                 Problem.Kind.SEQUENCE_GAP,

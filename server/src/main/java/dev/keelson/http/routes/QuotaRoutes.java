@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Quota;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
@@ -31,7 +30,7 @@ public record QuotaRoutes(Cluster cluster) {
   }
 
   private void list(Exchange exchange) {
-    ConfirmedMetadata.require(cluster, exchange, () -> listConfirmed(exchange));
+    exchange.requireConfirmation(() -> listConfirmed(exchange));
   }
 
   private void listConfirmed(Exchange exchange) {

@@ -17,7 +17,6 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
@@ -258,7 +257,7 @@ public final class StreamRoutes {
     if (cluster.metadata().topic(name) != null) {
       deleteIfFound(exchange, name);
     } else {
-      ConfirmedMetadata.require(cluster, exchange, () -> deleteIfFound(exchange, name));
+      exchange.requireConfirmation(() -> deleteIfFound(exchange, name));
     }
   }
 
@@ -305,8 +304,7 @@ public final class StreamRoutes {
     Runnable unconfirmed = () -> describe(exchange, StreamView::asPossiblyStale);
     LeaderAndEpoch controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     if (controller != null && cluster.isUp(controller.node())) {
-      ConfirmedMetadata.await(
-          cluster, exchange, () -> describe(exchange, view -> view), unconfirmed);
+      exchange.awaitConfirmation(() -> describe(exchange, view -> view), unconfirmed);
     } else {
       unconfirmed.run();
     }
@@ -323,7 +321,7 @@ public final class StreamRoutes {
   }
 
   private void list(Exchange exchange) {
-    ConfirmedMetadata.require(cluster, exchange, () -> listConfirmed(exchange));
+    exchange.requireConfirmation(() -> listConfirmed(exchange));
   }
 
   private void listConfirmed(Exchange exchange) {

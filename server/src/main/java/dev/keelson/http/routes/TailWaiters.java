@@ -47,7 +47,7 @@ final class TailWaiters {
   TailWaiters(Loop loop, Partitions partitions, HttpBudget copies) {
     this.partitions = partitions;
     this.copies = copies;
-    wakeUps = new AdmissionQueue(loop, () -> false);
+    wakeUps = new AdmissionQueue(loop);
   }
 
   void await(long partitionId, long offset, Waiter waiter) {

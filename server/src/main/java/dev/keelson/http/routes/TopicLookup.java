@@ -2,12 +2,11 @@ package dev.keelson.http.routes;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.http.network.ConfirmedMetadata;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
-import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -15,80 +14,42 @@ import java.util.function.Consumer;
  * loop may call.
  */
 public final class TopicLookup {
-  /** How long a request waits for a node that has just started. */
-  private static final long READY_WAIT_NANOS = Nanos.seconds(1);
-
-  private static final long RECHECK_NANOS = Nanos.millis(20);
-
-  private final Loop control;
+  private final FrontDoor door;
   private final Cluster cluster;
 
-  public TopicLookup(Loop control, Cluster cluster) {
-    this.control = control;
+  public TopicLookup(FrontDoor door, Cluster cluster) {
+    this.door = door;
     this.cluster = cluster;
   }
 
   /** Passes on the topic that the request names, or answers that there is none. */
   void find(Exchange exchange, Consumer<Topic> found) {
-    if (cluster.isSyncedWithController()) {
-      lookUp(exchange, found);
-    } else {
-      awaitReady(exchange, found, control.nanos() + READY_WAIT_NANOS);
-    }
-  }
-
-  /** Only the control loop knows whether the node is ready. */
-  private void awaitReady(Exchange exchange, Consumer<Topic> found, long deadlineNanos) {
-    Consumer<Boolean> decide =
-        isReady -> {
-          if (isReady || cluster.isSyncedWithController()) {
-            exchange.attempt(() -> lookUp(exchange, found));
-          } else if (control.nanos() < deadlineNanos && !exchange.isAbandoned()) {
-            exchange
-                .loop()
-                .schedule(RECHECK_NANOS, () -> awaitReady(exchange, found, deadlineNanos));
-          } else {
-            exchange.fail(notCaughtUp());
+    String name = exchange.request().name();
+    long partition = exchange.request().parameter("partition", 0, Integer.MAX_VALUE, 0);
+    BooleanSupplier isKnown =
+        () ->
+            door.hasCaughtUp()
+                && cluster.metadata().topic(name) instanceof Topic topic
+                && partition < topic.partitions();
+    Consumer<Boolean> lookUp =
+        isFinal -> {
+          Topic topic = cluster.metadata().topic(name);
+          if (!isFinal) {
+            throw Problem.unconfirmed();
+          } else if (topic == null) {
+            throw noSuchStream(name);
           }
+          found.accept(topic);
         };
-    Consumer<Boolean> reply = control.loops().replyHere(decide);
-    control.execute(() -> reply.accept(cluster.isReady()));
-  }
-
-  private void lookUp(Exchange exchange, Consumer<Topic> found) {
-    Topic topic = cluster.metadata().topic(exchange.request().name());
-    if (topic != null && !namesLaterPartition(exchange.request(), topic)) {
-      exchange.attempt(() -> found.accept(topic));
+    if (isKnown.getAsBoolean()) {
+      exchange.attempt(() -> lookUp.accept(true));
     } else {
-      ConfirmedMetadata.require(
-          cluster, exchange, () -> found.accept(confirmed(exchange.request())));
+      door.confirmations()
+          .awaitUnless(
+              isKnown,
+              isConfirmed ->
+                  exchange.resume(() -> lookUp.accept(isConfirmed || isKnown.getAsBoolean())));
     }
-  }
-
-  /** Answers with a refusal that rests on a stream's settings, unless those may have changed. */
-  void refuseBySettings(Exchange exchange, Topic topic, Problem refusal) {
-    exchange.body().drop();
-    Consumer<Boolean> refuse =
-        isCurrent -> {
-          Topic now = cluster.metadata().topic(topic.name());
-          throw isCurrent && now != null && now.settings().equals(topic.settings())
-              ? refusal
-              : Problem.unavailable("Not stored: the stream's settings may have changed.");
-        };
-    ConfirmedMetadata.await(
-        cluster, exchange, () -> refuse.accept(true), () -> refuse.accept(!cluster.isOutOfTouch()));
-  }
-
-  private static boolean namesLaterPartition(Request request, Topic topic) {
-    return request.parameter("partition", 0, Integer.MAX_VALUE, 0) >= topic.partitions();
-  }
-
-  private Topic confirmed(Request request) {
-    Topic topic = cluster.metadata().topic(request.name());
-    if (topic == null) {
-      throw noSuchStream(request.name());
-    }
-    return topic;
   }
 
   static Problem notCaughtUp() {
@@ -97,17 +58,6 @@ public final class TopicLookup {
 
   boolean exists(long partitionId) {
     return cluster.metadata().topicOf(partitionId) != null;
-  }
-
-  /**
-   * As {@link #partitionOf}, but none means the first, however many there are. Sequence numbers
-   * count within a partition, so a choice that changed when partitions were added would store a
-   * retry twice.
-   */
-  long partitionToPublishTo(Topic topic, Request request) {
-    return request.parameter("partition") == null
-        ? topic.partitionId(0)
-        : partitionOf(topic, request);
   }
 
   /**
@@ -126,8 +76,12 @@ public final class TopicLookup {
 
   static void refuseInternal(Topic topic) {
     if (topic.settings().internal()) {
-      throw new Problem(Problem.Kind.FORBIDDEN, "Keelson keeps " + topic.name() + " for itself.");
+      throw keptByKeelson(topic);
     }
+  }
+
+  static Problem keptByKeelson(Topic topic) {
+    return new Problem(Problem.Kind.FORBIDDEN, "Keelson keeps " + topic.name() + " for itself.");
   }
 
   static Problem noSuchStream(String name) {

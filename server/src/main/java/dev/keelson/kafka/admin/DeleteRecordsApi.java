@@ -3,11 +3,11 @@ package dev.keelson.kafka.admin;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.door.OfferedBatch;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import java.util.Collections;
@@ -143,7 +143,7 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     if (!call.requester().isWaiting().getAsBoolean()) {
       end(answer, Errors.REQUEST_TIMED_OUT, parts);
     } else if (topic != null && topic.settings().internal()) {
-      end(answer, TopicRefusals.INTERNAL_TOPIC.error(), parts);
+      end(answer, OfferedBatch.INTERNAL_TOPIC.error(), parts);
     } else if (topic != null && topic.settings().compacts() && !topic.settings().deletes()) {
       end(answer, Errors.POLICY_VIOLATION, parts);
     } else if (offset < 0 || offset > leadership.endOffset()) {

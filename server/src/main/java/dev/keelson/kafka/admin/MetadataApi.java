@@ -75,15 +75,12 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     creator.create(
         call,
         creatable.stream()
-            .filter(
-                name ->
-                    call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, name)
-                        && TopicRefusals.mayCreate(call, name))
+            .filter(name -> mayDescribe(call, name) && TopicRefusals.mayCreate(call, name))
             .toList());
     // The wait is short. A client that hears nothing about its other topics cannot follow leaders.
     metadataWaiters.awaitTopics(
         call,
-        () -> wanted.stream().allMatch(topic -> routing.topic(topic.name(), topic.id()) != null),
+        () -> wanted.stream().allMatch(topic -> isVisible(call, topic)),
         () ->
             metadataWaiters.awaitLeaders(
                 call,
@@ -98,6 +95,15 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                                 request,
                                 wanted,
                                 topic -> describe(call, topic, creatable)))));
+  }
+
+  private boolean isVisible(Call call, TopicKey wanted) {
+    Topic topic = routing.topic(wanted.name(), wanted.id());
+    return topic != null && mayDescribe(call, topic.name());
+  }
+
+  private static boolean mayDescribe(Call call, String name) {
+    return call.rights().allow(AclOperation.DESCRIBE, ResourceType.TOPIC, name);
   }
 
   private void listAll(Call call, MetadataRequestData request) {
@@ -173,9 +179,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   /** The topic may have changed or gone since the answer was begun. */
   private @Nullable MetadataResponseTopic listed(Call call, Topic earlier) {
     Topic topic = cluster.metadata().topic(earlier.id());
-    return topic != null && call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())
-        ? describe(topic)
-        : null;
+    return topic != null && mayDescribe(call, topic.name()) ? describe(topic) : null;
   }
 
   /** Any node can pass a command to the controller, so each node names itself as the controller. */
@@ -201,8 +205,11 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     Topic topic = routing.topic(wanted.name(), wanted.id());
     String name = topic == null ? wanted.name() : topic.name();
     Errors error;
-    if (name != null && !call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, name)) {
-      error = Errors.TOPIC_AUTHORIZATION_FAILED;
+    if (name != null && !mayDescribe(call, name)) {
+      error =
+          call.isMetadataConfirmed()
+              ? Errors.TOPIC_AUTHORIZATION_FAILED
+              : Errors.LEADER_NOT_AVAILABLE;
     } else if (topic != null) {
       return describe(topic);
     } else if (name != null && !Topic.isValidName(name)) {

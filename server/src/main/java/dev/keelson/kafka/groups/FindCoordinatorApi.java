@@ -2,6 +2,7 @@ package dev.keelson.kafka.groups;
 
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.group.Groups;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import java.util.List;
@@ -61,7 +62,7 @@ record FindCoordinatorApi(Groups groups) implements Api<FindCoordinatorRequestDa
   private static Errors errorFor(Call call, byte keyType, String key) {
     if (keyType != CoordinatorType.GROUP.id()) {
       // The Java client shows the message with the first; librdkafka gives up only on the second.
-      return call.client().isJava()
+      return call.client().has(Quirk.SHOWS_COORDINATOR_ERROR)
           ? Errors.INVALID_REQUEST
           : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
     }

@@ -2,6 +2,7 @@ package dev.keelson.kafka.groups;
 
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
@@ -65,7 +66,8 @@ final class ListGroupsApi implements Api<ListGroupsRequestData> {
 
     Listing(Call call, ListGroupsRequestData request) {
       this.call = call;
-      partitionIds = groups.listedPartitions(call.client().isJava()).iterator();
+      partitionIds =
+          groups.listedPartitions(call.client().has(Quirk.MERGES_GROUP_LISTS)).iterator();
       wantsState = filterOf(request.statesFilter());
       wantsType = filterOf(request.typesFilter());
     }

@@ -3,6 +3,7 @@ package dev.keelson.kafka.groups;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.PartitionKey;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.MetadataWaiters;
@@ -72,7 +73,7 @@ record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters 
     // librdkafka gives an ID even to a consumer that never joins, so there it shows no membership.
     if (request.generationIdOrMemberEpoch() < 0
         && call.version() >= FIRST_VERSION_WITH_EPOCHS
-        && call.client().mayBeLibrdkafka()) {
+        && call.client().has(Quirk.NAMES_MEMBER_WITHOUT_JOINING)) {
       request.setMemberId("").setGroupInstanceId(null);
     }
     relay.send(

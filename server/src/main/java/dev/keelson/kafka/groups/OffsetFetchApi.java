@@ -3,6 +3,7 @@ package dev.keelson.kafka.groups;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.PartitionKey;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
@@ -196,7 +197,9 @@ record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster, MetadataWaiters w
    */
   private static Errors retriable(Call call, Errors error) {
     boolean isAway = error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
-    return isAway && call.client().isLibrdkafka() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error;
+    return isAway && call.client().has(Quirk.FETCHES_OFFSETS_ONCE)
+        ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+        : error;
   }
 
   /** The error goes on each partition too, because version 1 has no other place for it. */

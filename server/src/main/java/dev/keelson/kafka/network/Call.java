@@ -1,7 +1,10 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.access.Rights;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
+import dev.keelson.door.ClientSession;
+import dev.keelson.door.Confirmations;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -43,11 +47,8 @@ public final class Call extends Pipeline.Entry {
   private boolean answered;
   private boolean metadataConfirmed;
 
-  /**
-   * Whether a right was refused by a node that may have missed its grant. Clients give up on such
-   * an error, so they lose their connection instead, and ask again.
-   */
-  private boolean isRefusalInDoubt;
+  /** The rights that were refused by metadata that had not been confirmed. */
+  private @Nullable List<Right> refusedInDoubt;
 
   private @Nullable Runnable onInterrupt;
   private @Nullable Runnable onRequestBehind;
@@ -78,7 +79,11 @@ public final class Call extends Pipeline.Entry {
   }
 
   /** What a client needs for a part of its request. */
-  public record Right(AclOperation operation, ResourceType type, String name) {}
+  public record Right(AclOperation operation, ResourceType type, String name) {
+    boolean isAmong(Rights rights) {
+      return rights.allow(operation, type, name);
+    }
+  }
 
   private static final class Audit {
     final Actor actor;
@@ -185,20 +190,33 @@ public final class Call extends Pipeline.Entry {
     return connection.client();
   }
 
-  /** The one place where requests are authorized. */
-  public boolean may(AclOperation operation, ResourceType type, String name) {
-    KafkaAuthorizer authorizer = connection.shared.dispatcher.authorizer();
-    boolean allowed = authorizer.allows(client(), operation, type, name);
-    isRefusalInDoubt |= !allowed && authorizer.mayLackGrants();
-    if (allowed && audit != null) {
-      audit.usedRights.add(new Right(operation, type, name));
-    }
-    return allowed;
+  public ClientSession session() {
+    return connection.session;
   }
 
-  /** Whether a right that {@link #may} has refused could have been granted meanwhile. */
-  public boolean isRefusalInDoubt() {
-    return isRefusalInDoubt;
+  public Confirmations confirmations() {
+    return connection.session.confirmations();
+  }
+
+  /** For an API that has its refusals confirmed by itself. Any other asks {@link #may}. */
+  public Rights rights() {
+    return connection.rights;
+  }
+
+  /**
+   * Authorizes a part of the request. An answer that denies it waits for {@link Confirmations}. Few
+   * answers have a way to say "try again", so without a confirmation the client loses its
+   * connection, and asks again.
+   */
+  public boolean may(AclOperation operation, ResourceType type, String name) {
+    boolean allowed = rights().allow(operation, type, name);
+    if (allowed && audit != null) {
+      audit.usedRights.add(new Right(operation, type, name));
+    } else if (!allowed && !metadataConfirmed) {
+      refusedInDoubt = refusedInDoubt == null ? new ArrayList<>() : refusedInDoubt;
+      refusedInDoubt.add(new Right(operation, type, name));
+    }
+    return allowed;
   }
 
   /** The client of a request for a change. It is allowed while it has each right that was used. */
@@ -242,7 +260,7 @@ public final class Call extends Pipeline.Entry {
 
   /** What the client may do to a resource, as a bit for each operation's code (KIP-430). */
   public int authorizedOperations(ResourceType type, String name) {
-    return AuthorizedOperations.on(type, operation -> may(operation, type, name));
+    return AuthorizedOperations.on(type, operation -> rights().allow(operation, type, name));
   }
 
   /** Whether the client may do this to the cluster as a whole. */
@@ -376,11 +394,6 @@ public final class Call extends Pipeline.Entry {
     connection.publishedTo(partitionId);
   }
 
-  /** Says how long one of the call's batches waited for its outcome. */
-  public void publishTook(long nanos) {
-    connection.quota().published(nanos);
-  }
-
   /** Charges a fetch's response to the user's quota, and returns its throttle time in ms. */
   public int chargeFetched(int frameBytes) {
     return connection.quota().fetched(frameBytes);
@@ -394,8 +407,14 @@ public final class Call extends Pipeline.Entry {
     return metadataConfirmed;
   }
 
-  public void markMetadataConfirmed() {
-    metadataConfirmed = true;
+  /** Runs {@code then} once {@link #isMetadataConfirmed}, or after a short wait. */
+  public void awaitConfirmation(Runnable then) {
+    confirmations()
+        .await(
+            isConfirmed -> {
+              metadataConfirmed = isConfirmed;
+              attempt(then);
+            });
   }
 
   public boolean isAnswered() {
@@ -408,12 +427,33 @@ public final class Call extends Pipeline.Entry {
       if (audit != null) {
         audit.auditor.answered(response, audit.isRecorded);
       }
-      if (isRefusalInDoubt && connection.shared.dispatcher.isDenial.test(response)) {
-        disconnect();
+      ByteBuf frame = connection.canRespond() ? tryEncode(response, version) : null;
+      if (frame != null
+          && refusedInDoubt != null
+          && connection.shared.dispatcher.isDenial.test(response)) {
+        denyOnceConfirmed(frame, refusedInDoubt);
       } else {
-        finishWith(connection.canRespond() ? tryEncode(response, version) : null);
+        finishWith(frame);
       }
     }
+  }
+
+  private void denyOnceConfirmed(ByteBuf frame, List<Right> refused) {
+    answered = true;
+    int bytes = frame.readableBytes();
+    connection.shared.responseBudget.charge(bytes);
+    Consumer<Boolean> end =
+        isFinal -> {
+          connection.shared.responseBudget.charge(-bytes);
+          if (isFinal) {
+            finishWith(frame);
+          } else {
+            frame.release();
+            disconnect();
+          }
+        };
+    confirmations()
+        .ofRefusal(() -> refused.stream().noneMatch(right -> right.isAmong(rights())), end);
   }
 
   private @Nullable ByteBuf tryEncode(ApiMessage response, short version) {
@@ -440,6 +480,7 @@ public final class Call extends Pipeline.Entry {
 
   private void finishWith(@Nullable ByteBuf frame) {
     answered = true;
+    refusedInDoubt = null;
     if (audit != null && !audit.isFinished) {
       audit.isFinished = true;
       connection.unansweredChanges--;
@@ -491,9 +532,8 @@ public final class Call extends Pipeline.Entry {
 
   /** Answers with a whole frame, from its length on, and takes ownership of it. */
   public void reply(ByteBuf frame) {
-    if (isRefusalInDoubt) {
-      frame.release();
-      disconnect();
+    if (refusedInDoubt != null) {
+      denyOnceConfirmed(frame, refusedInDoubt);
     } else {
       finishWith(frame);
     }

@@ -2,6 +2,8 @@ package dev.keelson.kafka.network;
 
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
+import dev.keelson.kafka.dialect.Dialect;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.loop.Loop;
 import dev.keelson.socket.TcpState;
 import io.netty.channel.Channel;
@@ -21,9 +23,7 @@ public final class ClientContext {
 
   private final String host;
   private volatile String user = ANONYMOUS;
-  private volatile boolean java;
-  private volatile boolean named;
-  private volatile boolean librdkafka;
+  private volatile Dialect dialect = Dialect.UNNAMED;
   private @Nullable Runnable onClose;
 
   /** A request may be held for minutes, and must not keep a closed connection in memory. */
@@ -111,27 +111,11 @@ public final class ClientContext {
     }
   }
 
-  /** Whether this is Kafka's own client, which reads some errors differently from the others. */
-  public boolean isJava() {
-    return java;
-  }
-
-  /** Whether it has said what software it is, as librdkafka does, and is not Kafka's own client. */
-  public boolean mayBeLibrdkafka() {
-    return named && !java;
-  }
-
-  /** Whether it has given the name of librdkafka, or of a library that is known to wrap it. */
-  public boolean isLibrdkafka() {
-    return librdkafka;
+  public boolean has(Quirk quirk) {
+    return dialect.has(quirk);
   }
 
   void introduce(String softwareName) {
-    librdkafka =
-        softwareName.contains("rdkafka")
-            || softwareName.startsWith("confluent-kafka")
-            || softwareName.startsWith("karafka");
-    named = !softwareName.isEmpty();
-    java = softwareName.equals("apache-kafka-java");
+    dialect = Dialect.of(softwareName);
   }
 }

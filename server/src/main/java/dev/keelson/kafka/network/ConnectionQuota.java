@@ -92,10 +92,6 @@ final class ConnectionQuota {
     }
   }
 
-  void published(long tookNanos) {
-    pacer.onAnswered(tookNanos);
-  }
-
   /** Charges for what a request was decoded to, or for its answer. */
   void worked(long bytes) {
     meter.chargeWork(bytes);

@@ -1,6 +1,7 @@
 package dev.keelson.kafka.network;
 
-import dev.keelson.kafka.budget.PublishLine;
+import dev.keelson.door.FrontDoor;
+import dev.keelson.door.PublishLine;
 import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestHeap;
@@ -13,7 +14,6 @@ import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
-import dev.keelson.quota.Quotas;
 import dev.keelson.socket.Poller;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
@@ -38,12 +38,11 @@ public final class Connections {
   final Loop control;
   final List<Poller> pollers;
   final Dispatcher dispatcher;
-  final Quotas quotas;
+  final FrontDoor door;
   final RequestBudget requestBudget;
   final ResponseBudget responseBudget;
   final RequestHeap heap;
   final PerLoop<RequestThrottle> throttles;
-  final PerLoop<PublishLine> publishLines;
   final ShardSeats seats;
 
   private final Partitions partitions;
@@ -55,24 +54,24 @@ public final class Connections {
       List<Poller> pollers,
       Partitions partitions,
       Dispatcher dispatcher,
-      Quotas quotas,
+      FrontDoor door,
       long limitBytes,
       HeapAccount account) {
     this.control = control;
     this.pollers = pollers;
     this.partitions = partitions;
     this.dispatcher = dispatcher;
-    this.quotas = quotas;
+    this.door = door;
     Loops loops = control.loops();
     requestBudget = new RequestBudget(control, limitBytes);
     responseBudget = new ResponseBudget(control, limitBytes, open);
     heap = new RequestHeap(control, account.share(limitBytes));
     throttles =
-        loops.each(loop -> new RequestThrottle(loop, quotas.largePublishes()::hasBystanders));
-    publishLines = loops.each(loop -> new PublishLine(loop, partitions));
+        loops.each(
+            loop -> new RequestThrottle(loop, door.quotas().largePublishes()::hasBystanders));
     seats = new ShardSeats(loops);
     control.every(ShardSeats.REVIEW_NANOS, seats::review);
-    pollers.forEach(poller -> poller.holdPublishersWhile(() -> publishLines.get().isClosed()));
+    pollers.forEach(poller -> poller.holdPublishersWhile(() -> door.lines().get().isClosed()));
   }
 
   public void serve(Channel channel) {
@@ -147,7 +146,7 @@ public final class Connections {
   public int waiting() {
     return requestBudget.waitingConnections()
         + heap.waitingConnections()
-        + publishLines.all().stream().mapToInt(PublishLine::length).sum();
+        + door.lines().all().stream().mapToInt(PublishLine::length).sum();
   }
 
   public long requestBytes() {

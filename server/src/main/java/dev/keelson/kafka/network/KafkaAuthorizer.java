@@ -33,11 +33,6 @@ public interface KafkaAuthorizer {
   /** Asked for each topic of each publish, so it must be quick. */
   boolean allows(ClientContext client, AclOperation operation, ResourceType type, String name);
 
-  /** Whether what {@link #allows} refuses could have been granted meanwhile. */
-  default boolean mayLackGrants() {
-    return false;
-  }
-
   /** Whether a rule lets the client create or configure a topic, which need not exist yet. */
   default boolean managesSomeTopic(ClientContext client) {
     return false;

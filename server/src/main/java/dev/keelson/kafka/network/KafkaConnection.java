@@ -1,5 +1,8 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.access.Rights;
+import dev.keelson.door.ClientSession;
+import dev.keelson.door.PublishLine;
 import dev.keelson.kafka.budget.BudgetedConnection;
 import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
@@ -62,6 +65,8 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   final Connections shared;
   final ClientProbe probe;
+  final ClientSession session;
+  final Rights rights;
   private final ByteBufAllocator allocator;
   private final LoopSocket socket;
   private final ClientContext client;
@@ -108,9 +113,11 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     client = new ClientContext(channel);
     probe = new ClientProbe(channel);
-    quota =
-        new ConnectionQuota(
-            shared.quotas.newMeter(), shared.quotas.largePublishes().newClient(), client);
+    session = shared.door.connect(true);
+    rights =
+        (operation, type, name) ->
+            shared.dispatcher.authorizer().allows(client, operation, type, name);
+    quota = new ConnectionQuota(session.quota(), session.pacer(), client);
     requests = new RequestBuffer(shared.requestBudget, allocator);
     socket = new LoopSocket(channel, shared.control, shared.pollers, this);
     pipeline = new Pipeline(socket, shared.responseBudget);
@@ -278,8 +285,16 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   private boolean mayStart(ApiKeys api) {
     return !shared.heap.keepsWaiting(this)
         && (api == ApiKeys.FETCH
-            || (shared.publishLines.get().mayPublish(this)
-                && (!lastPublishRefused || shared.throttles.get().mayStart(this))));
+            || (hasItsTurn() && (!lastPublishRefused || shared.throttles.get().mayStart(this))));
+  }
+
+  private boolean hasItsTurn() {
+    PublishLine line = shared.door.lines().get();
+    if (line.isClosed()) {
+      line.join(start);
+      return false;
+    }
+    return true;
   }
 
   private boolean startHere(ApiKeys api) throws BadRequestException {
@@ -520,7 +535,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
 
   /** Each loop has lines of its own. */
   private void leaveLines() {
-    shared.publishLines.get().forget(this);
+    shared.door.lines().get().leave(start);
     shared.throttles.get().forget(this);
   }
 

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.produce;
 
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -46,7 +47,7 @@ final class ProducerMover {
    * the answer must be able to name the leader.
    */
   boolean tryMove(ClientContext client) {
-    if (!client.isJava()) {
+    if (!client.has(Quirk.FOLLOWS_HINT_AT_ONCE)) {
       return false;
     }
     long nowNanos = loop.nanos();

@@ -2,6 +2,7 @@ package dev.keelson.kafka.produce;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
@@ -97,7 +98,7 @@ public final class ProducerSession {
    * not relied on to go back to its oldest batch.
    */
   boolean mayStartAnywhere() {
-    return client.mayBeLibrdkafka();
+    return client.has(Quirk.INSISTS_ON_OLDEST_BATCH);
   }
 
   /** Whether so many resends of a batch are a sign that the client has no earlier one to send. */
@@ -117,7 +118,9 @@ public final class ProducerSession {
    * REQUEST_TIMED_OUT. Either way the client retries.
    */
   Errors maybeSaved() {
-    return client.isJava() ? Errors.NETWORK_EXCEPTION : Errors.REQUEST_TIMED_OUT;
+    return client.has(Quirk.RETRIES_NETWORK_ERROR)
+        ? Errors.NETWORK_EXCEPTION
+        : Errors.REQUEST_TIMED_OUT;
   }
 
   /** See {@link RetryDetector#arrived}. To be called as each batch is published, in their order. */
@@ -140,7 +143,10 @@ public final class ProducerSession {
               offset < 0 ? Errors.DUPLICATE_SEQUENCE_NUMBER : Errors.NONE;
           // librdkafka then starts again from 0, but only if it knows the batch to be no retry.
           case Outcome.OutOfSequence(int expected)
-              when expected == 0 && !mayStart && !client.isJava() && !isFailing(partitionId) ->
+              when expected == 0
+                  && !mayStart
+                  && !client.has(Quirk.RENUMBERS_AFTER_GAP)
+                  && !isFailing(partitionId) ->
               Errors.UNKNOWN_PRODUCER_ID;
           // For a batch that may start anywhere, the leader says if it can have lost the others.
           case Outcome.OutOfSequence(int expected) ->
@@ -162,7 +168,10 @@ public final class ProducerSession {
                 case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
                 // The Java client raises its epoch without waiting for the batches on their way.
                 // It has renumbered them, but would fail one that was told of its old epoch.
-                case FENCED -> client.isJava() ? TRY_AGAIN : Errors.INVALID_PRODUCER_EPOCH;
+                case FENCED ->
+                    client.has(Quirk.RENUMBERS_AFTER_GAP)
+                        ? TRY_AGAIN
+                        : Errors.INVALID_PRODUCER_EPOCH;
               };
         };
     if (error == Errors.NONE) {

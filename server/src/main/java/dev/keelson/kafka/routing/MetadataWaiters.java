@@ -26,7 +26,6 @@ public final class MetadataWaiters {
   private static final long QUIET_NANOS = Nanos.millis(25);
   private static final long MAX_TOPIC_WAIT_NANOS = Nanos.millis(250);
   private static final long MAX_ELECTION_WAIT_NANOS = Nanos.millis(400);
-  private static final long MAX_CONFIRMATION_WAIT_NANOS = Nanos.seconds(2);
   private static final long NO_LEADER_BACKOFF_NANOS = Nanos.seconds(2);
   private static final long BACKOFF_NANOS = Nanos.seconds(30);
 
@@ -35,25 +34,16 @@ public final class MetadataWaiters {
     private volatile long untilNanos;
   }
 
-  /** The last confirmation for which a client has waited in vain. */
-  private static final class Outage {
-    private volatile BooleanSupplier isOver = () -> true;
-  }
-
-  private static final AttributeKey<Outage> CONTROLLER_OUTAGE =
-      AttributeKey.valueOf("controllerOutage");
   private static final AttributeKey<Backoff> UNKNOWN_TOPIC_BACKOFF =
       AttributeKey.valueOf("unknownTopicBackoff");
   private static final AttributeKey<Backoff> NO_LEADER_BACKOFF =
       AttributeKey.valueOf("noLeaderBackoff");
 
   private final Loop loop;
-  private final Cluster cluster;
   private final PerLoop<Waiters> waiters;
 
   public MetadataWaiters(Loop loop, Partitions partitions, Cluster cluster) {
     this.loop = loop;
-    this.cluster = cluster;
     this.waiters = loop.loops().each(Waiters::new);
     cluster.onChange(this::metadataChanged);
     cluster.onLeaderChange(_ -> metadataChanged());
@@ -79,7 +69,6 @@ public final class MetadataWaiters {
     }
     var backoff = call.client().state(UNKNOWN_TOPIC_BACKOFF, _ -> new Backoff());
     long waitNanos = loop.nanos() < backoff.untilNanos ? 0 : MAX_TOPIC_WAIT_NANOS;
-    BooleanSupplier confirmed = cluster.confirmMetadata();
     call.holdLaterRequests();
     await(
         call,
@@ -90,7 +79,7 @@ public final class MetadataWaiters {
             then.run();
           } else {
             backoff.untilNanos = loop.nanos() + BACKOFF_NANOS;
-            awaitConfirmation(call, confirmed, then);
+            call.awaitConfirmation(then);
           }
         });
   }
@@ -101,40 +90,13 @@ public final class MetadataWaiters {
    */
   public void requireConfirmation(Call call, Runnable then) {
     call.holdLaterRequests();
-    awaitConfirmation(
-        call,
-        cluster.confirmMetadata(),
+    call.awaitConfirmation(
         () -> {
           if (call.isMetadataConfirmed()) {
             then.run();
           } else {
             call.disconnect();
           }
-        });
-  }
-
-  /** Runs {@code then} once {@link Call#isMetadataConfirmed}, or after a short wait. */
-  public void awaitConfirmation(Call call, Runnable then) {
-    awaitConfirmation(call, cluster.confirmMetadata(), then);
-  }
-
-  /** While the controller is away, a client is held up once, and not at each request. */
-  private void awaitConfirmation(Call call, BooleanSupplier confirmed, Runnable then) {
-    var outage = call.client().state(CONTROLLER_OUTAGE, _ -> new Outage());
-    boolean mayBeThere = cluster.isSyncedWithController() && outage.isOver.getAsBoolean();
-    long waitNanos = mayBeThere ? MAX_CONFIRMATION_WAIT_NANOS : 0;
-    waiters.get().alarm.ringBy(loop.nanos() + FIRST_LOOK_NANOS);
-    await(
-        call,
-        confirmed,
-        loop.nanos() + waitNanos,
-        () -> {
-          if (confirmed.getAsBoolean()) {
-            call.markMetadataConfirmed();
-          } else if (waitNanos > 0) {
-            outage.isOver = confirmed;
-          }
-          then.run();
         });
   }
 

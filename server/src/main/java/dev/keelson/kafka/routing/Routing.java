@@ -56,6 +56,13 @@ public final class Routing {
     return new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
   }
 
+  /** Null for the ID of a request that names its topic. */
+  public static @Nullable UUID idIn(Uuid id) {
+    return id.equals(Uuid.ZERO_UUID)
+        ? null
+        : new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits());
+  }
+
   public static @Nullable String rackOf(Node node) {
     return node.rack().isEmpty() ? null : node.rack();
   }
@@ -83,11 +90,6 @@ public final class Routing {
     return unknownTopic(isConfirmed, Uuid.ZERO_UUID);
   }
 
-  /** See {@link Cluster#isOutOfTouch}. */
-  public boolean isOutOfTouch() {
-    return cluster.isOutOfTouch();
-  }
-
   /** See {@link Cluster#confirmMetadata}. */
   public BooleanSupplier confirmMetadata() {
     return cluster.confirmMetadata();
@@ -99,10 +101,8 @@ public final class Routing {
 
   /** Newer requests give a topic's ID, and older ones its name. */
   public @Nullable Topic topic(@Nullable String name, Uuid id) {
-    if (id.equals(Uuid.ZERO_UUID)) {
-      return name == null ? null : topic(name);
-    }
-    return metadata().topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()));
+    UUID given = idIn(id);
+    return given != null ? metadata().topic(given) : name == null ? null : topic(name);
   }
 
   public Metadata metadata() {

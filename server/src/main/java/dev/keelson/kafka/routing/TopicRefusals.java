@@ -3,6 +3,7 @@ package dev.keelson.kafka.routing;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.door.OfferedBatch;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.record.Refusal;
 import org.apache.kafka.common.acl.AclOperation;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * refused.
  */
 public final class TopicRefusals {
-  public static final Refusal INTERNAL_TOPIC =
-      new Refusal(Errors.INVALID_TOPIC_EXCEPTION, "Keelson keeps this topic for its own use.");
   public static final Refusal NAMED_TWICE =
       new Refusal(Errors.INVALID_REQUEST, "The request names this more than once.");
 
@@ -33,7 +32,9 @@ public final class TopicRefusals {
     if (!Topic.isValidName(name)) {
       return of(Verdict.INVALID_NAME);
     }
-    return org.apache.kafka.common.internals.Topic.isInternal(name) ? INTERNAL_TOPIC : null;
+    return org.apache.kafka.common.internals.Topic.isInternal(name)
+        ? OfferedBatch.INTERNAL_TOPIC
+        : null;
   }
 
   /** Why the client may not change this topic. {@code topic} is null if none has that name. */
@@ -45,7 +46,7 @@ public final class TopicRefusals {
     if (topic == null) {
       return onMissing(call, Errors.UNKNOWN_TOPIC_OR_PARTITION);
     }
-    return topic.settings().internal() ? INTERNAL_TOPIC : null;
+    return topic.settings().internal() ? OfferedBatch.INTERNAL_TOPIC : null;
   }
 
   /** {@code error}, unless the topic may be missing only from this node's metadata. */

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
@@ -8,7 +9,6 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.security.StoredAccounts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.Accounts;
+import dev.keelson.access.Credential;
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.security.Accounts;
-import dev.keelson.security.Credential;
-import dev.keelson.security.StoredAccounts;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

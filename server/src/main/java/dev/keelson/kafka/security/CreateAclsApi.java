@@ -1,9 +1,9 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.security.StoredAccounts;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;

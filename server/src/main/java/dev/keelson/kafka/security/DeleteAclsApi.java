@@ -1,10 +1,10 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.Accounts;
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.security.Accounts;
-import dev.keelson.security.StoredAccounts;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
 import org.apache.kafka.common.acl.AclBinding;

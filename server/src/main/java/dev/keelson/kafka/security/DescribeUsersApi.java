@@ -1,9 +1,9 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.Accounts;
+import dev.keelson.access.Credential;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.security.Accounts;
-import dev.keelson.security.Credential;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;

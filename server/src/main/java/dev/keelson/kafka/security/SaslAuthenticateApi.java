@@ -1,9 +1,9 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.Accounts;
+import dev.keelson.access.Identity;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.security.Accounts;
-import dev.keelson.security.Identity;
 import dev.keelson.security.ScramExchange;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -30,16 +30,10 @@ record SaslAuthenticateApi(Accounts accounts) implements Api<SaslAuthenticateReq
       return;
     }
     byte[] answer = exchange.answer(request.authBytes());
-    if (answer == null && accounts.mayLackPasswords()) {
-      call.disconnect(); // A client gives up on a refusal, but tries another node after this.
-      return;
-    } else if (answer == null) {
-      // The user's name is not logged, since it is sometimes a password typed in the wrong place.
-      log.info("Refused a sign-in from {}", call.client().host());
-      call.replyAndClose(
-          response
-              .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
-              .setErrorMessage("The user or the password is wrong."));
+    if (answer == null) {
+      call.holdLaterRequests();
+      call.confirmations()
+          .ofRefusal(exchange::usedCurrentPasswords, isFinal -> refuse(call, isFinal));
       return;
     }
     Identity identity = exchange.identity();
@@ -47,5 +41,18 @@ record SaslAuthenticateApi(Accounts accounts) implements Api<SaslAuthenticateReq
       session.signIn(call.client(), identity);
     }
     call.reply(response.setAuthBytes(answer));
+  }
+
+  private static void refuse(Call call, boolean isFinal) {
+    if (!isFinal) {
+      call.disconnect(); // A client gives up on a refusal, but tries another node after this.
+      return;
+    }
+    // The user's name is not logged, since it is sometimes a password typed in the wrong place.
+    log.info("Refused a sign-in from {}", call.client().host());
+    call.replyAndClose(
+        new SaslAuthenticateResponseData()
+            .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
+            .setErrorMessage("The user or the password is wrong."));
   }
 }

@@ -1,10 +1,10 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.Accounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.network.ApiRegistry;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
-import dev.keelson.security.Accounts;
 import io.netty.channel.Channel;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -47,32 +47,20 @@ public record SaslAuthorizer(Accounts accounts) implements KafkaAuthorizer {
               && (api == ApiKeys.API_VERSIONS || api == ApiKeys.SASL_HANDSHAKE);
       case SaslSession.Authenticating _ ->
           isWithinSignInLimits(session, frameBytes) && api == ApiKeys.SASL_AUTHENTICATE;
-      case SaslSession.SignedIn _ -> isSignedIn(session);
+      case SaslSession.SignedIn(var identity) -> identity.isCurrent() && accounts.areConfirmed();
     };
   }
 
   @Override
   public boolean allows(
       ClientContext client, AclOperation operation, ResourceType type, String name) {
-    return isSignedIn(SaslSession.of(client))
-        && accounts.allows(client.user(), operation, type, name);
-  }
-
-  /** A sign-in can lapse while a request waits. */
-  private boolean isSignedIn(SaslSession session) {
-    return session.stage() instanceof SaslSession.SignedIn(var identity)
-        && accounts.isCurrent(identity)
-        && accounts.areConfirmed();
-  }
-
-  @Override
-  public boolean mayLackGrants() {
-    return accounts.mayLackGrants();
+    return SaslSession.of(client).stage() instanceof SaslSession.SignedIn(var identity)
+        && accounts.allows(identity, operation, type, name);
   }
 
   @Override
   public boolean managesSomeTopic(ClientContext client) {
-    return accounts.managesSomeTopic(client.user());
+    return client.isSignedIn() && accounts.managesSomeTopic(client.user());
   }
 
   private static boolean isWithinSignInLimits(SaslSession session, int frameBytes) {

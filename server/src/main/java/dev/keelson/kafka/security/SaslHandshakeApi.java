@@ -1,8 +1,8 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.Accounts;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.security.Accounts;
 import dev.keelson.security.ScramExchange;
 import java.util.List;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;

@@ -1,7 +1,7 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.Identity;
 import dev.keelson.kafka.network.ClientContext;
-import dev.keelson.security.Identity;
 import dev.keelson.security.ScramExchange;
 import io.netty.util.AttributeKey;
 

@@ -1,6 +1,6 @@
 package dev.keelson.security.setup;
 
-import dev.keelson.security.Administrator;
+import dev.keelson.access.Administrator;
 import dev.keelson.security.NodeSecrets;
 import dev.keelson.security.NodeTrust;
 import dev.keelson.security.Pem;

@@ -1,4 +1,4 @@
-package dev.keelson.security;
+package dev.keelson.access;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ public record Administrator(String name, List<Credential> firstCredentials) {
     return text.toString();
   }
 
-  static Administrator parse(String text) {
+  public static Administrator parse(String text) {
     List<String> lines = text.lines().toList();
     var credentials = new ArrayList<Credential>();
     for (ScramMechanism mechanism : ScramMechanism.values()) {

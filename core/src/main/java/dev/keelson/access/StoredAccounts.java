@@ -1,4 +1,4 @@
-package dev.keelson.security;
+package dev.keelson.access;
 
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditRecord;

@@ -2,12 +2,12 @@ package dev.keelson.quota;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.Slices;
-import dev.keelson.security.StoredAccounts;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,8 +1,8 @@
-package dev.keelson.security;
+package dev.keelson.access;
 
-import static dev.keelson.security.Rules.Ruling.ALLOW;
-import static dev.keelson.security.Rules.Ruling.DENY;
-import static dev.keelson.security.Rules.Ruling.SILENT;
+import static dev.keelson.access.Rules.Ruling.ALLOW;
+import static dev.keelson.access.Rules.Ruling.DENY;
+import static dev.keelson.access.Rules.Ruling.SILENT;
 import static org.apache.kafka.common.acl.AclOperation.ALL;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import static org.apache.kafka.common.acl.AclOperation.READ;

@@ -1,4 +1,4 @@
-package dev.keelson.security;
+package dev.keelson.access;
 
 import java.util.ArrayList;
 import java.util.HashMap;

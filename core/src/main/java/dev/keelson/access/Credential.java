@@ -1,4 +1,4 @@
-package dev.keelson.security;
+package dev.keelson.access;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -24,7 +24,7 @@ public final class Credential {
   }
 
   /** Takes milliseconds. */
-  static Credential ofPassword(ScramMechanism mechanism, String password) {
+  public static Credential ofPassword(ScramMechanism mechanism, String password) {
     var salt = new byte[SALT_BYTES];
     new SecureRandom().nextBytes(salt);
     int iterations = mechanism.minIterations();
@@ -46,12 +46,12 @@ public final class Credential {
     return keys.iterations();
   }
 
-  byte[] salt() {
+  public byte[] salt() {
     return keys.salt();
   }
 
   /** The server's signature of a transcript, or null if the client's proof of it is false. */
-  byte @Nullable [] countersign(String transcript, byte[] clientProof) {
+  public byte @Nullable [] countersign(String transcript, byte[] clientProof) {
     if (clientProof.length != keys.storedKey().length) {
       return null;
     }
@@ -68,7 +68,7 @@ public final class Credential {
   }
 
   /** Takes milliseconds. */
-  boolean accepts(String password) {
+  public boolean accepts(String password) {
     byte[] salted = salted(mechanism, password, keys.salt(), iterations());
     return equals(ofSalted(mechanism, keys.salt(), salted, iterations()));
   }

@@ -1,4 +1,4 @@
-package dev.keelson.metrics;
+package dev.keelson.door;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;

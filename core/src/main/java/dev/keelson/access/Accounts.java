@@ -1,8 +1,7 @@
-package dev.keelson.security;
+package dev.keelson.access;
 
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
-import dev.keelson.loop.Loop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,7 +13,6 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The users and rules in this node's copy of the metadata. Each user is decoded when first needed
@@ -40,11 +38,10 @@ public final class Accounts {
 
   private final Cluster cluster;
   private final Administrator administrator;
-  private final ControllerContact contact;
   private volatile Decoded decoded = new Decoded(-1, new Rules(List.of()), Map.of());
 
-  public Accounts(Loop control, Cluster cluster, Administrator administrator) {
-    this.contact = new ControllerContact(control, cluster);
+  public Accounts(Cluster cluster, Administrator administrator) {
+
     this.cluster = cluster;
     this.administrator = administrator;
   }
@@ -65,25 +62,6 @@ public final class Accounts {
     return cluster.isSyncedWithController() && areKnown();
   }
 
-  /**
-   * Whether a user or a password may have been added some seconds ago, unknown to this node.
-   * Clients take a refusal as final, so they must then be told to try again instead. The only node
-   * of a cluster misses nothing.
-   */
-  public boolean mayLackPasswords() {
-    return areKnown()
-        && (!cluster.isSyncedWithController()
-            || (contact.isLost() && cluster.metadata().nodes().size() > 1));
-  }
-
-  /**
-   * The same for a right. This doubt must end though the controller stays away, since a user's
-   * other requests can wait behind the one that is put off.
-   */
-  public boolean mayLackGrants() {
-    return mayLackPasswords() && cluster.isOutOfTouch();
-  }
-
   /** Whether this node is still waiting to be told of a cluster, or to found one. */
   public boolean hasNoCluster() {
     return cluster.metadata().clusterId() == 0;
@@ -98,10 +76,9 @@ public final class Accounts {
     return Stream.concat(Stream.of(administrator.name()), stored).distinct().toList();
   }
 
-  /** Empty if there is no such user. */
+  /** Empty if the user has no password. A stranger may choose the name, so it is then not kept. */
   public List<Credential> credentials(String user) {
-    Account account = account(user);
-    return account == null ? List.of() : account.credentials();
+    return account(user, false).credentials();
   }
 
   public List<AclBinding> rules(AclBindingFilter filter) {
@@ -110,34 +87,39 @@ public final class Accounts {
     return candidates.stream().filter(filter::matches).toList();
   }
 
-  /** A sign-in lapses when its password is changed or its user deleted. */
-  public boolean isCurrent(Identity identity) {
-    return credentials(identity.user()).contains(identity.proof());
+  /** A user who has shown a password. That lapses when the password is changed or deleted. */
+  public Identity identify(String user, Credential password) {
+    return new Identity(user, () -> credentials(user).contains(password));
   }
 
-  public boolean allows(String user, AclOperation operation, ResourceType type, String name) {
-    Account account = account(user);
-    return account != null && (isAdministrator(user) || account.allows(operation, type, name));
+  /**
+   * The one place where a right is decided. The rules hold whether or not the user has a password.
+   */
+  public boolean allows(Identity identity, AclOperation operation, ResourceType type, String name) {
+    if (!identity.isCurrent()) {
+      return false;
+    }
+    // With no controller to confirm the users, the administrator must still be able to recover it.
+    return isAdministrator(identity.user())
+        ? type == ResourceType.CLUSTER || areConfirmed()
+        : areConfirmed() && account(identity.user(), true).allows(operation, type, name);
   }
 
   /** Whether a rule lets the user create or configure a topic, whatever its name. */
   public boolean managesSomeTopic(String user) {
-    Account account = account(user);
-    return account != null
-        && (account.own().managesSomeTopic() || account.everyones().managesSomeTopic());
+    Account account = account(user, false);
+    return account.own().managesSomeTopic() || account.everyones().managesSomeTopic();
   }
 
   /** The topics that a user may describe under the present rules. Any thread may use the test. */
   public Predicate<String> topicsVisibleTo(String user) {
-    Account account = account(user);
-    if (account == null || isAdministrator(user)) {
-      return _ -> account != null;
-    }
-    return name -> account.allows(AclOperation.DESCRIBE, ResourceType.TOPIC, name);
+    Account account = account(user, false);
+    return name ->
+        isAdministrator(user) || account.allows(AclOperation.DESCRIBE, ResourceType.TOPIC, name);
   }
 
   /** What a claim to be {@code user} is checked against: a decoy, if there is nothing real. */
-  Credential challenge(String user, ScramMechanism mechanism) {
+  public Credential challenge(String user, ScramMechanism mechanism) {
     for (Credential credential : credentials(user)) {
       if (credential.mechanism() == mechanism) {
         return credential;
@@ -146,13 +128,16 @@ public final class Accounts {
     return administrator.firstCredentials().get(mechanism.ordinal()).decoyFor(user);
   }
 
-  private @Nullable Account account(String user) {
+  private Account account(String user, boolean isProven) {
     // Read once: a slow loop may put back what it decoded of an older version.
     Decoded known = decoded;
     Decoded now = known.version() == cluster.metadata().contentVersion() ? known : startOver();
     Account account = now.byUser().get(user);
-    if (account == null && (account = decode(user, now.everyones())) != null) {
-      now.byUser().put(user, account);
+    if (account == null) {
+      account = decode(user, now.everyones());
+      if (isProven || !account.credentials().isEmpty()) {
+        now.byUser().put(user, account);
+      }
     }
     return account;
   }
@@ -165,14 +150,12 @@ public final class Accounts {
     return fresh;
   }
 
-  private @Nullable Account decode(String user, Rules everyones) {
+  private Account decode(String user, Rules everyones) {
     List<Credential> credentials = StoredAccounts.credentials(cluster.metadata(), user);
     if (credentials.isEmpty() && isAdministrator(user)) {
       credentials = administrator.firstCredentials();
     }
-    return credentials.isEmpty()
-        ? null
-        : new Account(
-            credentials, new Rules(StoredAccounts.rules(cluster.metadata(), user)), everyones);
+    return new Account(
+        credentials, new Rules(StoredAccounts.rules(cluster.metadata(), user)), everyones);
   }
 }

@@ -1,0 +1,371 @@
+package dev.keelson.door;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.loop.PerLoop;
+import dev.keelson.partition.BatchSender;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
+import dev.keelson.record.BatchValidator;
+import dev.keelson.record.Recompression;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.RecordRules;
+import dev.keelson.record.RecordScan;
+import dev.keelson.record.Refusal;
+import dev.keelson.record.SequenceQuestion;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One batch of a {@link Publication}: the choice of its partition, its checks, and its outcome. It
+ * ends with one call of {@link #onOutcome} or {@link #onRefusal}, neither of which may throw.
+ */
+public abstract class OfferedBatch implements Consumer<Outcome> {
+  /** In place of a partition's number, leaves the choice to the front door. */
+  public static final long ANY_PARTITION = Long.MIN_VALUE;
+
+  public static final Refusal INTERNAL_TOPIC =
+      new Refusal(Errors.INVALID_TOPIC_EXCEPTION, "Keelson keeps this topic for its own use.");
+
+  private static final Refusal FORBIDDEN = Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
+  private static final Refusal MAY_EXIST =
+      new Refusal(
+          Errors.NOT_LEADER_OR_FOLLOWER,
+          "This node cannot reach the controller, and may have missed a change. Try another.");
+  private static final Refusal NO_LEADER =
+      new Refusal(
+          Errors.NOT_LEADER_OR_FOLLOWER,
+          "Not stored: this node can reach no leader for the partition.");
+  private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
+
+  private final Publication publication;
+  private final String topicName;
+  private final @Nullable UUID topicId;
+  private final long partition;
+  private @Nullable Topic topic;
+  private long partitionId = -1;
+
+  private ByteBuffer bytes = NO_BYTES;
+
+  /** The same bytes, for as long as they lie in the request. */
+  private @Nullable MemoryRecords wrapped;
+
+  /** Whether this node made the batch, so that its framing, header and records are sound. */
+  private boolean isBuiltHere;
+
+  private RecordScan.@Nullable Result scan;
+  private int sizeBytes;
+  private int messages;
+  private int expectedSequence = -1;
+
+  /** A refusal that rests on the metadata, while it waits for {@link Confirmations}. */
+  private @Nullable Refusal inDoubt;
+
+  /** The stream is the one with {@code topicId}, or if that is null, with {@code topicName}. */
+  protected OfferedBatch(
+      Publication publication, String topicName, @Nullable UUID topicId, long partition) {
+    this.publication = publication;
+    this.topicName = topicName;
+    this.topicId = topicId;
+    this.partition = partition;
+  }
+
+  /** Whose sequence numbers the batch carries: see {@link Partitions#publish}. */
+  protected abstract long producerKey(DefaultRecordBatch header);
+
+  /** The protocol's own reason, if it has one, to turn away a batch that has passed every check. */
+  protected @Nullable Refusal objection(DefaultRecordBatch header) {
+    return null;
+  }
+
+  /**
+   * The batch is going to its partition. This follows {@link #producerKey}, and names its sender.
+   */
+  protected abstract BatchSender onSend(DefaultRecordBatch header, long maxTimeMillis);
+
+  /**
+   * The batch is not going to its partition. This comes in the batch's turn, whereas its answer may
+   * come after those of later batches. {@code header} is null if the bytes are not one batch.
+   */
+  protected void onTurnedAway(@Nullable DefaultRecordBatch header, boolean mayComeBack) {}
+
+  /** The partition has answered. */
+  protected abstract void onOutcome(Outcome outcome);
+
+  /** This attempt stored nothing. The error says whether to try again. */
+  protected abstract void onRefusal(Refusal refusal);
+
+  /** Sets the bytes to those that a client sent, which may be anything. */
+  protected final void setSent(MemoryRecords sent) {
+    wrapped = sent;
+    bytes = sent.buffer();
+    sizeBytes = bytes.remaining();
+  }
+
+  /**
+   * Sets the bytes to a batch that the listener has built, once the stream is known. It is scanned
+   * and converted in this call, so for a long one or a stream with a codec, call it off the loop.
+   */
+  protected final void setBuilt(ByteBuffer built) {
+    isBuiltHere = true;
+    bytes = built;
+    if (!settings().recordRules().equals(TopicSettings.DEFAULT.recordRules())) {
+      setScanned(Recompression.of(built, conversion(), settings().maxMessageBytes()));
+    }
+    sizeBytes = bytes.remaining();
+  }
+
+  /** Null if there is no such stream. */
+  public final @Nullable Topic topic() {
+    return topic;
+  }
+
+  /** -1 if there is no such partition. */
+  public final long partitionId() {
+    return partitionId;
+  }
+
+  public final int sizeBytes() {
+    return sizeBytes;
+  }
+
+  /**
+   * After a refusal by the stream's settings, the number before which all the producer's messages
+   * are saved. Otherwise -1.
+   */
+  public final int expectedSequence() {
+    return expectedSequence;
+  }
+
+  /**
+   * With no choice made, it is the first partition, however many there are. Sequence numbers count
+   * within a partition, so a choice that changed when partitions were added would store a retry
+   * twice.
+   */
+  final boolean lookUp() {
+    topic = currentTopic();
+    partitionId =
+        topic == null ? -1 : topic.partitionId(partition == ANY_PARTITION ? 0 : (int) partition);
+    return partitionId >= 0;
+  }
+
+  final void copyBytes() {
+    bytes = RecordBatches.copy(bytes);
+    wrapped = null;
+  }
+
+  /** Sends the batch or turns it away. False if it must first be scanned off the loop. */
+  final boolean tryHandOver() {
+    expectedSequence = -1;
+    Refusal refusal = checkRequest();
+    if (refusal == null) {
+      DefaultRecordBatch header =
+          wrapped == null ? RecordBatches.view(bytes) : RecordBatches.view(wrapped);
+      if (scan == null && !isBuiltHere && (scan = scanNow(header)) == null) {
+        return false;
+      }
+      refusal = sendIfAdmitted(header);
+    }
+    if (refusal != null) {
+      turnAway(refusal);
+    }
+    bytes = NO_BYTES;
+    wrapped = null;
+    scan = null;
+    return true;
+  }
+
+  /** Returns a task that abandons the scan. */
+  final Runnable scanLater(Runnable then) {
+    RecordRules.Codec codec = conversion();
+    BatchValidator validator = (codec == null ? door().scanners : door().converters).get();
+    return validator.scanLater(
+        bytes,
+        codec,
+        settings().maxMessageBytes(),
+        result -> {
+          setScanned(result);
+          then.run();
+        });
+  }
+
+  private void setScanned(Recompression result) {
+    bytes = result.batch();
+    scan = result.scan();
+  }
+
+  private @Nullable Refusal checkRequest() {
+    if (!isAllowed()) {
+      return FORBIDDEN;
+    } else if (partitionId < 0) {
+      boolean isIdUnknown = topic == null && topicId != null;
+      return publication.isLookupFinal
+          ? Refusal.of(isIdUnknown ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION)
+          : MAY_EXIST;
+    }
+    return settings().internal()
+        ? INTERNAL_TOPIC
+        : RecordBatches.checkFraming(bytes, settings().maxMessageBytes());
+  }
+
+  private boolean isAllowed() {
+    String name = topic == null ? topicName : topic.name();
+    return name.isEmpty() || publication.rights.allow(AclOperation.WRITE, ResourceType.TOPIC, name);
+  }
+
+  private RecordScan.@Nullable Result scanNow(DefaultRecordBatch header) {
+    Refusal refusal = RecordBatches.checkHeader(header);
+    if (refusal != null) {
+      return new RecordScan.Unsound(refusal);
+    }
+    return settings().recordRules().conversionOf(header) == null
+        ? door().scanners.get().scanNow(bytes, header)
+        : null;
+  }
+
+  /** Returns the reason if the batch is neither sent nor put to its leader as a question. */
+  private @Nullable Refusal sendIfAdmitted(DefaultRecordBatch header) {
+    Refusal refusal =
+        scan instanceof RecordScan.Unsound unsound ? unsound.refusal() : objection(header);
+    if (refusal != null) {
+      return refusal;
+    }
+    long maxTimeMillis = header.maxTimestamp();
+    if (scan instanceof RecordScan.Sound records) {
+      maxTimeMillis = records.maxTimeMillis();
+      refusal = settings().recordRules().admit(header, records, door().wallMillis);
+    }
+    if (refusal != null) {
+      refuseUnlessSaved(refusal);
+    } else {
+      messages = header.countOrNull();
+      long key = producerKey(header);
+      publication.countUp();
+      door().partitions.publish(partitionId, key, onSend(header, maxTimeMillis), bytes, this);
+    }
+    return null;
+  }
+
+  /** The partition's answer to the batch. */
+  @Override
+  public final void accept(Outcome outcome) {
+    onOutcome(outcome);
+    long tookNanos = door().control.nanos() - publication.startNanos;
+    publication.session.pacer().onAnswered(tookNanos);
+    PerLoop<PublishReports> reports = door().reports;
+    if (reports != null) {
+      reports.get().add(outcome, messages, sizeBytes, tookNanos);
+    }
+    publication.countDown();
+  }
+
+  private void turnAway(Refusal refusal) {
+    if (refusal.error() == Errors.MESSAGE_TOO_LARGE) {
+      refuseUnlessSaved(refusal);
+    } else if (refusal.equals(FORBIDDEN)) {
+      onTurnedAway(headerIfFramed(), true);
+      refuseOnceConfirmed(refusal);
+    } else {
+      onTurnedAway(headerIfFramed(), refusal.error() == Errors.NOT_LEADER_OR_FOLLOWER);
+      onRefusal(refusal);
+    }
+  }
+
+  /** The stream's settings refuse the batch, but may have admitted an earlier attempt. */
+  private void refuseUnlessSaved(Refusal refusal) {
+    DefaultRecordBatch header = headerIfFramed();
+    onTurnedAway(header, true);
+    if (!publication.wantsAnswers
+        || header == null
+        || !header.hasProducerId()
+        || (!isBuiltHere
+            && (sizeBytes > Partitions.MAX_BATCH_BYTES
+                || RecordBatches.checkHeader(header) != null))) {
+      refuseOnceConfirmed(refusal);
+      return;
+    }
+    publication.countUp();
+    SequenceQuestion.about(partitionId, producerKey(header), header)
+        .ask(door().partitions, answer -> judge(answer, refusal));
+  }
+
+  private void judge(Outcome answer, Refusal refusal) {
+    switch (answer) {
+      case Outcome.Duplicate(long offset, _) -> onOutcome(new Outcome.Duplicate(offset));
+      case Outcome.OutOfSequence(int expected) -> {
+        expectedSequence = expected;
+        refuseOnceConfirmed(refusal);
+      }
+      // Its client has raised the epoch, and so has given the batch up or renumbered it.
+      case Outcome.Refused(Outcome.Reason reason) when reason == Outcome.Reason.FENCED ->
+          refuseOnceConfirmed(refusal);
+      case Outcome.Refused(Outcome.Reason reason) when reason == Outcome.Reason.NO_LEADER ->
+          onRefusal(NO_LEADER);
+      case Outcome.Refused _, Outcome.Saved _, Outcome.Unknown _ ->
+          onRefusal(tryAgain("No leader could say whether an earlier attempt was saved."));
+    }
+    publication.countDown();
+  }
+
+  private void refuseOnceConfirmed(Refusal refusal) {
+    if (publication.wantsAnswers) {
+      inDoubt = refusal;
+      publication.noteDoubt();
+    } else {
+      onRefusal(refusal);
+    }
+  }
+
+  final void settleDoubt(boolean isConfirmed) {
+    Refusal refusal = inDoubt;
+    inDoubt = null;
+    if (FORBIDDEN.equals(refusal)) {
+      boolean stands = isConfirmed && !isAllowed();
+      onRefusal(stands ? FORBIDDEN : tryAgain("Not stored: this node may have missed a grant."));
+    } else if (refusal != null) {
+      Topic now = currentTopic();
+      boolean stands = isConfirmed && now != null && now.settings().equals(settings());
+      onRefusal(stands ? refusal : tryAgain("Not stored: the stream's settings may have changed."));
+    }
+  }
+
+  /**
+   * Every Kafka client takes this error to mean "not stored", and sends the batch again as it is.
+   */
+  private static Refusal tryAgain(String reason) {
+    return new Refusal(Errors.NOT_ENOUGH_REPLICAS, reason + " Try again.");
+  }
+
+  private @Nullable DefaultRecordBatch headerIfFramed() {
+    return RecordBatches.checkFraming(bytes, Integer.MAX_VALUE) == null
+        ? RecordBatches.view(bytes)
+        : null;
+  }
+
+  private RecordRules.@Nullable Codec conversion() {
+    return settings().recordRules().conversionOf(RecordBatches.view(bytes));
+  }
+
+  private @Nullable Topic currentTopic() {
+    Metadata metadata = door().cluster.metadata();
+    return topicId == null ? metadata.topic(topicName) : metadata.topic(topicId);
+  }
+
+  private TopicSettings settings() {
+    return requireNonNull(topic).settings();
+  }
+
+  private FrontDoor door() {
+    return publication.session.door();
+  }
+}

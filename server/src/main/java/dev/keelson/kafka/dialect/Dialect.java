@@ -1,0 +1,64 @@
+package dev.keelson.kafka.dialect;
+
+import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
+import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
+import static dev.keelson.kafka.dialect.Quirk.INSISTS_ON_OLDEST_BATCH;
+import static dev.keelson.kafka.dialect.Quirk.KNOWS_UNKNOWN_OFFSET;
+import static dev.keelson.kafka.dialect.Quirk.MERGES_GROUP_LISTS;
+import static dev.keelson.kafka.dialect.Quirk.NAMES_MEMBER_WITHOUT_JOINING;
+import static dev.keelson.kafka.dialect.Quirk.RENUMBERS_AFTER_GAP;
+import static dev.keelson.kafka.dialect.Quirk.RETRIES_NETWORK_ERROR;
+import static dev.keelson.kafka.dialect.Quirk.SHOWS_COORDINATOR_ERROR;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * The one table of clients' brands. All other code asks for a {@link Quirk}, and not for a brand.
+ */
+public final class Dialect {
+  /** Nothing is assumed of a client that gives no name. */
+  public static final Dialect UNNAMED = new Dialect("");
+
+  /** The first that matches counts. */
+  private static final List<Dialect> TABLE =
+      List.of(
+          new Dialect(
+              "apache-kafka-java",
+              KNOWS_UNKNOWN_OFFSET,
+              FOLLOWS_HINT_AT_ONCE,
+              RETRIES_NETWORK_ERROR,
+              RENUMBERS_AFTER_GAP,
+              SHOWS_COORDINATOR_ERROR,
+              MERGES_GROUP_LISTS),
+          new Dialect(
+              ".*rdkafka.*|confluent-kafka.*|karafka.*",
+              INSISTS_ON_OLDEST_BATCH,
+              NAMES_MEMBER_WITHOUT_JOINING,
+              FETCHES_OFFSETS_ONCE),
+          // librdkafka goes by many more names. Allowing for these of its quirks harms no other
+          // client.
+          new Dialect(".+", INSISTS_ON_OLDEST_BATCH, NAMES_MEMBER_WITHOUT_JOINING));
+
+  private final Pattern softwareNames;
+  private final Set<Quirk> quirks = EnumSet.noneOf(Quirk.class);
+
+  private Dialect(String softwareNames, Quirk... quirks) {
+    this.softwareNames = Pattern.compile(softwareNames, Pattern.DOTALL);
+    this.quirks.addAll(List.of(quirks));
+  }
+
+  /** By the name that a client gives its software in ApiVersions. */
+  public static Dialect of(String softwareName) {
+    return TABLE.stream()
+        .filter(row -> row.softwareNames.matcher(softwareName).matches())
+        .findFirst()
+        .orElse(UNNAMED);
+  }
+
+  public boolean has(Quirk quirk) {
+    return quirks.contains(quirk);
+  }
+}

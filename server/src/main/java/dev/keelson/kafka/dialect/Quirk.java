@@ -1,0 +1,35 @@
+package dev.keelson.kafka.dialect;
+
+/**
+ * A way in which some of Kafka's clients differ from others. {@link Dialect} says which have it.
+ */
+public enum Quirk {
+  /** It takes a base offset of -1 to mean that none of the batch's offsets is known. */
+  KNOWS_UNKNOWN_OFFSET,
+
+  /** After a leader hint it retries at once. Others back off first. */
+  FOLLOWS_HINT_AT_ONCE,
+
+  /** NETWORK_EXCEPTION makes it look for the leader and retry. Others take that error as final. */
+  RETRIES_NETWORK_ERROR,
+
+  /**
+   * Told of a gap, it raises its epoch and renumbers its batches, even those still on their way.
+   */
+  RENUMBERS_AFTER_GAP,
+
+  /** It resends from its oldest unanswered batch, and survives no sequence error for that one. */
+  INSISTS_ON_OLDEST_BATCH,
+
+  /** It gives up on FindCoordinator's INVALID_REQUEST, and shows the message that comes with it. */
+  SHOWS_COORDINATOR_ERROR,
+
+  /** It drops duplicates when it joins the nodes' lists of groups. */
+  MERGES_GROUP_LISTS,
+
+  /** It gives a member ID even to a consumer that never joins a group. */
+  NAMES_MEMBER_WITHOUT_JOINING,
+
+  /** Told that the coordinator is elsewhere or away, it never fetches its offsets again. */
+  FETCHES_OFFSETS_ONCE
+}
