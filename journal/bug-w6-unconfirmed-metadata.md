@@ -1,5 +1,7 @@
 # W6: A node answers from metadata that it has not confirmed
 
+**Closed** by [one rule for stale metadata](one-rule-for-stale-metadata.md), which replaces the timers described below.
+
 **Found by** the outside audit.
 
 **How it showed.** A cut-off node answered 404 for a stream that existed. A node with an empty disk listed no streams. With two nodes of five down, `kafka-consumer-groups --list` gave 20 of 40 groups and no error.
@@ -68,6 +70,6 @@ A wrong password stays in doubt for the whole outage, since nothing waits behind
 - A batch whose refusal was put off did not count as one that its client would send again. The batch behind it could be told of a gap, or that its producer was unknown, which librdkafka does not survive.
   `SequenceErrorsTest.norIsOneBehindABatchWhoseRefusalWasInDoubt` and the one after it.
 
-**Still open, with no fix.** Nodes that are cut off together, or one that leads a stream of one replica, refuse by what they last heard. They see the same whether the others are dead, or have raised a limit or granted a right.
+**Left open then.** Nodes that are cut off together, or one that leads a stream of one replica, refuse by what they last heard. They see the same whether the others are dead, or have raised a limit or granted a right.
 In the first world guarantee 12 needs a final refusal, and in the second that refusal is stale. Answering "try again" in both is the attempt that failed above. Nothing is stored or lost by such a refusal.
 `MissedSettingTest.nodesThatAreCutOffTogetherDoNotRefuseByAnOldLimit` and `MissedGrantTest.nodeThatGoesOnServingWhileCutOffDoesNotRefuseANewRight` show it, as does `norOverKafka` in each.

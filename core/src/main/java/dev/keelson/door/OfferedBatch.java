@@ -37,6 +37,10 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   public static final Refusal INTERNAL_TOPIC =
       new Refusal(Errors.INVALID_TOPIC_EXCEPTION, "Keelson keeps this topic for its own use.");
 
+  private static final Refusal READ_ONLY =
+      new Refusal(
+          Errors.INVALID_TOPIC_EXCEPTION,
+          "This stream holds returned messages, and takes no others.");
   private static final Refusal FORBIDDEN = Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
   private static final Refusal MAY_EXIST =
       new Refusal(
@@ -213,9 +217,10 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
           ? Refusal.of(isIdUnknown ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION)
           : MAY_EXIST;
     }
-    return settings().internal()
-        ? INTERNAL_TOPIC
-        : RecordBatches.checkFraming(bytes, settings().maxMessageBytes());
+    if (settings().isReadOnly()) {
+      return settings().internal() ? INTERNAL_TOPIC : READ_ONLY;
+    }
+    return RecordBatches.checkFraming(bytes, settings().maxMessageBytes());
   }
 
   private boolean isAllowed() {

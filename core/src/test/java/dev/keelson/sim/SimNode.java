@@ -1,5 +1,6 @@
 package dev.keelson.sim;
 
+import dev.keelson.sim.clients.SimListener;
 import static dev.keelson.sim.checks.Invariant.MEMORY_IS_BOUNDED;
 import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
@@ -55,6 +56,7 @@ public final class SimNode {
   private boolean mayDiverge;
   private @Nullable Running process;
   private @Nullable FrontDoor door;
+ private @Nullable SimListener listener;
   private @Nullable SimLoop lastLoop;
 
   private @Nullable String exitReason;
@@ -115,6 +117,13 @@ public final class SimNode {
       door = new FrontDoor(loop(), core().partitions(), core().cluster(), loop(), loop());
     }
     return door;
+  }
+
+  public SimListener listener() {
+    if (listener == null) {
+      listener = new SimListener(core(), door());
+    }
+    return listener;
   }
 
   public SimLoop loop() {
@@ -351,7 +360,7 @@ public final class SimNode {
     var core = new Core(loop, host.start(loop), store, settings);
     var links = (Links) core.peers();
     var linked = loop.loops().each(each -> new LinkedProcesses(simulation, links.of(each)));
-    door = null;
+    door = null; listener = null;
     process = new Running(loop, opened, store, core, linked);
     core.partitions().onLeadership(this::leadershipBegan);
     core.replicaManager().onEvent(this::happened);

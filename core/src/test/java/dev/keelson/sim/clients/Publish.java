@@ -110,30 +110,12 @@ public final class Publish {
     request(
         node,
         (core, reply) -> {
-          Topic topic = core.cluster().metadata().topicOf(partition.partitionId);
-          Runnable direct =
-              () ->
-                  core.partitions()
-                      .publish(partition.partitionId, producerKey, sender, batch, reply);
           if (redirects.test(core)) {
             reply.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
-          } else if (simulation.usesFrontDoor && topic != null) {
-            // Partitions must also cope with a batch that was admitted by earlier metadata. So one
-            // for
-            // a deleted stream, or with no key for a compacted one, is sent to its partition
-            // anyway.
-            new SimPublication(
-                    node.door(),
-                    topic,
-                    partition.partitionId,
-                    producerKey,
-                    sender,
-                    batch,
-                    reply,
-                    direct)
-                .start();
+          } else if (simulation.usesFrontDoor) {
+            node.listener().publish(this, producerKey, batch, reply);
           } else {
-            direct.run();
+            core.partitions().publish(partition.partitionId, producerKey, sender, batch, reply);
           }
         });
   }

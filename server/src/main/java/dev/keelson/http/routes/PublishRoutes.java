@@ -238,7 +238,10 @@ public final class PublishRoutes {
                     "partition is '%s'. Give a whole number from 0 to %d."
                         .formatted(
                             exchange.request().parameter("partition"), topic.partitions() - 1));
-        case INVALID_TOPIC_EXCEPTION -> TopicLookup.keptByKeelson(requireNonNull(topic));
+        case INVALID_TOPIC_EXCEPTION ->
+            requireNonNull(topic).settings().internal()
+                ? TopicLookup.keptByKeelson(topic)
+                : new Problem(Problem.Kind.FORBIDDEN, refusal.message());
         case MESSAGE_TOO_LARGE -> tooLarge(requireNonNull(topic), refusal);
         default -> Problem.badRequest(refusal.message());
       };

@@ -27,10 +27,10 @@ public final class TopicLookup {
     String name = exchange.request().name();
     long partition = exchange.request().parameter("partition", 0, Integer.MAX_VALUE, 0);
     BooleanSupplier isKnown =
-        () ->
-            door.hasCaughtUp()
-                && cluster.metadata().topic(name) instanceof Topic topic
-                && partition < topic.partitions();
+        () -> {
+ Topic topic = cluster.metadata().topic(name);
+ return door.hasCaughtUp() && topic != null && partition < topic.partitions();
+};
     Consumer<Boolean> lookUp =
         isFinal -> {
           Topic topic = cluster.metadata().topic(name);

@@ -7,13 +7,11 @@
  *   <li>{@code RequestHeap}: the objects of a request, from its start until it is answered.
  *   <li>{@code ResponseBudget}: fetched batches and encoded responses, until the socket takes them.
  *   <li>{@code RequestThrottle}: how many requests may start in one cycle of a loop.
- *   <li>{@code PublishLine}: the publishes that wait while the node is congested.
  *   <li>{@code ShardSeats}: how many connections each shard serves. It has no queue.
  * </ul>
  *
  * <p>They know a connection only as a {@code BudgetedConnection}. Any loop charges the three
- * budgets, whose queues belong to the control loop. Each loop has its own throttle and its own line
- * of publishes.
+ * budgets, whose queues belong to the control loop. Each loop has its own throttle.
  */
 @NullMarked
 package dev.keelson.kafka.budget;

@@ -1,6 +1,6 @@
 /**
- * Produce and InitProducerId. It checks each batch, hands it to {@code Partitions}, and turns the
- * outcome into an error code that the client handles safely. It owns each connection's {@code
+ * Produce and InitProducerId. It takes each batch through the front door, and turns the outcome
+ * into an error code that the client handles safely. It owns each connection's {@code
  * ProducerSession}; duplicates are detected by the partition, not here. Produce runs on its
  * connection's shard, and InitProducerId on the control loop.
  */
