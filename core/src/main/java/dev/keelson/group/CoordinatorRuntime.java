@@ -8,7 +8,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
-import dev.keelson.schema.Feature;
+import dev.keelson.partition.Partitions;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -65,19 +65,17 @@ final class CoordinatorRuntime {
     this.cluster = cluster;
     this.leadership = leadership;
     this.lateRequests = new LateRequests(leadership.endOffset() > 0);
-    this.state =
-        new GroupStateLog(
-            loop, clock, leadership, stateBytes, () -> cluster.metadata().isOn(Feature.SAFEGUARDS));
+    this.state = new GroupStateLog(loop, clock, leadership, stateBytes);
     this.coordinator = new GroupCoordinator(loop, cluster, leadership, state, consumers);
     this.compaction = new Compaction(state, leadership);
   }
 
-  void open() {
+  void open(Partitions partitions) {
     state.load(
         () -> {
           loaded = true;
           startRequests();
-          coordinator.startExpiry();
+          coordinator.startExpiry(partitions);
         });
   }
 

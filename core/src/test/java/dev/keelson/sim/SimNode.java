@@ -1,6 +1,5 @@
 package dev.keelson.sim;
 
-import dev.keelson.sim.clients.SimListener;
 import static dev.keelson.sim.checks.Invariant.MEMORY_IS_BOUNDED;
 import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
@@ -16,6 +15,7 @@ import dev.keelson.sim.checks.DurabilityChecker;
 import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.sim.checks.WatchedStore;
+import dev.keelson.sim.clients.SimListener;
 import dev.keelson.sim.network.SimNetwork;
 import dev.keelson.store.Store;
 import dev.keelson.store.disk.SimDisk;
@@ -56,7 +56,7 @@ public final class SimNode {
   private boolean mayDiverge;
   private @Nullable Running process;
   private @Nullable FrontDoor door;
- private @Nullable SimListener listener;
+  private @Nullable SimListener listener;
   private @Nullable SimLoop lastLoop;
 
   private @Nullable String exitReason;
@@ -360,7 +360,8 @@ public final class SimNode {
     var core = new Core(loop, host.start(loop), store, settings);
     var links = (Links) core.peers();
     var linked = loop.loops().each(each -> new LinkedProcesses(simulation, links.of(each)));
-    door = null; listener = null;
+    door = null;
+    listener = null;
     process = new Running(loop, opened, store, core, linked);
     core.partitions().onLeadership(this::leadershipBegan);
     core.replicaManager().onEvent(this::happened);

@@ -1,6 +1,5 @@
 package dev.keelson.sim.clients;
 
-import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.core.Core;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;

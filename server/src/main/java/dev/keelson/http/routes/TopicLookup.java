@@ -28,9 +28,9 @@ public final class TopicLookup {
     long partition = exchange.request().parameter("partition", 0, Integer.MAX_VALUE, 0);
     BooleanSupplier isKnown =
         () -> {
- Topic topic = cluster.metadata().topic(name);
- return door.hasCaughtUp() && topic != null && partition < topic.partitions();
-};
+          Topic topic = cluster.metadata().topic(name);
+          return door.hasCaughtUp() && topic != null && partition < topic.partitions();
+        };
     Consumer<Boolean> lookUp =
         isFinal -> {
           Topic topic = cluster.metadata().topic(name);

@@ -18,7 +18,6 @@ import dev.keelson.partition.ProducerLimits;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.Refusal;
 import dev.keelson.schema.Digests;
-import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.Signature;
@@ -256,7 +255,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         position = RetryDetector.position(header.producerEpoch(), header.baseSequence());
         resends = producer.arrived(partitionId(), position);
         call.publishedTo(partitionId());
-        mayStart = producer.mayStartAnywhere() && routing.metadata().isOn(Feature.SAFEGUARDS);
+        mayStart = producer.mayStartAnywhere();
         boolean isOld =
             mayStart && maxTimeMillis <= loop.wallMillis() - ProducerLimits.KEPT_MILLIS / 2;
         boolean starts = mayStart && producer.hasGoneBack(resends);
