@@ -21,8 +21,11 @@ public final class Confirmations {
   /** Time enough for the controller's nodes to elect another. */
   private static final long PATIENCE_NANOS = Nanos.seconds(2);
 
-  private static final long FIRST_LOOK_NANOS = Nanos.millis(2);
-  private static final long MAX_LOOK_GAP_NANOS = Nanos.millis(25);
+  /** A round usually ends within this time, so a request looks for it often until then. */
+  private static final long USUAL_ROUND_NANOS = Nanos.millis(30);
+
+  private static final long SHORT_GAP_NANOS = Nanos.millis(1);
+  private static final long LONG_GAP_NANOS = Nanos.millis(20);
 
   private final Loop control;
   private final Cluster cluster;
@@ -69,7 +72,7 @@ public final class Confirmations {
       isOutageOver = round;
       isConfirmed.accept(false);
     } else {
-      long gapNanos = Math.clamp(waitedNanos / 4, FIRST_LOOK_NANOS, MAX_LOOK_GAP_NANOS);
+      long gapNanos = waitedNanos < USUAL_ROUND_NANOS ? SHORT_GAP_NANOS : LONG_GAP_NANOS;
       Loop here = control.loops().current();
       here.schedule(gapNanos, () -> look(askedNanos, round, hasArrived, isConfirmed));
     }
