@@ -101,7 +101,7 @@ class ProduceFramesTest {
     request
         .topicData()
         .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
-    var header = new RequestHeader(ApiKeys.PRODUCE, version, ClientConnection.CLIENT_ID, 0);
+    var header = new RequestHeader(ApiKeys.PRODUCE, version, ClientSettings.CLIENT_ID, 0);
     return RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
   }
 }
