@@ -70,10 +70,17 @@ class ConditionalChangeTest {
   }
 
   @Test
+  void creationThatMustBeTheFirstIsRefusedIfTheStreamExists() {
+    assertThat(send("PUT /v1/streams/new", "", "If-None-Match: *")).isEqualTo(201);
+    assertThat(send("PUT /v1/streams/new", "", "If-None-Match: *")).isEqualTo(412);
+  }
+
+  @Test
   void deletionSparesAStreamThatWasMadeAgain() {
     String old = ifUnchanged(SCANS);
     assertThat(send("DELETE " + SCANS, "", old)).isEqualTo(204);
     assertThat(send("DELETE " + SCANS, "", old)).isEqualTo(404);
+    assertThat(send("DELETE " + SCANS, "", "If-Match: \"none\"")).isEqualTo(404);
     cluster.withStream("scans");
 
     assertThat(send("DELETE " + SCANS, "", old)).isEqualTo(412);

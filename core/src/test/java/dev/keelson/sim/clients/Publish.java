@@ -111,6 +111,8 @@ public final class Publish {
         (core, reply) -> {
           if (redirects.test(core)) {
             reply.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
+          } else if (simulation.usesFrontDoor) {
+            node.listener().publish(this, producerKey, batch, reply);
           } else {
             core.partitions().publish(partition.partitionId, producerKey, sender, batch, reply);
           }
