@@ -1,6 +1,7 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.group.state.GroupRecord.Offset;
@@ -10,6 +11,7 @@ import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.loop.Nanos;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -43,17 +45,18 @@ final class OffsetManager {
   private final GroupStateLog state;
   private final GroupRecordTable table;
 
-  /** When a client last deleted an offset of any group here. */
-  private long deletedAtMillis = Long.MIN_VALUE;
+  /** When a client last deleted an offset, by the hash of its group. A collision costs a retry. */
+  private final long[] deletedAtMillis = new long[1_024];
 
   OffsetManager(Cluster cluster, GroupStateLog state) {
     this.cluster = cluster;
     this.state = state;
     this.table = state.table();
+    Arrays.fill(deletedAtMillis, Long.MIN_VALUE);
   }
 
   /** What a request would do to one offset. A deletion takes it to -1. */
-  private record Move(@Nullable Offset from, long to) {
+  private record Move(String group, @Nullable Offset from, long to) {
     boolean goesBack() {
       return from != null && to < from.offset();
     }
@@ -83,7 +86,11 @@ final class OffsetManager {
                 move.from() != null
                     ? move.from().commitMillis() >= sinceMillis
                         && move.undoesAnother(envelope.connection())
-                    : deletedAtMillis >= sinceMillis);
+                    : deletedAtMillis[placeOf(move.group())] >= sinceMillis);
+  }
+
+  private int placeOf(String group) {
+    return Math.floorMod(Hash.of(group), deletedAtMillis.length);
   }
 
   boolean rewindsAnother(Envelope envelope) {
@@ -97,19 +104,19 @@ final class OffsetManager {
       for (var topic : commit.topics()) {
         for (var each : topic.partitions()) {
           var key = GroupRecordKey.offset(commit.groupId(), topic.name(), each.partitionIndex());
-          moves.add(new Move(table.offset(key), each.committedOffset()));
+          moves.add(new Move(key.group(), table.offset(key), each.committedOffset()));
         }
       }
     } else if (request instanceof OffsetDeleteRequestData delete) {
       for (var topic : delete.topics()) {
         for (var each : topic.partitions()) {
           var key = GroupRecordKey.offset(delete.groupId(), topic.name(), each.partitionIndex());
-          moves.add(new Move(table.offset(key), -1));
+          moves.add(new Move(key.group(), table.offset(key), -1));
         }
       }
     } else if (request instanceof DeleteGroupsRequestData delete) {
       for (var key : table.offsetKeys(delete.groupsNames().getFirst())) {
-        moves.add(new Move(table.offset(key), -1));
+        moves.add(new Move(key.group(), table.offset(key), -1));
       }
     }
     return moves.build();
@@ -261,7 +268,7 @@ final class OffsetManager {
   private Errors delete(GroupRecordKey key) {
     if (table.offset(key) != null) {
       state.put(key, null);
-      deletedAtMillis = state.nowMillis();
+      deletedAtMillis[placeOf(key.group())] = state.nowMillis();
     }
     return partitionOf(key.name(), key.partition()) < 0 ? unknownPartition() : Errors.NONE;
   }
