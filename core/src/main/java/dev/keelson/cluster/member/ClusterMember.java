@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import java.util.stream.Stream;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -155,7 +156,7 @@ public final class ClusterMember implements Cluster {
             reconciler,
             new LogSurvey(loop, peers, cache)));
     peers.duplicateIds().setRegistration(this::isRegisteredHere);
-    peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
+    peers.recoveryFence().setCluster(this::nodesInService, this::holdsReplicas);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
@@ -412,13 +413,26 @@ public final class ClusterMember implements Cluster {
     gossip.gossipPeers().choose(neighbours);
   }
 
-  private List<Integer> nodeIds() {
-    return metadata().nodes().stream().map(Node::id).toList();
+  /** A founder counts before it has registered. A drained node counts until it holds nothing. */
+  private List<Integer> nodesInService() {
+    Metadata metadata = metadata();
+    Placement controllers = metadata.placement(CONTROLLER_PARTITION);
+    if (controllers == null || metadata.nodes().isEmpty()) {
+      return List.of();
+    }
+    Stream<Integer> registered =
+        metadata.nodes().stream()
+            .filter(node -> node.state() != Node.State.DRAINING || holdsReplicas(node.id()))
+            .map(Node::id);
+    return Stream.concat(controllers.replicas().stream(), registered)
+        .distinct()
+        .filter(id -> id == self() || metadata.value("dead/" + id) == null)
+        .toList();
   }
 
-  private boolean isAway(int id) {
+  private boolean holdsReplicas(int id) {
     Node node = metadata().node(id);
-    return node != null && node.state() == Node.State.AWAY;
+    return metadata().partitionsOn(id) > 0 && (node == null || node.state() != Node.State.AWAY);
   }
 
   private boolean isCutOffFrom(Set<Integer> nodes) {

@@ -452,12 +452,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         .toList();
   }
 
-  /** The nodes on which the partition may have been recovered while this one was away. */
+  /** The voters on which the partition may have been recovered while this node was away. */
   private List<Integer> missingNodes() {
     List<Integer> missing = links.recoveryFence().missing();
-    return missing.isEmpty() || isController()
+    return missing.isEmpty()
         ? missing
-        : Arrays.stream(nodes()).boxed().filter(missing::contains).toList();
+        : raft.membership().voters().stream().map(ReplicaSlot::nodeOf).filter(missing::contains).toList();
   }
 
   /** Tells Raft that the links to some nodes have come up or gone down. */

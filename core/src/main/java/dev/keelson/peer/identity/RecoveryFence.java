@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +29,10 @@ import org.jspecify.annotations.Nullable;
  * in order to commit. So the fence is open only for a limited time after each tick. If that runs
  * out, it stays shut until every peer within reach has said what it knows, in a new heartbeat.
  *
- * <p>The peers that know may all be out of reach. So a node that has started or woken is
- * <i>informed</i> only once it has heard a peer that is, or all of the cluster's nodes but one: a
- * node that is alone can save nothing after a recovery. Until then the partitions that it shares
- * with the missing nodes wait, and so does the controller. Nodes that have been given up or
- * replaced are not missed if all others have been heard. But they may have joined a single absent
- * node in a recovery, so with them that one is not alone.
+ * <p>The peers that know may all be out of reach. A recovery saves nothing without two nodes, of
+ * which the survivor held a replica. So a node that has started or woken is <i>informed</i> once no
+ * such pair is unheard, or once it has heard a peer that is informed. Until then each partition
+ * with an unheard voter waits. The controller is such a partition like any other.
  *
  * <p>It belongs to the control loop. A shard learns of an opening by message, and so only after the
  * messages that stop its replicas.
@@ -76,11 +73,8 @@ public final class RecoveryFence {
   /** The peers that a recovery has gone on without, and that have had no link here since. */
   private final Set<Integer> givenUp = new TreeSet<>();
 
-  /** The nodes that the metadata lists. There are none until this node has some metadata. */
   private Supplier<List<Integer>> cluster = List::of;
-
-  /** Whether a node has been down for so long that its replicas are rebuilt elsewhere. */
-  private IntPredicate isAway = _ -> false;
+  private IntPredicate holdsReplicas = _ -> true;
 
   /** Whether the operator has named a node as lost, in the last plan that was confirmed. */
   private IntPredicate isNamed = _ -> false;
@@ -117,9 +111,13 @@ public final class RecoveryFence {
     this.isFounder = isFounder;
   }
 
-  public void setCluster(Supplier<List<Integer>> nodes, IntPredicate isAway) {
+  /**
+   * @param nodes those that a recovery could use. There are none until this node has some metadata.
+   * @param holdsReplicas false too for a node that is being replaced, having been down for long
+   */
+  public void setCluster(Supplier<List<Integer>> nodes, IntPredicate holdsReplicas) {
     cluster = nodes;
-    this.isAway = isAway;
+    this.holdsReplicas = holdsReplicas;
   }
 
   boolean isOpen(long nowNanos) {
@@ -180,16 +178,13 @@ public final class RecoveryFence {
   private void countMissing(Set<Integer> peers, boolean hasWaited, boolean isOverLimit) {
     List<Integer> nodes = cluster.get();
     missing =
-        Stream.concat(peers.stream(), nodes.stream())
+        (nodes.isEmpty() ? peers : nodes).stream()
             .filter(node -> node != self && !heard.contains(node))
-            .distinct()
             .sorted()
             .toList();
-    boolean areAllWrittenOff =
-        missing.stream()
-            .allMatch(
-                node -> givenUp.contains(node) || (isAway.test(node) && !peers.contains(node)));
-    if (areAllWrittenOff || (hasWaited && (missing.size() <= 1 || isOverLimit))) {
+    boolean mayMissASurvivor =
+        missing.stream().anyMatch(node -> holdsReplicas.test(node) && !givenUp.contains(node));
+    if (!mayMissASurvivor || (hasWaited && (missing.size() <= 1 || isOverLimit))) {
       missing = List.of();
     }
     // An empty node does not know whom it misses, and must not assure others.

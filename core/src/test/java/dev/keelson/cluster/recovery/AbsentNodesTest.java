@@ -1,0 +1,127 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nodes 4 and 5 are switched off, and then all the others restart. */
+class AbsentNodesTest {
+  private Simulation cluster;
+  private List<SimNode> running;
+  private List<SimNode> off;
+
+  AbsentNodesTest() {
+    form(3, List.of(1, 2, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "drained, kill", "drained, reboot", "drained, pause",
+    "removed, kill", "removed, reboot",
+    "dead, kill", "dead, reboot",
+    "unused, kill", "unused, reboot", "unused, pause"
+  })
+  void nodesThatHoldNothingHoldUpNoRestart(String state, String stop) {
+    if (!state.equals("unused")) {
+      off.forEach(node -> cluster.submit(new Command.DrainNode(node.id())));
+    }
+    off.forEach(SimNode::cutPower);
+    cluster.runFor(seconds(3));
+    if (state.equals("removed")) {
+      off.forEach(node -> cluster.submit(new Command.RemoveNode(node.id())));
+    } else if (state.equals("dead")) {
+      off.forEach(node -> cluster.submit(new Command.DeclareDead(node.id())));
+    }
+
+    restart(stop);
+
+    assertServes();
+  }
+
+  @Test
+  void drainedNodeDoesNotMakeARestartWaitForOneThatHasFailed() {
+    off.forEach(node -> cluster.submit(new Command.DrainNode(node.id())));
+    off.forEach(SimNode::cutPower);
+    cluster.node(3).cutPower();
+    cluster.runFor(seconds(3));
+    running = running.subList(0, 2);
+
+    restart("kill");
+
+    assertServes();
+  }
+
+  @Test
+  void controllerOfFiveDoesNotWaitForTwoVotersThatAreDeclaredDead() {
+    form(5, List.of(1, 2, 3));
+    off.forEach(SimNode::cutPower);
+    cluster.runFor(seconds(3));
+    off.forEach(node -> cluster.submit(new Command.DeclareDead(node.id())));
+    cluster.runFor(seconds(3));
+
+    restart("kill");
+
+    assertServes();
+  }
+
+  /** The wait outlasts the time after which the controller would rebuild their replicas. */
+  @Test
+  void onlyPartitionsWithAnAbsentVoterWaitAndOnlyUntilItIsDeclaredDead() {
+    form(3, List.of(2, 3, 4));
+    off.forEach(SimNode::cutPower);
+    restart("kill");
+    cluster.runFor(seconds(60));
+    restart("kill");
+
+    assertThat(cluster.currentLeaderOf(CONTROLLER_PARTITION)).isNotNull();
+    assertThat(cluster.currentLeaderOf(cluster.partitionOf("scans"))).isNull();
+    assertThat(cluster.node(2).replicas().waiting().awaitedNodes()).containsExactly(4);
+
+    cluster.submit(new Command.DeclareDead(4));
+    cluster.runFor(seconds(2));
+
+    assertServes();
+  }
+
+  private void form(int seeds, List<Integer> replicas) {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(replicas));
+    cluster =
+        Simulation.setup(5)
+            .seedNodes(seeds)
+            .rebuildAfterNanos(seconds(30))
+            .start()
+            .withTopics(List.of(scans));
+    running = cluster.nodes().subList(0, 3);
+    off = cluster.nodes().subList(3, 5);
+    cluster.runFor(seconds(10));
+  }
+
+  private void restart(String stop) {
+    running.forEach(
+        switch (stop) {
+          case "kill" -> SimNode::crash;
+          case "reboot" -> SimNode::cutPower;
+          default -> SimNode::pause;
+        });
+    cluster.runFor(seconds(3));
+    running.forEach(stop.equals("pause") ? SimNode::resume : SimNode::start);
+    cluster.runFor(seconds(2));
+  }
+
+  private void assertServes() {
+    assertThat(cluster.currentLeaderOf(CONTROLLER_PARTITION)).as("the controller").isNotNull();
+    assertThat(cluster.currentLeaderOf(cluster.partitionOf("scans"))).as("the leader").isNotNull();
+    new Operator(cluster).save("scans", "parcel 1");
+  }
+}
