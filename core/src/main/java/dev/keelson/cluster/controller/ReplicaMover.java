@@ -199,8 +199,6 @@ final class ReplicaMover implements TrafficBalancer.Mover {
    * Marks nodes as away once they have been down for {@link #rebuildAfterNanos}. An away node that
    * registers again stays suspected until a neighbour connects to it, and neighbours do not connect
    * to away nodes. So it gets a new grace period, or it would be marked away again at once.
-   *
-   * <p>A node that is awaited after a restart is not marked, since a timeout would then end the wait.
    */
   private void markLongDownNodesAway(MetadataDelta delta) {
     List<Integer> absent = health.downFor(rebuildAfterNanos);
@@ -212,7 +210,6 @@ final class ReplicaMover implements TrafficBalancer.Mover {
         graceUntilNanos.put(id, loop.nanos() + rebuildAfterNanos);
       } else if (node != null
           && node.state() == State.ACTIVE
-          && !health.isAwaited(id)
           && loop.nanos() >= graceUntilNanos.getOrDefault(id, 0L)) {
         delta.add(new Change.NodePut(node.withState(State.AWAY)));
       }

@@ -121,11 +121,6 @@ public final class NodeHealth {
         .toList();
   }
 
-  /** Whether partitions wait for the node, since it may know of a recovery that this one missed. */
-  public boolean isAwaited(int node) {
-    return peers.recoveryFence().state().missing().contains(node);
-  }
-
   public Fitness fitnessOf(int node) {
     return statusOf(node).fitness();
   }

@@ -156,7 +156,7 @@ public final class ClusterMember implements Cluster {
             reconciler,
             new LogSurvey(loop, peers, cache)));
     peers.duplicateIds().setRegistration(this::isRegisteredHere);
-    peers.recoveryFence().setCluster(this::nodesInService, this::holdsReplicas);
+    peers.recoveryFence().setCluster(this::nodesInService, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
@@ -422,7 +422,7 @@ public final class ClusterMember implements Cluster {
     }
     Stream<Integer> registered =
         metadata.nodes().stream()
-            .filter(node -> node.state() != Node.State.DRAINING || holdsReplicas(node.id()))
+            .filter(node -> node.state() != Node.State.DRAINING || metadata.partitionsOn(node.id()) > 0)
             .map(Node::id);
     return Stream.concat(controllers.replicas().stream(), registered)
         .distinct()
@@ -430,9 +430,9 @@ public final class ClusterMember implements Cluster {
         .toList();
   }
 
-  private boolean holdsReplicas(int id) {
+  private boolean isAway(int id) {
     Node node = metadata().node(id);
-    return metadata().partitionsOn(id) > 0 && (node == null || node.state() != Node.State.AWAY);
+    return node != null && node.state() == Node.State.AWAY;
   }
 
   private boolean isCutOffFrom(Set<Integer> nodes) {

@@ -452,10 +452,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         .toList();
   }
 
-  /** The voters on which the partition may have been recovered while this node was away. */
+  /**
+   * The voters on which the partition may have been recovered while this node was away. Any node can recover the controller, from its copy of the metadata.
+   */
   private List<Integer> missingNodes() {
     List<Integer> missing = links.recoveryFence().missing();
-    return missing.isEmpty()
+    return missing.isEmpty() || isController()
         ? missing
         : raft.membership().voters().stream().map(ReplicaSlot::nodeOf).filter(missing::contains).toList();
   }

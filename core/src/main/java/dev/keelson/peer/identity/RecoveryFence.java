@@ -29,10 +29,12 @@ import org.jspecify.annotations.Nullable;
  * in order to commit. So the fence is open only for a limited time after each tick. If that runs
  * out, it stays shut until every peer within reach has said what it knows, in a new heartbeat.
  *
- * <p>The peers that know may all be out of reach. A recovery saves nothing without two nodes, of
- * which the survivor held a replica. So a node that has started or woken is <i>informed</i> once no
- * such pair is unheard, or once it has heard a peer that is informed. Until then each partition
- * with an unheard voter waits. The controller is such a partition like any other.
+ * <p>The peers that know may all be out of reach. So a node that has started or woken is
+ * <i>informed</i> only once it has heard a peer that is, or all of the nodes in service but one: a
+ * node that is alone can save nothing after a recovery. Until then each partition with an unheard
+ * voter waits, and so does the controller. Nodes that have been given up or replaced are not missed
+ * if all others have been heard. But they may have joined a single absent node in a recovery, so
+ * with them that one is not alone.
  *
  * <p>It belongs to the control loop. A shard learns of an opening by message, and so only after the
  * messages that stop its replicas.
@@ -74,7 +76,7 @@ public final class RecoveryFence {
   private final Set<Integer> givenUp = new TreeSet<>();
 
   private Supplier<List<Integer>> cluster = List::of;
-  private IntPredicate holdsReplicas = _ -> true;
+  private IntPredicate isAway = _ -> false;
 
   /** Whether the operator has named a node as lost, in the last plan that was confirmed. */
   private IntPredicate isNamed = _ -> false;
@@ -112,12 +114,12 @@ public final class RecoveryFence {
   }
 
   /**
-   * @param nodes those that a recovery could use. There are none until this node has some metadata.
-   * @param holdsReplicas false too for a node that is being replaced, having been down for long
+   * @param nodes those that no operator has taken out of service. There are none until this node has some metadata.
+   * @param isAway whether a node has been down for so long that its replicas are rebuilt elsewhere
    */
-  public void setCluster(Supplier<List<Integer>> nodes, IntPredicate holdsReplicas) {
+  public void setCluster(Supplier<List<Integer>> nodes, IntPredicate isAway) {
     cluster = nodes;
-    this.holdsReplicas = holdsReplicas;
+    this.isAway = isAway;
   }
 
   boolean isOpen(long nowNanos) {
@@ -182,9 +184,8 @@ public final class RecoveryFence {
             .filter(node -> node != self && !heard.contains(node))
             .sorted()
             .toList();
-    boolean mayMissASurvivor =
-        missing.stream().anyMatch(node -> holdsReplicas.test(node) && !givenUp.contains(node));
-    if (!mayMissASurvivor || (hasWaited && (missing.size() <= 1 || isOverLimit))) {
+    boolean areAllWrittenOff = missing.stream().allMatch(node -> givenUp.contains(node) || isAway.test(node));
+    if (areAllWrittenOff || (hasWaited && (missing.size() <= 1 || isOverLimit))) {
       missing = List.of();
     }
     // An empty node does not know whom it misses, and must not assure others.

@@ -22,7 +22,7 @@ class AbsentNodesTest {
   private List<SimNode> off;
 
   AbsentNodesTest() {
-    form(3, List.of(1, 2, 3));
+    form(3);
   }
 
   @ParameterizedTest
@@ -30,19 +30,20 @@ class AbsentNodesTest {
     "drained, kill", "drained, reboot", "drained, pause",
     "removed, kill", "removed, reboot",
     "dead, kill", "dead, reboot",
-    "unused, kill", "unused, reboot", "unused, pause"
+    "replaced, kill", "replaced, reboot", "replaced, pause"
   })
   void nodesThatHoldNothingHoldUpNoRestart(String state, String stop) {
-    if (!state.equals("unused")) {
+    if (state.equals("drained") || state.equals("removed")) {
       off.forEach(node -> cluster.submit(new Command.DrainNode(node.id())));
     }
     off.forEach(SimNode::cutPower);
-    cluster.runFor(seconds(3));
+    cluster.runFor(seconds(state.equals("replaced") ? 40 : 3));
     if (state.equals("removed")) {
       off.forEach(node -> cluster.submit(new Command.RemoveNode(node.id())));
     } else if (state.equals("dead")) {
       off.forEach(node -> cluster.submit(new Command.DeclareDead(node.id())));
     }
+    cluster.runFor(seconds(3));
 
     restart(stop);
 
@@ -64,7 +65,7 @@ class AbsentNodesTest {
 
   @Test
   void controllerOfFiveDoesNotWaitForTwoVotersThatAreDeclaredDead() {
-    form(5, List.of(1, 2, 3));
+    form(5);
     off.forEach(SimNode::cutPower);
     cluster.runFor(seconds(3));
     off.forEach(node -> cluster.submit(new Command.DeclareDead(node.id())));
@@ -75,31 +76,11 @@ class AbsentNodesTest {
     assertServes();
   }
 
-  /** The wait outlasts the time after which the controller would rebuild their replicas. */
-  @Test
-  void onlyPartitionsWithAnAbsentVoterWaitAndOnlyUntilItIsDeclaredDead() {
-    form(3, List.of(2, 3, 4));
-    off.forEach(SimNode::cutPower);
-    restart("kill");
-    cluster.runFor(seconds(60));
-    restart("kill");
-
-    assertThat(cluster.currentLeaderOf(CONTROLLER_PARTITION)).isNotNull();
-    assertThat(cluster.currentLeaderOf(cluster.partitionOf("scans"))).isNull();
-    assertThat(cluster.node(2).replicas().waiting().awaitedNodes()).containsExactly(4);
-
-    cluster.submit(new Command.DeclareDead(4));
-    cluster.runFor(seconds(2));
-
-    assertServes();
-  }
-
-  private void form(int seeds, List<Integer> replicas) {
-    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(replicas));
+  private void form(int seeds) {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)));
     cluster =
         Simulation.setup(5)
-            .seedNodes(seeds)
-            .rebuildAfterNanos(seconds(30))
+            .seedNodes(seeds).rebuildAfterNanos(seconds(30))
             .start()
             .withTopics(List.of(scans));
     running = cluster.nodes().subList(0, 3);
