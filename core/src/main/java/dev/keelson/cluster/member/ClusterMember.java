@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.metadata.ValueFamily;
 import java.util.stream.Stream;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
@@ -416,7 +417,7 @@ public final class ClusterMember implements Cluster {
             .map(Node::id);
     return Stream.concat(controllers.replicas().stream(), registered)
         .distinct()
-        .filter(id -> id == self() || metadata.value("dead/" + id) == null)
+        .filter(id -> id == self() || !ValueFamily.DEAD_NODES.has(metadata, id))
         .toList();
   }
 
