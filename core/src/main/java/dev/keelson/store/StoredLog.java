@@ -201,6 +201,12 @@ public interface StoredLog extends Log {
   /** The store's {@link dev.keelson.loop.ServiceClock}, which carries on across restarts. */
   long serviceMillis();
 
+  /** When the messages were first stored, on any replica, by {@link #serviceMillis}. */
+  Ages ages();
+
+  /** Has retention and compaction take the messages for at least this old, also after a restart. */
+  void learn(Ages ages);
+
   /**
    * Has every tombstone begin to age anew, so long from now. The checkpoint that stores the owner's
    * present state stores this too.

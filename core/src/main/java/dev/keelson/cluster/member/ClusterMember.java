@@ -1,7 +1,5 @@
 package dev.keelson.cluster.member;
 
-import dev.keelson.cluster.metadata.ValueFamily;
-import java.util.stream.Stream;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -28,6 +26,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.recovery.ControllerRecovery;
 import dev.keelson.cluster.recovery.HistoryKeeper;
@@ -54,6 +53,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -413,7 +413,8 @@ public final class ClusterMember implements Cluster {
     }
     Stream<Integer> registered =
         metadata.nodes().stream()
-            .filter(node -> node.state() != Node.State.DRAINING || metadata.partitionsOn(node.id()) > 0)
+            .filter(
+                node -> node.state() != Node.State.DRAINING || metadata.partitionsOn(node.id()) > 0)
             .map(Node::id);
     return Stream.concat(controllers.replicas().stream(), registered)
         .distinct()

@@ -24,6 +24,7 @@ import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
 import dev.keelson.partition.replica.LogComparison;
 import dev.keelson.partition.replica.LogReport;
+import dev.keelson.partition.replica.MessageAges;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -149,6 +150,12 @@ final class Shard {
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);
     links.rpc().receive(Service.COMPARE_LOGS, LogReport::decode, this::receive);
+    links
+        .rpc()
+        .receive(
+            Service.MESSAGE_AGES,
+            MessageAges::decode,
+            (_, ages) -> ages.deliverTo(replica(ages.partitionId())));
     links.onNewIncarnation(
         () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
     links.onTick(this::tick);

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  *       it fell due.
  *   <li>The controller records that as a grant. A change of settings is answered as done only once
  *       each partition has no grant, or its leader has {@linkplain #settle settled}.
- *   <li>A message expires once it is too old on any replica, since a new replica takes all its
- *       messages for young.
+ *   <li>A message expires once it is too old on any replica, since time in which a replica was down
+ *       does not count there.
  *   <li>A tombstone goes once every replica has been without the values before it for {@code
  *       delete.retention.ms}, since a consumer may have read such a value from any of them.
  * </ul>

@@ -415,13 +415,17 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   }
 
   /**
-   * The voters on which the partition may have been recovered while this node was away. Any node can recover the controller, from its copy of the metadata.
+   * The voters on which the partition may have been recovered while this node was away. Any node
+   * can recover the controller, from its copy of the metadata.
    */
   private List<Integer> missingNodes() {
     List<Integer> missing = links.recoveryFence().missing();
     return missing.isEmpty() || isController()
         ? missing
-        : raft.membership().voters().stream().map(ReplicaSlot::nodeOf).filter(missing::contains).toList();
+        : raft.membership().voters().stream()
+            .map(ReplicaSlot::nodeOf)
+            .filter(missing::contains)
+            .toList();
   }
 
   /** Tells Raft that the links to some nodes have come up or gone down. */
@@ -572,6 +576,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
           message, out.putLong(partitionId).putInt((int) raft.self()).putInt((int) to));
       if (message instanceof Message.AppendEntries append && append.probe()) {
         ForgottenProducers.tell(links, this, to);
+        MessageAges.tell(links, this, to);
       }
     }
   }

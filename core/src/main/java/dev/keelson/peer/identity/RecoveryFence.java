@@ -114,7 +114,8 @@ public final class RecoveryFence {
   }
 
   /**
-   * @param nodes those that no operator has taken out of service. There are none until this node has some metadata.
+   * @param nodes those that no operator has taken out of service. There are none until this node
+   *     has some metadata.
    * @param isAway whether a node has been down for so long that its replicas are rebuilt elsewhere
    */
   public void setCluster(Supplier<List<Integer>> nodes, IntPredicate isAway) {
@@ -180,11 +181,10 @@ public final class RecoveryFence {
   private void countMissing(Set<Integer> peers, boolean hasWaited, boolean isOverLimit) {
     List<Integer> nodes = cluster.get();
     missing =
-        (nodes.isEmpty() ? peers : nodes).stream()
-            .filter(node -> node != self && !heard.contains(node))
-            .sorted()
-            .toList();
-    boolean areAllWrittenOff = missing.stream().allMatch(node -> givenUp.contains(node) || isAway.test(node));
+        (nodes.isEmpty() ? peers : nodes)
+            .stream().filter(node -> node != self && !heard.contains(node)).sorted().toList();
+    boolean areAllWrittenOff =
+        missing.stream().allMatch(node -> givenUp.contains(node) || isAway.test(node));
     if (areAllWrittenOff || (hasWaited && (missing.size() <= 1 || isOverLimit))) {
       missing = List.of();
     }

@@ -4,6 +4,7 @@ import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.disk.Checksum;
+import dev.keelson.store.log.AgeNotes;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Retained;
 import dev.keelson.store.log.Terms;
@@ -56,8 +57,9 @@ public final class CheckpointCodec {
     write(out, checkpoint.position(), checkpoint.salt(), checkpoint.walFileBytes());
     write(out, from.position(), from.file(), from.offset(), checkpoint.nextSegmentSerial());
     write(out, checkpoint.serviceMillis());
-    out.writeInt(checkpoint.notes().size());
-    for (Map.Entry<String, byte[]> note : checkpoint.notes().entrySet()) {
+    Map<String, byte[]> notes = AgeNotes.addedTo(checkpoint.notes(), checkpoint.logs());
+    out.writeInt(notes.size());
+    for (Map.Entry<String, byte[]> note : notes.entrySet()) {
       write(out, note.getKey().getBytes(StandardCharsets.UTF_8));
       write(out, note.getValue());
     }

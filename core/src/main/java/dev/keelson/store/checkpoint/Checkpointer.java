@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 public final class Checkpointer implements SegmentSyncer.Pace {
   private static final int FLUSHES_BETWEEN_CHECKPOINTS = 30;
 
-  /** A crash forgets the time in service since the last checkpoint, which delays retention. */
+  /** A store that writes nothing saves its time in service only with a checkpoint. */
   private static final long MAX_IDLE_NANOS = Nanos.seconds(3_600);
 
   /**

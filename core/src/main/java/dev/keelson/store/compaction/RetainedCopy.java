@@ -1,5 +1,6 @@
 package dev.keelson.store.compaction;
 
+import dev.keelson.store.Ages;
 import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
@@ -172,10 +173,12 @@ final class RetainedCopy implements Rebuild {
     var limited = new CleanerMarks(cleanedOffset, marks.purgedOffset());
     long sinceMillis = Math.max(nowMillis(), state.retained().agingSinceMillis());
     var retained = new Retained(replacement.segments(), -1, limited, cleanedOffset, sinceMillis);
+    Ages ages = log.ages();
     if (log.state() != state || !log.replace(replaced, retained)) {
       giveUp(whenOver);
       return;
     }
+    log.learn(ages);
     checkpoint.accept(
         () -> {
           over = true;

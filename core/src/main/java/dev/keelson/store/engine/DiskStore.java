@@ -20,6 +20,7 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskQueue;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.AgeNotes;
 import dev.keelson.store.log.CompactionTiming;
 import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.LogCutter;
@@ -76,6 +77,7 @@ public final class DiskStore implements Store {
   private final boolean hasNewIncarnation;
   private final HighWaterMark mark;
   private int incarnation;
+  private long clockNotedAtPosition;
 
   private DiskStore(
       Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, StoreRecovery.Result start)
@@ -122,10 +124,19 @@ public final class DiskStore implements Store {
 
   private void start(List<LogState> recovered) {
     recovered.forEach(state -> shardOf(state.id()).add(state));
+    clockNotedAtPosition = wal.end();
     flusher.start(!recovered.isEmpty());
     shards.forEach(shard -> shard.scrubber.checkLengths());
     takeTurns(Scrubber.INTERVALS_BETWEEN_ROUNDS, (shard, done) -> shard.scrubber.scrub(done));
     takeTurns(1, (shard, done) -> shard.cleaner.cleanDueLogs(done));
+    loop.every(settings.flushIntervalNanos(), this::noteClock);
+  }
+
+  /** Nothing is added to a log that is idle, or whose disk has stalled. */
+  private void noteClock() {
+    if (durablePosition() > clockNotedAtPosition) {
+      clockNotedAtPosition = wal.appenderOf(loop).write(AgeNotes.ofClock(node.clock().millis()));
+    }
   }
 
   /** Gives each shard its turn again and again, with a rest of some flush intervals in between. */

@@ -195,7 +195,7 @@ final class ShardFlusher {
         if (write.log().state() == write.state()) {
           write.state().flushed(segment);
           written.add(new Segment.Growth(segment, write.segment().bytes()));
-          if (write.bytes() > unrecordedBytes) {
+          if (write.bytes() > unrecordedBytes || write.log().retention().hasShortLimit()) {
             write.log().recordCommit();
           }
         } else {

@@ -15,6 +15,7 @@ import dev.keelson.store.checkpoint.FolderFingerprint;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.AgeNotes;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.Segment;
@@ -89,6 +90,7 @@ final class StoreRecovery {
   private long firstNewSerial;
   private long nextSerial;
   private long serviceMillis;
+  private AgeNotes ageNotes = new AgeNotes(logs, 0);
   private int nextWalFile;
   private long bytesSinceFlush;
 
@@ -146,9 +148,10 @@ final class StoreRecovery {
     position = checkpoint.position();
     firstNewSerial = checkpoint.nextSegmentSerial();
     nextSerial = firstNewSerial;
-    notes.putAll(checkpoint.notes());
     loaded.logs().forEach(log -> logs.put(log.id(), log));
     serviceMillis = checkpoint.serviceMillis();
+    ageNotes = new AgeNotes(logs, serviceMillis);
+    checkpoint.notes().forEach(this::putNote);
 
     // Segments newer than the checkpoint can be deleted only if the write-ahead log, which
     // holds the same entries, is whole. So read the log once before deleting anything. That
@@ -282,6 +285,7 @@ final class StoreRecovery {
       if (record == null) {
         break;
       }
+      serviceMillis = Math.max(serviceMillis, AgeNotes.readingIn(record));
       if (!inCheckpoint
           && record instanceof WalRecord.Note(String key, ByteBuffer value)
           && key.equals(FolderLevel.NOTE)) {
@@ -305,6 +309,12 @@ final class StoreRecovery {
       flushToSegments();
     }
     return true;
+  }
+
+  private void putNote(String key, byte[] value) {
+    if (!ageNotes.read(key, value)) {
+      notes.put(key, value);
+    }
   }
 
   /** False if the running store could not have made this change. */
@@ -350,7 +360,7 @@ final class StoreRecovery {
       }
       case WalRecord.Delete(long id) -> logs.remove(id) != null;
       case WalRecord.Note(String key, ByteBuffer value) -> {
-        notes.put(key, WalRecord.copy(value));
+        putNote(key, WalRecord.copy(value));
         yield true;
       }
       case WalRecord.Incarnation(int number) -> {

@@ -39,18 +39,20 @@ public final class CompactionTiming {
     double bytes = 0;
     double dirtyBytes = 0;
     boolean isOverdue = false;
+    long ripeOffset = state.learnedOffsetBefore(contents.serviceMillis() - policy.minLagMillis());
     for (Segment segment : state.allSegments()) {
       double dirtyShare = dirtyShare(segment, cleanedOffset);
-      if (dirtyShare > 0
-          && (age(segment.writtenMillis()) < policy.minLagMillis()
-              || !isClosed(log, segment)
-              || !mayLeaveRaftLog(state, compaction, segment))) {
+      // A young segment may be a copy of messages that are old enough, or begin with some.
+      boolean isYoung = dirtyShare > 0 && age(segment.writtenMillis()) < policy.minLagMillis();
+      if ((isYoung && ripeOffset <= segment.firstOffset())
+          || (dirtyShare > 0
+              && (!isClosed(log, segment) || !mayLeaveRaftLog(state, compaction, segment)))) {
         break;
       }
-      offset = segment.end().offset();
+      offset = isYoung ? Math.min(ripeOffset, segment.end().offset()) : segment.end().offset();
       bytes += (double) segment.bytes();
       dirtyBytes += dirtyShare * (double) segment.bytes();
-      isOverdue |= dirtyShare > 0 && age(segment.createdMillis()) >= policy.maxLagMillis();
+      isOverdue |= dirtyShare > 0 && age(state.begunMillis(segment)) >= policy.maxLagMillis();
     }
     if (Retention.isCrowded(state, settings.segmentBytes())
         && offset < state.segments().getLast().end().offset()) {

@@ -1,6 +1,7 @@
 package dev.keelson.store.log;
 
 import dev.keelson.raft.Entry;
+import dev.keelson.store.Ages;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.StoredLog;
@@ -15,6 +16,7 @@ import dev.keelson.store.segment.Segment;
 import dev.keelson.store.wal.Wal;
 import dev.keelson.store.wal.WalMemory;
 import dev.keelson.store.wal.WalRecord;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -401,6 +403,21 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   @Override
   public long serviceMillis() {
     return contents.serviceMillis();
+  }
+
+  @Override
+  public Ages ages() {
+    return state.ages(serviceMillis());
+  }
+
+  @Override
+  public void learn(Ages ages) {
+    requireLive();
+    if (ages.between(startOffset(), Long.MAX_VALUE).addsTo(ages(), serviceMillis())) {
+      state.learn(ages, serviceMillis());
+      byte[] note = AgeNotes.encode(generation(), state.learnedAges());
+      wal.write(new WalRecord.Note(AgeNotes.keyOf(id()), ByteBuffer.wrap(note)));
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.keelson.store.log;
 
 import dev.keelson.raft.Entry;
+import dev.keelson.store.Ages;
 import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
@@ -34,7 +35,8 @@ public final class LogState {
       Terms terms,
       Retained retained,
       List<Segment> segments,
-      Bodies tail) {
+      Bodies tail,
+      Ages learnedAges) {
     /** With its places in its log's list and the scrubber's. */
     private static final int SEGMENT_HEAP_BYTES = 170;
 
@@ -64,6 +66,9 @@ public final class LogState {
 
   /** No entry after this one holds a message. */
   private long lastMessageIndex;
+
+  /** What is known of the messages' ages beyond what the segments say. */
+  private Ages learnedAges = Ages.UNKNOWN;
 
   private Retained retained = Retained.NONE;
   private long retainedBytes;
@@ -110,6 +115,7 @@ public final class LogState {
   /** What is left of a log after {@link dev.keelson.store.StoredLog#reset}. */
   public static LogState reset(LogState old, Base base, long startOffset, Snapshot snapshot) {
     var state = new LogState(old.id, old.generation, base, snapshot);
+    state.learnedAges = old.learnedAges;
     if (startOffset < base.offset()) {
       state.setRetained(Retained.missingFrom(startOffset));
     }
@@ -124,8 +130,42 @@ public final class LogState {
     return generation;
   }
 
+  /** In a new generation, other messages may take the offsets that this log does not have. */
   public void setGeneration(long value) {
     generation = value;
+    learnedAges = learnedAges.between(0, endOffset);
+  }
+
+  public Ages learnedAges() {
+    return learnedAges;
+  }
+
+  public void learn(Ages ages, long nowMillis) {
+    learnedAges = learnedAges.with(ages, nowMillis).between(startOffset(), Long.MAX_VALUE);
+  }
+
+  /** The ages by the segments, together with those that were learned. */
+  Ages ages(long nowMillis) {
+    var own = new ArrayList<Ages.Span>();
+    for (Segment segment : allSegments()) {
+      own.add(
+          new Ages.Span(segment.end().offset(), segment.createdMillis(), segment.writtenMillis()));
+    }
+    return new Ages(own).between(startOffset(), Long.MAX_VALUE).with(learnedAges, nowMillis);
+  }
+
+  /** The offset below which the messages in segments are known to be from before a time, or 0. */
+  long learnedOffsetBefore(long millis) {
+    return retained.isMissing() ? 0 : Math.min(learnedAges.offsetBefore(millis), flushedOffset());
+  }
+
+  /** When the segment would have been begun, had this replica been there from the start. */
+  long begunMillis(Segment segment) {
+    return Math.min(segment.createdMillis(), learnedAges.begunMillis(segment.firstOffset()));
+  }
+
+  public long committedOffset() {
+    return commitIndex == lastIndex() ? endOffset : tail.offset(commitIndex + 1);
   }
 
   Base base() {
@@ -546,7 +586,8 @@ public final class LogState {
         terms.copy(),
         retained,
         List.copyOf(segments),
-        tail.bodies(flushedIndex() + 1, lastIndex(), view));
+        tail.bodies(flushedIndex() + 1, lastIndex(), view),
+        learnedAges);
   }
 
   @Override

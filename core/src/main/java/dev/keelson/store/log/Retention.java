@@ -27,7 +27,9 @@ public record Retention(
    */
   private static final int SMALL_SEGMENTS_PER_SEGMENT = 32;
 
-  /** The end of the oldest segments that are beyond the limit on age or on size, or 0. */
+  private static final long SHORT_MILLIS = 3_600_000;
+
+  /** The end of the oldest messages that are beyond the limit on age or on size, or 0. */
   long dueOffset(LogState log, long nowMillis) {
     long keptBytes = log.sizeBytes();
     long offset = 0;
@@ -38,7 +40,17 @@ public record Retention(
       }
       offset = segment.end().offset();
     }
-    return offset;
+    return ageMillis < 0
+        ? offset
+        : Math.max(offset, log.learnedOffsetBefore(nowMillis - ageMillis));
+  }
+
+  /** Whether the minute of age that a crash can take from the newest messages would show. */
+  public boolean hasShortLimit() {
+    return (ageMillis >= 0 && ageMillis < SHORT_MILLIS)
+        || (compaction != null
+            && (compaction.maxLagMillis() < SHORT_MILLIS
+                || (compaction.minLagMillis() > 0 && compaction.minLagMillis() < SHORT_MILLIS)));
   }
 
   Retention byAgeAlone() {
@@ -81,7 +93,10 @@ public record Retention(
    */
   public long roomIn(LogState log, Segment segment, long maxBytes, long nowMillis) {
     boolean isCrowded = isCrowded(log, maxBytes);
-    long openMillis = segment.bytes() > 0 ? nowMillis - segment.createdMillis() : -1;
+    // In the middle of a catch-up, the messages' own age would close a segment after each write.
+    boolean isCatchingUp = segment.end().offset() < log.learnedAges().endOffset();
+    long begunMillis = isCatchingUp ? segment.createdMillis() : log.begunMillis(segment);
+    long openMillis = segment.bytes() > 0 ? nowMillis - begunMillis : -1;
     long oldestMillis = isCrowded ? nowMillis - log.segments().getFirst().writtenMillis() : 0;
     LongPredicate spansItsShareOf =
         keptMillis -> openMillis > keptMillis / SEGMENTS_PER_LIMIT && oldestMillis <= keptMillis;

@@ -27,10 +27,16 @@ class AbsentNodesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "drained, kill", "drained, reboot", "drained, pause",
-    "removed, kill", "removed, reboot",
-    "dead, kill", "dead, reboot",
-    "replaced, kill", "replaced, reboot", "replaced, pause"
+    "drained, kill",
+    "drained, reboot",
+    "drained, pause",
+    "removed, kill",
+    "removed, reboot",
+    "dead, kill",
+    "dead, reboot",
+    "replaced, kill",
+    "replaced, reboot",
+    "replaced, pause"
   })
   void nodesThatHoldNothingHoldUpNoRestart(String state, String stop) {
     if (state.equals("drained") || state.equals("removed")) {
@@ -80,7 +86,8 @@ class AbsentNodesTest {
     var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)));
     cluster =
         Simulation.setup(5)
-            .seedNodes(seeds).rebuildAfterNanos(seconds(30))
+            .seedNodes(seeds)
+            .rebuildAfterNanos(seconds(30))
             .start()
             .withTopics(List.of(scans));
     running = cluster.nodes().subList(0, 3);

@@ -11,6 +11,7 @@ import dev.keelson.raft.Entry;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.Ages;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.Store;
@@ -424,6 +425,16 @@ public final class WatchedLog implements StoredLog {
       history.answers.mayKeepOnly(bytes);
     }
     log.retain(ageMillis, bytes);
+  }
+
+  @Override
+  public Ages ages() {
+    return log.ages();
+  }
+
+  @Override
+  public void learn(Ages ages) {
+    log.learn(ages);
   }
 
   @Override
