@@ -1,5 +1,6 @@
 package dev.keelson.partition.host;
 
+import dev.keelson.partition.leadership.LeaderBalancer;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
@@ -68,7 +69,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final List<Runnable> cutOffListeners = new ArrayList<>();
   private LongConsumer onSetAside = _ -> {};
 
-  private final Map<Integer, Long> unsteadyUntilNanos = new ConcurrentHashMap<>();
+  private final LeaderBalancer.Shared balancing = new LeaderBalancer.Shared();
   private volatile boolean inMinority;
 
   /** Brings back the replicas that the store has recovered. They need no controller to work. */
@@ -102,7 +103,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
             coldReads,
             new CopyMemory(control),
             producerRoom,
-            unsteadyUntilNanos,
+            balancing,
             this::isCutOff,
             (before, after) -> control.execute(() -> wantedLinks.replace(before, after)),
             event -> control.execute(() -> eventListeners.forEach(each -> each.accept(event))),
@@ -260,8 +261,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   @Override
   public List<Integer> unsteadyPeers() {
-    unsteadyUntilNanos.values().removeIf(untilNanos -> untilNanos <= control.nanos());
-    return unsteadyUntilNanos.keySet().stream().sorted().toList();
+    return balancing.unsteadyPeers(control.nanos());
   }
 
   @Override

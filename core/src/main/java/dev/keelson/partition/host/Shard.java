@@ -72,7 +72,7 @@ final class Shard {
       ColdReadThrottle coldReads,
       CopyMemory copyMemory,
       ProducerRoom producerRoom,
-      Map<Integer, Long> unsteadyUntilNanos,
+      LeaderBalancer.Shared balancing,
       BooleanSupplier isCutOff,
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
@@ -141,7 +141,7 @@ final class Shard {
             loop, links, node.directory, node.producerRoom, replicas, this::replica);
     replication = new Replication(loop, node.store, links, node.events);
     balancer =
-        new LeaderBalancer(loop, links, node.directory, node.events, node.unsteadyUntilNanos);
+        new LeaderBalancer(loop, links, node.directory, node.events, node.balancing);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
     repairs =
         new DamageRepair(loop, node.store, links, node.copyMemory, this::replica, node.events);

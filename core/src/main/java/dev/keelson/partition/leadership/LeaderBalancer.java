@@ -1,5 +1,7 @@
 package dev.keelson.partition.leadership;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import static dev.keelson.partition.replica.QuorumHealth.STUCK_NANOS;
 import static dev.keelson.partition.replica.QuorumHealth.STUCK_WHILE_BUSY_NANOS;
@@ -36,6 +38,24 @@ import org.jspecify.annotations.Nullable;
  * and when it steps down. Each shard has one.
  */
 public final class LeaderBalancer {
+  /** What the balancers of all a node's shards share. Any loop may use it. */
+  public static final class Shared {
+    private final Map<Integer, Long> unsteadyUntilNanos = new ConcurrentHashMap<>();
+    private final AtomicLong nextTurnNanos = new AtomicLong(Long.MIN_VALUE);
+
+    /** The peers that keep dropping out. */
+    public List<Integer> unsteadyPeers(long nowNanos) {
+      unsteadyUntilNanos.values().removeIf(untilNanos -> untilNanos <= nowNanos);
+      return unsteadyUntilNanos.keySet().stream().sorted().toList();
+    }
+
+    /** True for the first shard that asks in each tick. */
+    private boolean takeTurn(long nowNanos) {
+      long atNanos = nextTurnNanos.get();
+      return nowNanos >= atNanos && nextTurnNanos.compareAndSet(atNanos, nowNanos + Links.TICK_NANOS / 2);
+    }
+  }
+
   /** More than the leaders that a node of ordinary size inherits when a peer dies. */
   private static final int MAX_ELECTIONS_AT_ONCE = 256;
 
@@ -71,7 +91,7 @@ public final class LeaderBalancer {
   private final LoopLinks links;
   private final Directory directory;
   private final Consumer<NodeEvent> events;
-  private final Map<Integer, Long> unsteadyUntilNanos;
+  private final Shared shared;
   private final Map<Integer, LinkHistory> linkHistories = new HashMap<>();
   private final Map<Integer, Integer> handedTo = new HashMap<>();
   private final Map<Integer, HandBackThrottle> handBacks = new HashMap<>();
@@ -87,16 +107,8 @@ public final class LeaderBalancer {
   private long couldLeadAtNanos;
   private long withdrawAgainAtNanos;
 
-  /**
-   * All shards note in {@code unsteadyUntilNanos} which peers keep dropping out, for the status.
-   */
-  public LeaderBalancer(
-      ShardLoop loop,
-      LoopLinks links,
-      Directory directory,
-      Consumer<NodeEvent> events,
-      Map<Integer, Long> unsteadyUntilNanos) {
-    this.unsteadyUntilNanos = unsteadyUntilNanos;
+  public LeaderBalancer(ShardLoop loop, LoopLinks links, Directory directory, Consumer<NodeEvent> events, Shared shared) {
+    this.shared = shared;
     this.loop = loop;
     this.links = links;
     this.directory = directory;
@@ -112,7 +124,7 @@ public final class LeaderBalancer {
     LinkHistory history = historyOf(peer);
     history.onLinkUp(loop.nanos(), handBacks.remove(peer) != null);
     if (history.hasRelapsed()) {
-      unsteadyUntilNanos.merge(peer, history.steadyAtNanos(), Math::max);
+      shared.unsteadyUntilNanos.merge(peer, history.steadyAtNanos(), Math::max);
     }
   }
 
@@ -187,7 +199,7 @@ public final class LeaderBalancer {
     long allowance =
         own.canLead()
             ? 1 + (long) movable.size() * ticksPerRotation / WAITING_PER_HAND_BACK
-            : Math.ceilDiv((long) led.size() * ticksPerRotation, ticksLeftToHandOff());
+            : handOffsDue((long) led.size() * ticksPerRotation, movable);
     allowance = Math.min(allowance, maxElectionsAtOnce());
     for (int i = 0; i < movable.size() && allowance > 0; i++) {
       allowance -= tryTransfer(movable.get(i), own) ? 1 : 0;
@@ -211,6 +223,19 @@ public final class LeaderBalancer {
   private static List<ReplicaSlot> slotsOf(Replica replica) {
     Assignment assignment = replica.assignment();
     return assignment == null ? List.of() : assignment.slots();
+  }
+
+  /**
+   * While a slow disk leaves time, shards with less than one hand-off for each tick take turns. If
+   * each rounded its share up, a node would hand off as many at once as it has shards.
+   */
+  private long handOffsDue(long led, List<Replica> movable) {
+    long ticksLeft = ticksLeftToHandOff();
+    if (links.health().fitness() != Fitness.SLOW || ticksLeft <= Math.max(led, FEWEST_TICKS_TO_HAND_OFF)) {
+      return Math.ceilDiv(led, ticksLeft);
+    }
+    boolean canHandOff = movable.stream().anyMatch(replica -> bestSuccessor(replica, Fitness.SLOW) != null);
+    return canHandOff && shared.takeTurn(loop.nanos()) ? 1 : 0;
   }
 
   /**
