@@ -1,6 +1,5 @@
 package dev.keelson.partition.host;
 
-import dev.keelson.partition.leadership.LeaderBalancer;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
@@ -20,6 +19,7 @@ import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.partition.fetch.ColdReadThrottle;
 import dev.keelson.partition.fetch.FetchRouter;
+import dev.keelson.partition.leadership.LeaderBalancer;
 import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProducerRoom;
 import dev.keelson.partition.replica.Replica;
@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;

@@ -140,8 +140,7 @@ final class Shard {
         new RememberedProducers(
             loop, links, node.directory, node.producerRoom, replicas, this::replica);
     replication = new Replication(loop, node.store, links, node.events);
-    balancer =
-        new LeaderBalancer(loop, links, node.directory, node.events, node.balancing);
+    balancer = new LeaderBalancer(loop, links, node.directory, node.events, node.balancing);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
     repairs =
         new DamageRepair(loop, node.store, links, node.copyMemory, this::replica, node.events);

@@ -1,7 +1,5 @@
 package dev.keelson.partition.leadership;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import static dev.keelson.partition.replica.QuorumHealth.STUCK_NANOS;
 import static dev.keelson.partition.replica.QuorumHealth.STUCK_WHILE_BUSY_NANOS;
@@ -29,6 +27,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,8 @@ public final class LeaderBalancer {
     /** True for the first shard that asks in each tick. */
     private boolean takeTurn(long nowNanos) {
       long atNanos = nextTurnNanos.get();
-      return nowNanos >= atNanos && nextTurnNanos.compareAndSet(atNanos, nowNanos + Links.TICK_NANOS / 2);
+      return nowNanos >= atNanos
+          && nextTurnNanos.compareAndSet(atNanos, nowNanos + Links.TICK_NANOS / 2);
     }
   }
 
@@ -107,7 +108,12 @@ public final class LeaderBalancer {
   private long couldLeadAtNanos;
   private long withdrawAgainAtNanos;
 
-  public LeaderBalancer(ShardLoop loop, LoopLinks links, Directory directory, Consumer<NodeEvent> events, Shared shared) {
+  public LeaderBalancer(
+      ShardLoop loop,
+      LoopLinks links,
+      Directory directory,
+      Consumer<NodeEvent> events,
+      Shared shared) {
     this.shared = shared;
     this.loop = loop;
     this.links = links;
@@ -231,10 +237,12 @@ public final class LeaderBalancer {
    */
   private long handOffsDue(long led, List<Replica> movable) {
     long ticksLeft = ticksLeftToHandOff();
-    if (links.health().fitness() != Fitness.SLOW || ticksLeft <= Math.max(led, FEWEST_TICKS_TO_HAND_OFF)) {
+    if (links.health().fitness() != Fitness.SLOW
+        || ticksLeft <= Math.max(led, FEWEST_TICKS_TO_HAND_OFF)) {
       return Math.ceilDiv(led, ticksLeft);
     }
-    boolean canHandOff = movable.stream().anyMatch(replica -> bestSuccessor(replica, Fitness.SLOW) != null);
+    boolean canHandOff =
+        movable.stream().anyMatch(replica -> bestSuccessor(replica, Fitness.SLOW) != null);
     return canHandOff && shared.takeTurn(loop.nanos()) ? 1 : 0;
   }
 
