@@ -304,7 +304,7 @@ final class Shard {
   private void receive(int from, LogReport report) {
     Hosted hosted = byPartition.get(report.partitionId());
     if (hosted != null) {
-      hosted.replica.comparison().receive(from, report);
+      hosted.replica.receive(from, report);
     } else {
       LogComparison.receiveWithoutLog(from, report, links, node.directory);
     }
@@ -432,7 +432,7 @@ final class Shard {
     @Override
     boolean isQuiet() {
       return replica.raft().isQuiet()
-          && !replica.comparison().isInDoubt()
+          && !replica.isInDoubt()
           && appender.isQuiet()
           && (!replica.raft().isLeader() || Reconfiguration.isSettled(replica, links));
     }
@@ -464,7 +464,7 @@ final class Shard {
         return;
       }
       catchUpOnLinks();
-      replica.comparison().tick();
+      replica.compareLogsIfInDoubt();
       if (replica.isController()) {
         reviewLinks();
       }
@@ -528,7 +528,7 @@ final class Shard {
       int[] wanted =
           replica.isDeleted()
               ? NO_NODES
-              : IntStream.concat(Arrays.stream(replica.nodes()), replica.comparison().bystanders())
+              : IntStream.concat(Arrays.stream(replica.nodes()), replica.bystanders())
                   .toArray();
       if (!Arrays.equals(linkedNodes, wanted)) {
         node.onLinksWanted.accept(linkedNodes, wanted);

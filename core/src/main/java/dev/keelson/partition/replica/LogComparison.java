@@ -50,8 +50,6 @@ public final class LogComparison {
   private final LoopLinks links;
   private final Directory directory;
   private final Map<Integer, LogReport> reports = new TreeMap<>();
-  private boolean inDoubt = true;
-  private @Nullable End floor;
   private boolean hasAskedController;
   private boolean assignmentIsCurrent;
   private long askAtNanos = Long.MIN_VALUE;
@@ -64,29 +62,23 @@ public final class LogComparison {
     this.links = links;
   }
 
-  public boolean isInDoubt() {
-    if (inDoubt && links.restartWait().trusts(replica.partitionId(), replica.log().generation())) {
-      endDoubt();
-    }
-    return inDoubt;
+  /** False once the doubt has ended, and once the replica has been fenced or deleted. */
+  private boolean isUnderWay() {
+    return replica.standing() instanceof Standing.InDoubt;
   }
 
-  boolean mayTakePart() {
-    return !isInDoubt() || floor != null;
+  private @Nullable End floor() {
+    return replica.standing() instanceof Standing.BelowFloor below ? below.floor() : null;
   }
 
-  boolean mayElect(End candidate) {
-    return !isInDoubt() || (floor != null && !candidate.isBefore(floor));
-  }
-
-  public void tick() {
+  void tick() {
     review();
-    if (isInDoubt() && replica.nanos() >= askAtNanos && canReport()) {
+    if (isUnderWay() && replica.nanos() >= askAtNanos && canReport()) {
       askAtNanos = replica.nanos() + retryNanos;
       retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
       IntStream.concat(assignedAndBystanders(), nodesOf(best().membership().members()))
           .distinct()
-          .forEach(node -> send(links, node, ownReport(true, versions())));
+          .forEach(node -> send(links, node, reportOn(replica, true, versionsOf(assignment()))));
     }
   }
 
@@ -95,18 +87,19 @@ public final class LogComparison {
     retryNanos = FIRST_RETRY_NANOS;
   }
 
-  public void receive(int from, LogReport report) {
-    if (report.asks() && !replica.isFenced()) {
-      // A power cut can keep a log and lose its slot, which only the asker's vote can bring back.
-      Versions versions =
-          replica.assignment() == null ? directory.versionsOf(replica.partitionId()) : versions();
-      if (versions != null && replica.log().generation() >= versions.recovery()) {
-        send(links, from, ownReport(false, versions));
-      }
-    }
-    if (isInDoubt()) {
-      reports.put(from, report);
-      review();
+  void receive(int from, LogReport report) {
+    reports.put(from, report);
+    review();
+  }
+
+  /** Every replica answers, whether or not it is in doubt itself. */
+  static void answer(int asker, Replica replica, LoopLinks links, Directory directory) {
+    // A power cut can keep a log and lose its slot, which only the asker's vote can bring back.
+    Assignment assignment = replica.assignment();
+    Versions versions =
+        assignment == null ? directory.versionsOf(replica.partitionId()) : versionsOf(assignment);
+    if (versions != null && replica.log().generation() >= versions.recovery()) {
+      send(links, asker, reportOn(replica, false, versions));
     }
   }
 
@@ -120,11 +113,11 @@ public final class LogComparison {
   }
 
   private boolean canReport() {
-    return replica.assignment() != null && !replica.isFenced();
+    return replica.assignment() != null;
   }
 
-  private Versions versions() {
-    return new Versions(assignment().version(), assignment().recovery().version());
+  private static Versions versionsOf(Assignment assignment) {
+    return new Versions(assignment.version(), assignment.recovery().version());
   }
 
   /** A report lets its receiver take part. That may be a clone, which must not be forgotten. */
@@ -138,23 +131,23 @@ public final class LogComparison {
    * Entries that are only in memory have been counted by nobody, and must not set a floor: their
    * disk may be frozen, and so unable to raise the ceiling that their node needs to be elected.
    */
-  private LogReport ownReport(boolean asks, Versions versions) {
+  private static LogReport reportOn(Replica replica, boolean asks, Versions versions) {
     StoredLog log = replica.log();
     long safeIndex = Math.max(log.durableIndex(), log.commitIndex());
     return new LogReport(
         replica.partitionId(),
         asks,
-        isInDoubt(),
+        replica.isInDoubt(),
         replica.raft().self(),
         versions.recovery(),
         versions.assignment(),
         replica.raft().term(),
-        endAt(Math.clamp(safeIndex, log.baseIndex(), log.lastIndex())),
+        endAt(log, Math.clamp(safeIndex, log.baseIndex(), log.lastIndex())),
         replica.raft().membership());
   }
 
   private void review() {
-    if (!isInDoubt() || !canReport()) {
+    if (!canReport()) {
       return;
     }
     // An operator who recovers a partition gives up whatever the absent nodes know.
@@ -170,6 +163,7 @@ public final class LogComparison {
       hasAskedController = true;
       directory.whenMetadataIsCurrent(() -> assignmentIsCurrent = true);
     }
+    End floor = floor();
     if (links.restartWait().hasWaitedForReachablePeers()
         && !needsController()
         && (links.restartWait().hasWaitedForCallers() || !isControllersOnlyReplica())
@@ -179,27 +173,27 @@ public final class LogComparison {
         ofVoters().forEach(report -> replica.raft().assumeVotedIn(report.term()));
       }
       floor = floor == null || best.isBefore(floor) ? best : floor;
+      replica.become(new Standing.BelowFloor(this, floor));
     }
     StoredLog log = replica.log();
     if (floor != null
         && log.durableIndex() >= log.baseIndex()
-        && !endAt(log.durableIndex()).isBefore(floor)) {
+        && !endAt(log, log.durableIndex()).isBefore(floor)) {
       endDoubt();
     }
   }
 
-  private void endDoubt() {
-    inDoubt = false;
-    reports.clear();
+  void endDoubt() {
+    replica.become(Standing.TRUSTED);
     links.trust(replica.partitionId(), replica.log().generation());
   }
 
   /** The nodes without which this replica cannot vote: for their reports, or for their logs. */
   List<Integer> awaited() {
-    if (!isInDoubt() || !canReport()) {
+    if (!canReport()) {
       return List.of();
     }
-    if (floor == null) {
+    if (floor() == null) {
       return needsController()
           ? directory.replicasOf(ReplicaManager.CONTROLLER_PARTITION).stream()
               .filter(node -> node != links.self())
@@ -208,7 +202,7 @@ public final class LogComparison {
     }
     List<Integer> holders =
         ofVoters().stream()
-            .filter(report -> mayElect(report.end()))
+            .filter(report -> replica.standing().mayElect(report.end()))
             .map(report -> nodeOf(report.member()))
             .toList();
     return holders.stream().anyMatch(node -> node == links.self() || links.isUp(node))
@@ -243,8 +237,8 @@ public final class LogComparison {
   }
 
   /** Nodes that this one must have links to, though it may share no partition with them. */
-  public IntStream bystanders() {
-    return replica.isController() && isInDoubt() && canReport() && isControllersOnlyReplica()
+  IntStream bystanders() {
+    return replica.isController() && canReport() && isControllersOnlyReplica()
         ? assignedAndBystanders().distinct().sorted()
         : IntStream.empty();
   }
@@ -307,7 +301,7 @@ public final class LogComparison {
    * other member would ever campaign, so its log must not set the floor.
    */
   private List<LogReport> ofVoters() {
-    var all = new ArrayList<>(List.of(ownReport(false, versions())));
+    var all = new ArrayList<>(List.of(reportOn(replica, false, versionsOf(assignment()))));
     reports.values().stream().filter(this::isComparable).forEach(all::add);
     return all.stream()
         .filter(
@@ -322,8 +316,8 @@ public final class LogComparison {
     return ofVoters().stream().reduce((a, b) -> a.end().isBefore(b.end()) ? b : a).orElseThrow();
   }
 
-  private End endAt(long index) {
-    return new End(replica.log().termAt(index), index);
+  private static End endAt(StoredLog log, long index) {
+    return new End(log.termAt(index), index);
   }
 
   private Assignment assignment() {

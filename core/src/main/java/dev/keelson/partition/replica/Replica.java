@@ -98,8 +98,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private volatile @Nullable Assignment assignment;
   private Membership lastMembership;
   private int lastEntryBytes;
-  private boolean deleted;
-  private boolean takesPart;
+  private Standing standing;
 
   /**
    * Whether the log has lost nothing since this replica was last elected. If it has, a follower may
@@ -107,10 +106,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    */
   private boolean mayKeepItsEpoch;
 
-  private LogComparison comparison;
-
-  /** Whether an operator has recovered the partition since this replica got its member id. */
-  private boolean fenced;
 
   private final GivenUpEntries givenUp;
   private final StrandedPrefix stranded;
@@ -123,7 +118,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     this.listener = listener;
     this.partitionId = log.id();
     this.log = log;
-    this.comparison = new LogComparison(this, links, directory);
+    this.standing = new Standing.Comparing(new LogComparison(this, links, directory));
     this.givenUp = new GivenUpEntries(this);
     this.stranded = new StrandedPrefix(log);
     Snapshot snapshot = log.recoveredSnapshot();
@@ -246,13 +241,13 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /** Takes no further part under the present member id. See {@link #keepThroughRecovery}. */
   public void fence() {
-    fenced = true;
+    become(new Standing.Fenced());
     raft.stepDown();
     listener.onEntriesLost(0);
   }
 
   public boolean isFenced() {
-    return fenced;
+    return standing instanceof Standing.Fenced;
   }
 
   /**
@@ -268,9 +263,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
       log.setGeneration(generation);
-      comparison = new LogComparison(this, links, directory);
-      takesPart = false;
-      fenced = false;
+      become(new Standing.Comparing(new LogComparison(this, links, directory)));
     }
   }
 
@@ -353,7 +346,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    * replica that waits still refuses pre-votes, so that their senders do not wait for an answer.
    */
   public boolean accepts(RaftCodec.Envelope envelope) {
-    return !fenced
+    return !isFenced()
         && envelope.to() == (int) raft.self()
         && (takesPart() || envelope.message() instanceof Message.RequestPreVote);
   }
@@ -363,7 +356,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    * that continue this log. Such a step gives ticks nothing new to do.
    */
   public boolean isRoutine(int fromNode, RaftCodec.Envelope envelope) {
-    if (!takesPart || !accepts(envelope) || envelope.message().term() != raft.term()) {
+    if (!takesPart() || !accepts(envelope) || envelope.message().term() != raft.term()) {
       return false;
     }
     return switch (envelope.message()) {
@@ -390,16 +383,46 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     raft.receive(memberOf(fromNode, envelope), envelope.message());
   }
 
-  /** False while the replica waits after a restart: see {@link LogComparison}. */
-  public boolean takesPart() {
-    if (!takesPart) {
-      takesPart = links.restartWait().hasWaitedForReachablePeers() && comparison.mayTakePart();
+  /** A doubt ends here, without a comparison, once the node has found this slot to be sound. */
+  Standing standing() {
+    if (standing instanceof Standing.InDoubt doubt && links.restartWait().trusts(partitionId, log.generation())) {
+      doubt.comparison().endDoubt();
     }
-    return takesPart;
+    return standing;
   }
 
-  public LogComparison comparison() {
-    return comparison;
+  void become(Standing next) {
+    standing = isDeleted() ? standing : next;
+  }
+
+  /** After any start, the node first hears the peers within reach. */
+  public boolean takesPart() {
+    return links.restartWait().hasWaitedForReachablePeers() && standing().takesPart();
+  }
+
+  public boolean isInDoubt() {
+    return standing() instanceof Standing.InDoubt;
+  }
+
+  /** Called each tick. */
+  public void compareLogsIfInDoubt() {
+    if (standing() instanceof Standing.InDoubt doubt) {
+      doubt.comparison().tick();
+    }
+  }
+
+  public void receive(int fromNode, LogReport report) {
+    if (report.asks() && !isFenced()) {
+      LogComparison.answer(fromNode, this, links, directory);
+    }
+    if (standing() instanceof Standing.InDoubt doubt) {
+      doubt.comparison().receive(fromNode, report);
+    }
+  }
+
+  /** See {@link LogComparison#bystanders}. */
+  public IntStream bystanders() {
+    return isController() && standing() instanceof Standing.InDoubt doubt ? doubt.comparison().bystanders() : IntStream.empty();
   }
 
   /**
@@ -407,7 +430,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    * that its disk has lost, or of a recovery that it has missed.
    */
   public List<Integer> awaitedNodes() {
-    return Stream.of(comparison.awaited(), missingNodes(), links.recoveryFence().tellers())
+    List<Integer> witnesses = standing() instanceof Standing.InDoubt doubt ? doubt.comparison().awaited() : List.of();
+    return Stream.of(witnesses, missingNodes(), links.recoveryFence().tellers())
         .flatMap(List::stream)
         .filter(node -> !links.isUp(node))
         .distinct()
@@ -430,7 +454,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /** Tells Raft that the links to some nodes have come up or gone down. */
   public void onLinksChanged(IntPredicate hasChanged) {
-    comparison.onLinksChanged();
+    if (standing instanceof Standing.InDoubt doubt) {
+ doubt.comparison().onLinksChanged();
+}
     for (long member : raft.membership().members()) {
       if (hasChanged.test(nodeOf(member)) && member != raft.leader()) {
         raft.onLinkChanged(member);
@@ -467,13 +493,13 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** Leaves the partition for good. {@code beforeLogGoes} may still read the log. */
   public void delete(Runnable beforeLogGoes) {
     raft.stepDown();
-    deleted = true;
+    become(new Standing.Deleted());
     beforeLogGoes.run();
     log.delete();
   }
 
   public boolean isDeleted() {
-    return deleted;
+    return standing instanceof Standing.Deleted;
   }
 
   /**
@@ -522,12 +548,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public boolean canVote(long member, long term) {
     return links.ceilingOf(nodeOf(member)) >= term
         && (nodeOf(member) != links.self()
-            || (member == raft.self() && !fenced && takesPart() && mayCommit()));
+            || (member == raft.self() && takesPart() && mayCommit()));
   }
 
   @Override
   public boolean mayElect(long lastTerm, long lastIndex) {
-    return comparison.mayElect(new LogReport.End(lastTerm, lastIndex));
+    return standing().mayElect(new LogReport.End(lastTerm, lastIndex));
   }
 
   @Override
@@ -676,7 +702,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void onDamage(long index) {
-    if (!fenced) { // Its peers may have other entries at that index.
+    if (!isFenced()) { // Its peers may have other entries at that index.
       listener.onDamage(index);
     }
   }

@@ -23,12 +23,12 @@ public record ReplicaPeek(Loop control, Core core, Store store) {
 
   /** Whether any replica has yet to show that its log has not gone back. */
   public boolean isAnyInDoubt() {
-    return replicas().stream().anyMatch(replica -> replica.comparison().isInDoubt());
+    return replicas().stream().anyMatch(replica -> replica.isInDoubt());
   }
 
   public boolean isInDoubt(long partitionId) {
     Replica replica = ((ReplicaHost) core.replicaManager()).replica(partitionId);
-    return replica != null && replica.comparison().isInDoubt();
+    return replica != null && replica.isInDoubt();
   }
 
   /** See {@link Replica#awaitedNodes}. */
