@@ -5,6 +5,7 @@ import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.core.Core;
+import dev.keelson.door.FrontDoor;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
@@ -14,6 +15,7 @@ import dev.keelson.sim.checks.DurabilityChecker;
 import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.sim.checks.WatchedStore;
+import dev.keelson.sim.clients.SimListener;
 import dev.keelson.sim.network.SimNetwork;
 import dev.keelson.store.Store;
 import dev.keelson.store.disk.SimDisk;
@@ -53,6 +55,8 @@ public final class SimNode {
   private final List<NodeEvent> events = new ArrayList<>();
   private boolean mayDiverge;
   private @Nullable Running process;
+  private @Nullable FrontDoor door;
+  private @Nullable SimListener listener;
   private @Nullable SimLoop lastLoop;
 
   private @Nullable String exitReason;
@@ -105,6 +109,21 @@ public final class SimNode {
 
   public Core core() {
     return running().core;
+  }
+
+  /** Made on first use. */
+  public FrontDoor door() {
+    if (door == null) {
+      door = new FrontDoor(loop(), core().partitions(), core().cluster(), loop(), loop());
+    }
+    return door;
+  }
+
+  public SimListener listener() {
+    if (listener == null) {
+      listener = new SimListener(core(), door());
+    }
+    return listener;
   }
 
   public SimLoop loop() {
@@ -341,6 +360,8 @@ public final class SimNode {
     var core = new Core(loop, host.start(loop), store, settings);
     var links = (Links) core.peers();
     var linked = loop.loops().each(each -> new LinkedProcesses(simulation, links.of(each)));
+    door = null;
+    listener = null;
     process = new Running(loop, opened, store, core, linked);
     core.partitions().onLeadership(this::leadershipBegan);
     core.replicaManager().onEvent(this::happened);
