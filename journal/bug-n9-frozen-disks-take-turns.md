@@ -12,6 +12,5 @@ Every replica with a better log then campaigns at once, whatever its delay, and 
 It still votes, and still wins if no other can.
 
 **Test.** `HealthyMajorityTest.twoFrozenDisksOfFiveDoNotTakeTurnsToLead` sets the scene in five orders of ids. Without the fix, four of them stall for 2.7 to 6.8 s.
-`SeededRunTest.twoFrozenDisksOfFiveDoNotStallTheHealthyThree` replays the seed, which passed with this fix alone. Later changes have dealt that seed anew.
 
 **Cost.** An election that only a replica with a stalled disk can win takes up to 600 ms longer, and 60 ms more for each fit replica that is preferred to it.

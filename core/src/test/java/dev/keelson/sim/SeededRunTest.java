@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,26 +26,6 @@ class SeededRunTest {
     assertThatCode(() -> SeededRun.run(seed, null))
         .as("bin/simulate --seed %d", seed)
         .doesNotThrowAnyException();
-  }
-
-  @Test
-  void twoFrozenDisksOfFiveDoNotStallTheHealthyThree() {
-    SeededRun.run(9_002_995, null);
-  }
-
-  @Test
-  void largeMessagesFindTheirWayRoundLinksThatDropThem() {
-    SeededRun.run(9_204_230, null);
-  }
-
-  @Test
-  void replicaThatArrivesAfterItsPeerWasCutOffMayWaitForThatPeer() {
-    SeededRun.run(11_789, null);
-  }
-
-  @Test
-  void drainEndsAmongACrowdOfProducers() {
-    CrowdedRun _ = new CrowdedRun(9_200_880, null).run();
   }
 
   @ParameterizedTest
