@@ -118,7 +118,16 @@ Its 14 cases of loss that are most at risk, mostly on three nodes, failed at 8 o
 The other cases were run on five to seven seeds, but for two of those that take an hour, and one failed: a loss of 2% on all of six nodes, which does so at 1 seed of 25, before and after.
 By the table above, a miss of 5% adds about 1 run in 30. **So about one change in eight can still make the test fail,** where it was really one in three. The one in eight that this page gave before was too low.
 
-### Two tests of a slow disk hold only at some seeds
+### Two tests of a slow disk held only at some seeds
 
-At seeds 2 to 15, before and after these changes alike, `SlowDiskTest.partitionsAreHandedOffOneAtATimeWhileThereIsNoHurry` fails 12 times. Each shard hands off one at a time, and with one shard it passes.
-`slowDiskHandsOffItsPartitionsAndLaterTakesThemBack` fails 5 times: the partitions come back after 30 s, but within 45. Why was not traced. The same seeds failed after other changes, so neither is likely to fail by chance in CI.
+| case of `SlowDiskTest` | failed, of seeds 2 to 15 | cause | fix | now |
+|---|---|---|---|---|
+| `partitionsAreHandedOffOneAtATimeWhileThereIsNoHurry` | 12 | Each shard rounded its share of the hand-offs up to one for each tick. | While a slow disk leaves time, the shards take turns. | 0 |
+| `slowDiskHandsOffItsPartitionsAndLaterTakesThemBack` | 5 | One job of the write-ahead log synced each of its files in turn, and took two more syncs whenever it ran out of spare files. A longer job left a longer backlog for the next. In one trace a job took 22 s, which is eleven syncs. | A job syncs its files together, and makes all the files that it needs at once. | 0 |
+
+I first suspected the catch-up's throttle, and then the checkpoint's pace. A trace of the log's durable position showed that it did not move at all.
+The simulator gives a whole job the disk's speed at its start, so a real disk that recovers would have ended that job sooner. On one that stays slow, the syncs in a row were real.
+
+To bound the length of a job would also work, but changes how the log's threads and the loops agree on the next sync. It was not built.
+
+**Cost.** A node with many shards now takes the 1.5 s over its hand-offs that one with a single shard always took. A job that crosses into a new file, once in 16 MB, hands its two syncs to other threads.

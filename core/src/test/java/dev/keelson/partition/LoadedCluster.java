@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
@@ -27,7 +28,11 @@ public final class LoadedCluster {
   private final Map<String, SimProducer> producers = new LinkedHashMap<>();
 
   public LoadedCluster(int partitionCount, double perSecondEach) {
-    cluster = Simulation.setup(6).store(LoadedCluster::store).start();
+    this(Simulation.setup(6), partitionCount, perSecondEach);
+  }
+
+  public LoadedCluster(Setup setup, int partitionCount, double perSecondEach) {
+    cluster = setup.store(LoadedCluster::store).start();
     cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(2)));
     cluster.withStreams("s", partitionCount).runFor(seconds(1));
     partitions = IntStream.range(0, partitionCount).mapToObj(i -> "s" + i).toList();

@@ -528,8 +528,7 @@ final class Shard {
       int[] wanted =
           replica.isDeleted()
               ? NO_NODES
-              : IntStream.concat(Arrays.stream(replica.nodes()), replica.bystanders())
-                  .toArray();
+              : IntStream.concat(Arrays.stream(replica.nodes()), replica.bystanders()).toArray();
       if (!Arrays.equals(linkedNodes, wanted)) {
         node.onLinksWanted.accept(linkedNodes, wanted);
       }

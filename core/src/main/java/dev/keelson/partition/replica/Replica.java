@@ -106,7 +106,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    */
   private boolean mayKeepItsEpoch;
 
-
   private final GivenUpEntries givenUp;
   private final StrandedPrefix stranded;
 
@@ -385,7 +384,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /** A doubt ends here, without a comparison, once the node has found this slot to be sound. */
   Standing standing() {
-    if (standing instanceof Standing.InDoubt doubt && links.restartWait().trusts(partitionId, log.generation())) {
+    if (standing instanceof Standing.InDoubt doubt
+        && links.restartWait().trusts(partitionId, log.generation())) {
       doubt.comparison().endDoubt();
     }
     return standing;
@@ -422,7 +422,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /** See {@link LogComparison#bystanders}. */
   public IntStream bystanders() {
-    return isController() && standing() instanceof Standing.InDoubt doubt ? doubt.comparison().bystanders() : IntStream.empty();
+    return isController() && standing() instanceof Standing.InDoubt doubt
+        ? doubt.comparison().bystanders()
+        : IntStream.empty();
   }
 
   /**
@@ -430,7 +432,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    * that its disk has lost, or of a recovery that it has missed.
    */
   public List<Integer> awaitedNodes() {
-    List<Integer> witnesses = standing() instanceof Standing.InDoubt doubt ? doubt.comparison().awaited() : List.of();
+    List<Integer> witnesses =
+        standing() instanceof Standing.InDoubt doubt ? doubt.comparison().awaited() : List.of();
     return Stream.of(witnesses, missingNodes(), links.recoveryFence().tellers())
         .flatMap(List::stream)
         .filter(node -> !links.isUp(node))
@@ -455,8 +458,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** Tells Raft that the links to some nodes have come up or gone down. */
   public void onLinksChanged(IntPredicate hasChanged) {
     if (standing instanceof Standing.InDoubt doubt) {
- doubt.comparison().onLinksChanged();
-}
+      doubt.comparison().onLinksChanged();
+    }
     for (long member : raft.membership().members()) {
       if (hasChanged.test(nodeOf(member)) && member != raft.leader()) {
         raft.onLinkChanged(member);

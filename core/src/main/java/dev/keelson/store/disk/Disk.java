@@ -82,6 +82,9 @@ public interface Disk {
   /** Syncs several files at once, so that their waits overlap. Missing ones are skipped. */
   void syncTogether(List<String> names) throws IOException;
 
+  /** The same for open files, whose own descriptors are sure to hear of a failed write. */
+  void syncOpenFiles(List<File> files) throws IOException;
+
   /**
    * Syncs a file that has grown from {@code fromBytes}, if it exists, sending it to the device at
    * about that rate so as not to hold up other files' syncs. Only one thread calls this.

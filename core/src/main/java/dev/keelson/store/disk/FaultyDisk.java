@@ -137,6 +137,12 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public void syncOpenFiles(List<File> files) throws IOException {
+    beforeSync();
+    disk.syncOpenFiles(files.stream().map(each -> ((FaultyFile) each).file).toList());
+  }
+
+  @Override
   public long syncPaced(String name, long fromBytes, long bytesPerSecond) throws IOException {
     beforeSync();
     return disk.syncPaced(name, fromBytes, bytesPerSecond);

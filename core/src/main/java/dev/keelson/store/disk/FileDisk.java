@@ -169,6 +169,23 @@ public final class FileDisk implements Disk, Closeable {
     }
     List<Callable<Boolean>> syncs = new ArrayList<>();
     names.forEach(name -> syncs.add(() -> syncIfPresent(name)));
+    runTogether(syncs);
+  }
+
+  @Override
+  public void syncOpenFiles(List<File> files) throws IOException {
+    List<Callable<Boolean>> syncs = new ArrayList<>();
+    for (File file : files) {
+      syncs.add(
+          () -> {
+            file.sync();
+            return true;
+          });
+    }
+    runTogether(syncs);
+  }
+
+  private void runTogether(List<Callable<Boolean>> syncs) throws IOException {
     try {
       for (Future<Boolean> sync : syncers.invokeAll(syncs)) {
         sync.get();

@@ -86,16 +86,18 @@ public final class WalFiles {
    * Returns the number of the file in which the log goes on. Called by one of the log's own
    * threads. With no spare file ready, it makes a sparse file itself. Letting the present file grow
    * would be quicker, but recovery could then mistake a truncated file for a torn write. The whole
-   * log waits for the two syncs that this takes, so the more often it happens the more files share
-   * them.
+   * log waits for the two syncs that this takes, so the more often it happens, and the longer the
+   * backlog, the more files share them.
    */
-  int take() throws IOException {
+  int take(long backlogBytes) throws IOException {
     Integer spare = spares.poll();
     if (spare != null) {
       return spare;
     }
     List<Integer> numbers = new ArrayList<>();
-    int count = Math.min(sparseAtOnce + 1, MAX_SPARSE_AT_ONCE);
+    int count =
+        Math.clamp(
+            sparseAtOnce + 1 + backlogBytes / settings.walFileBytes(), 1, MAX_SPARSE_AT_ONCE);
     sparseAtOnce = count;
     while (numbers.size() < count) {
       numbers.add(newNumber());

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +92,7 @@ final class WalWriter {
     while (place.position() < end) {
       Disk.File file = handle.forWriting(place.file());
       handle.unsynced = true;
-      WalFrame frame = writeFrame(file, view, frameLength(view, end));
+      WalFrame frame = writeFrame(file, view, end);
       place = frame.placeOfNext(place, sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
         entered.add(place.file());
@@ -118,10 +119,14 @@ final class WalWriter {
   }
 
   /** The frame that fills a file names the next, so moving on costs no write or sync of its own. */
-  private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length) throws IOException {
+  private WalFrame writeFrame(Disk.File into, WalMemory.View view, long end) throws IOException {
+    int length = frameLength(view, end);
     int size = sectors.size(length);
     ByteBuffer bytes = length <= frameBytes ? buffer : ByteBuffer.allocate(size);
-    int nextFile = place.offset() + size >= rollOffset ? files.take() : WalFrame.SAME_FILE;
+    int nextFile =
+        place.offset() + size >= rollOffset
+            ? files.take(end - place.position())
+            : WalFrame.SAME_FILE;
     WalFrame frame = new WalFrame(salt, confirmed, length, nextFile);
     sectors.encode(frame, place.position(), view, bytes);
     into.write(bytes, place.offset());
@@ -156,16 +161,20 @@ final class WalWriter {
       return file;
     }
 
+    /** On a slow disk, syncs in a row would each lengthen the backlog that the next job finds. */
     void sync() throws IOException {
-      for (Disk.File earlier : filled) {
-        earlier.sync();
-        earlier.close();
-      }
-      filled.clear();
-      if (file != null && unsynced) {
+      if (file == null || !unsynced) {
+        return;
+      } else if (filled.isEmpty()) {
         file.sync();
-        unsynced = false;
+      } else {
+        disk.syncOpenFiles(Stream.concat(filled.stream(), Stream.of(file)).toList());
+        for (Disk.File earlier : filled) {
+          earlier.close();
+        }
+        filled.clear();
       }
+      unsynced = false;
     }
   }
 }

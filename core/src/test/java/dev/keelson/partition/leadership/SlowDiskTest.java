@@ -88,8 +88,30 @@ class SlowDiskTest {
   }
 
   @Test
-  void partitionsAreHandedOffOneAtATimeWhileThereIsNoHurry() {
+  void backlogOnASlowDiskIsWrittenInAFewSyncs() {
     var depot = new LoadedCluster(60, 20);
+    SimNode slow = depot.cluster.node(2);
+
+    slow.disk().setSyncNanos(seconds(2));
+
+    // Two syncs make new files, and one covers the writes. A job may wait for one other.
+    assertThat(
+            depot.cluster.runUntil(
+                () -> slow.store().oldestPendingWriteNanos() > seconds(13), seconds(60)))
+        .isFalse();
+  }
+
+  @Test
+  void partitionsOfEightShardsAreHandedOffOneAtATime() {
+    assertHandsOffOneAtATime(new LoadedCluster(Simulation.setup(6).shards(8), 60, 20));
+  }
+
+  @Test
+  void partitionsAreHandedOffOneAtATimeWhileThereIsNoHurry() {
+    assertHandsOffOneAtATime(new LoadedCluster(60, 20));
+  }
+
+  private static void assertHandsOffOneAtATime(LoadedCluster depot) {
     SimNode slow = depot.cluster.node(2);
     int led = depot.ledBy(slow).size();
 

@@ -435,6 +435,11 @@ public final class SimDisk implements Disk {
   }
 
   @Override
+  public void syncOpenFiles(List<File> files) throws IOException {
+    sync(files.stream().map(each -> ((OpenFile) each).file).toList());
+  }
+
+  @Override
   public long stamp(String name) throws IOException {
     open(name).close();
     return file(name).stamp;
