@@ -51,3 +51,8 @@ So the test was wrong. That reader now commits in `onPartitionsRevoked`, and a r
 
 `bin/fuzz` could stop within its first inputs, because Jazzer instruments a class when it is first used. That counted as a hang in the request fuzzer, and as allocation in the recovery fuzzer.
 Both now use their classes before the search begins. The limits are as they were.
+
+## `RestartWaitTest.crashAtAnyPointOfABusyLogLeavesTheNextStartClean`
+
+It failed at 4 of 8 seeds, and at all 8 once the log had readings of the clock. The simulated disk let the log's second thread write and sync while the first still held the writers' lock, to make a new file.
+The high-water mark then ran ahead of a frame that was yet to be written, which the real lock prevents. `SimDisk` now keeps those writes in order, and all 8 pass.

@@ -39,6 +39,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private @Nullable Compaction compaction;
   private long durableIndex;
   private long resetEndPosition;
+  private long agesNotedAtIndex = -1;
 
   /** No entry that is still to become durable lies before this position. */
   private long pendingPosition;
@@ -415,6 +416,16 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     requireLive();
     if (ages.between(startOffset(), Long.MAX_VALUE).addsTo(ages(), serviceMillis())) {
       state.learn(ages, serviceMillis());
+      noteAges();
+    }
+  }
+
+  /**
+   * A note takes no credit, so there is one at most for each entry. A checkpoint saves the rest.
+   */
+  private void noteAges() {
+    if (agesNotedAtIndex != lastIndex()) {
+      agesNotedAtIndex = lastIndex();
       byte[] note = AgeNotes.encode(generation(), state.learnedAges());
       wal.write(new WalRecord.Note(AgeNotes.keyOf(id()), ByteBuffer.wrap(note)));
     }

@@ -64,6 +64,7 @@ public final class SimDisk implements Disk {
   private long readBytes;
   private long callsUntilInterrupt = -1;
   private long segmentSyncNanos;
+  private long walWrittenNanos;
   private long filesMade;
   private long opensForWriting;
 
@@ -187,6 +188,7 @@ public final class SimDisk implements Disk {
   /** Kills the process. What it wrote stays in the page cache, readable but not durable. */
   public void crash() {
     queues.kill();
+    walWrittenNanos = 0;
     folder.crash(queues.nowNanos());
     mark.crash(queues.nowNanos());
   }
@@ -381,7 +383,7 @@ public final class SimDisk implements Disk {
       SimFile created = new SimFile(++filesMade);
       folder.change(call(), files -> files.put(name, created));
     }
-    return new OpenFile(file(name));
+    return new OpenFile(file(name), name.endsWith(".wal"));
   }
 
   @Override
@@ -390,7 +392,7 @@ public final class SimDisk implements Disk {
     if (!visible.containsKey(name)) {
       throw new NoSuchFileException(name);
     }
-    return new OpenFile(file(name));
+    return new OpenFile(file(name), name.endsWith(".wal"));
   }
 
   @Override
@@ -453,7 +455,7 @@ public final class SimDisk implements Disk {
 
   @Override
   public File openMark() {
-    return new OpenFile(mark) {
+    return new OpenFile(mark, false) {
       // It takes no room on the disk.
       @Override
       public void write(ByteBuffer from, long position) {
@@ -491,7 +493,10 @@ public final class SimDisk implements Disk {
   private class OpenFile implements File {
     private final SimFile file;
 
-    OpenFile(SimFile file) {
+    private final boolean isWal;
+
+    OpenFile(SimFile file, boolean isWal) {
+      this.isWal = isWal;
       this.file = file;
     }
 
@@ -511,6 +516,11 @@ public final class SimDisk implements Disk {
       // has yet to write must wait here, or a crash could keep the later write and undo the
       // earlier.
       queues.waitUntil(file.lastWrittenNanos(position));
+      if (isWal) {
+        // The log's two threads write under one lock, which one may hold through two syncs.
+        queues.waitUntil(walWrittenNanos);
+        walWrittenNanos = queues.spend(0);
+      }
       long growth = position + from.remaining() - file.size();
       if (growth > 0 && capacityBytes < 1L << 40 && usedBytes() + growth > capacityBytes) {
         long fits = from.remaining() - growth + Math.max(0, capacityBytes - usedBytes());
