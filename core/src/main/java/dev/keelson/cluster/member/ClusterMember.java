@@ -26,6 +26,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.recovery.ControllerRecovery;
 import dev.keelson.cluster.recovery.HistoryKeeper;
@@ -52,6 +53,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,7 +139,7 @@ public final class ClusterMember implements Cluster {
     replicaManager.setDirectory(
         new PartitionDirectory(loop, this, gossip, client, barrier, grants, reconciler));
     peers.duplicateIds().setRegistration(this::isRegisteredHere);
-    peers.recoveryFence().setCluster(this::nodeIds, this::isAway);
+    peers.recoveryFence().setCluster(this::nodesInService, this::isAway);
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
@@ -366,8 +368,22 @@ public final class ClusterMember implements Cluster {
     gossip.gossipPeers().choose(neighbours);
   }
 
-  private List<Integer> nodeIds() {
-    return metadata().nodes().stream().map(Node::id).toList();
+  /** A founder counts before it has registered. A drained node counts until it holds nothing. */
+  private List<Integer> nodesInService() {
+    Metadata metadata = metadata();
+    Placement controllers = metadata.placement(CONTROLLER_PARTITION);
+    if (controllers == null || metadata.nodes().isEmpty()) {
+      return List.of();
+    }
+    Stream<Integer> registered =
+        metadata.nodes().stream()
+            .filter(
+                node -> node.state() != Node.State.DRAINING || metadata.partitionsOn(node.id()) > 0)
+            .map(Node::id);
+    return Stream.concat(controllers.replicas().stream(), registered)
+        .distinct()
+        .filter(id -> id == self() || !ValueFamily.DEAD_NODES.has(metadata, id))
+        .toList();
   }
 
   private boolean isAway(int id) {
