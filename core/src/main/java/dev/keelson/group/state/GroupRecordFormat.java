@@ -147,7 +147,7 @@ final class GroupRecordFormat {
 
   private static void write(Encoder out, Offset offset) {
     out.number(offset.partitionId()).number(offset.offset()).number(offset.leaderEpoch());
-    out.text(offset.metadata()).number(offset.commitMillis()).number(offset.via());
+    out.text(offset.metadata()).number(offset.commitMillis()).number(offset.connection());
     out.tagged(1, offset.retentionMillis(), OFFSET_RETENTION_MILLIS, out::number);
   }
 
