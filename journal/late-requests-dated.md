@@ -51,6 +51,8 @@ And settings that keep as much are never in doubt. Otherwise a client that lower
 - The first rule refused a forward commit that had merely waited for a new coordinator (`MovingCoordinatorTest.deposedCoordinatorTellsNoStaleOffset`), because the groups' clock stands still between coordinators.
   A request that was under 0.2 s old when its node took it may now always move an offset forward.
 - I deleted the rule that a forwarded commit must not lower another node's offset. `commitThatAPausedNodeHeldDoesNotUndoLaterOnes` failed, and a node of 0.3.0 sends no age. It stays for requests with no date. Only the `held` flag went.
+- The mark "only added" counted as a receipt's 501st target, so a slow creation of 600 topics was overtaken by its own first part, and Java's retry then heard that the topics existed.
+  `AuditIT` failed only on a busy machine, and I first blamed the load. Under the same load, 5 of 10 creations failed with the mark, and 0 of 16 on builds without it.
 - `ClientProbe` cannot go: it also guards publishes, and the changes that are dated by arrival. Nor can `LateRequests`, which covers joins, leaves and subscriptions, and the time between two nodes.
 
 ## Tests

@@ -281,6 +281,18 @@ class LateCommandTest {
   }
 
   @Test
+  void slowCreationThatTakesSeveralCommandsIsNotOvertakenByItsFirst() {
+    var topics = IntStream.range(0, 501).mapToObj(i -> Command.NewTopic.named("t" + i)).toList();
+    SimNode node = cluster.node(4);
+    var requester = new Requester(99, node.metadata().version(), node.loop().nanos(), YES, YES);
+    cluster.runFor(seconds(2));
+
+    CommandResult result = answer(ask(4, new Command.CreateTopics(topics), _ -> requester));
+
+    assertThat(((CommandResult.Decided) result).verdicts()).containsOnly(Verdict.DONE);
+  }
+
+  @Test
   void longRequestIsNotOvertakenByItself() {
     SimNode node = cluster.node(4);
     var requester = new Requester(99, node.metadata().version(), node.loop().nanos(), YES, YES);

@@ -156,7 +156,7 @@ record CommandOrder(MetadataDelta delta) {
   }
 
   static @Nullable Footprint footprint(@Nullable Basis basis, List<Integer> targets) {
-    return targets.size() > MAX_RECORDED_TARGETS
+    return targets.stream().filter(target -> target != ONLY_ADDED).count() > MAX_RECORDED_TARGETS
         ? null
         : new Footprint(basis == null ? 0 : basis.requester(), targets);
   }
