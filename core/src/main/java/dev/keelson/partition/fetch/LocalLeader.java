@@ -151,7 +151,7 @@ public final class LocalLeader implements LeaderHandle {
       readIndex(
           confirmed -> {
             if (confirmed) {
-              leaseEndNanos = askedNanos + Cleanup.READ_LEASE_NANOS;
+              leaseEndNanos = askedNanos + Replica.READ_LEASE_NANOS;
             }
             read(offset, maxBytes, done); // A ReadIndex fails only when the leadership is over.
           });

@@ -149,12 +149,7 @@ final class Shard {
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);
     links.rpc().receive(Service.COMPARE_LOGS, LogReport::decode, this::receive);
-    links
-        .rpc()
-        .receive(
-            Service.MESSAGE_AGES,
-            MessageAges::decode,
-            (_, ages) -> ages.deliverTo(replica(ages.partitionId())));
+    links.rpc().receive(Service.MESSAGE_AGES, MessageAges::decode, (_, ages) -> receive(ages));
     links.onNewIncarnation(
         () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
     links.onTick(this::tick);
@@ -307,6 +302,13 @@ final class Shard {
       hosted.replica.receive(from, report);
     } else {
       LogComparison.receiveWithoutLog(from, report, links, node.directory);
+    }
+  }
+
+  private void receive(MessageAges ages) {
+    Hosted hosted = byPartition.get(ages.partitionId());
+    if (hosted != null) {
+      hosted.replica.receive(ages);
     }
   }
 

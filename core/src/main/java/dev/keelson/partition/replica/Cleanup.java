@@ -38,9 +38,6 @@ public final class Cleanup {
   /** The shard's parts that every replica's cleanup uses. */
   public record Shared(Loop loop, LoopLinks links, Directory directory) {}
 
-  /** A compacted partition's leader serves reads for this long after it has begun a ReadIndex. */
-  public static final long READ_LEASE_NANOS = Nanos.seconds(1);
-
   /**
    * A follower reports only what was due this long ago, and so is silent if its leader keeps up.
    */

@@ -5,8 +5,8 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.store.Ages;
+import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's word on how old its committed messages are. Without it, a follower would count their
@@ -20,25 +20,16 @@ public record MessageAges(long partitionId, long member, Ages ages) {
   private static final int WIRE_VERSION = 5;
 
   /** Goes with each probe, so the follower has saved the ages before it has the messages. */
-  static void tell(LoopLinks links, Replica leader, long follower) {
-    Ages ages = leader.log().ages().shiftedBy(-leader.log().serviceMillis());
+  static void tell(LoopLinks links, StoredLog log, long follower) {
+    Ages ages = log.ages().shiftedBy(-log.serviceMillis());
     if (ages.endOffset() > 0 && links.wireVersionWith(nodeOf(follower)) >= WIRE_VERSION) {
       int bytes = 2 * Long.BYTES + ages.encodedBytes();
       ByteBuffer out = links.rpc().compose(nodeOf(follower), Service.MESSAGE_AGES, bytes);
-      ages.encode(out.putLong(leader.partitionId()).putLong(follower));
+      ages.encode(out.putLong(log.id()).putLong(follower));
     }
   }
 
   public static MessageAges decode(ByteBuffer in) {
     return new MessageAges(in.getLong(), in.getLong(), Ages.decode(in));
-  }
-
-  public void deliverTo(@Nullable Replica replica) {
-    if (replica != null
-        && !replica.isDeleted()
-        && !replica.isFenced()
-        && replica.member() == member) {
-      replica.log().learn(ages.shiftedBy(replica.log().serviceMillis()));
-    }
   }
 }

@@ -76,6 +76,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     boolean admitElection();
   }
 
+  /** A compacted partition's leader serves reads for this long after it has begun a ReadIndex. */
+  public static final long READ_LEASE_NANOS = Nanos.seconds(1);
+
   /** The partition, and the low halves of the sending and the receiving member's ids. */
   private static final int ENVELOPE_BYTES = 16;
 
@@ -420,6 +423,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     }
   }
 
+  public void receive(MessageAges told) {
+    if (!isDeleted() && !isFenced() && told.member() == member()) {
+      log.learn(told.ages().shiftedBy(log.serviceMillis()));
+    }
+  }
+
   /** See {@link LogComparison#bystanders}. */
   public IntStream bystanders() {
     return isController() && standing() instanceof Standing.InDoubt doubt
@@ -532,7 +541,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     Membership present = raft.membership();
     if (!present.equals(lastMembership)
         && !present.members().containsAll(lastMembership.members())) {
-      log.restartTombstoneClock(Nanos.toMillis(Cleanup.READ_LEASE_NANOS));
+      log.restartTombstoneClock(Nanos.toMillis(READ_LEASE_NANOS));
     }
     lastMembership = present;
   }
@@ -605,7 +614,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
           message, out.putLong(partitionId).putInt((int) raft.self()).putInt((int) to));
       if (message instanceof Message.AppendEntries append && append.probe()) {
         ForgottenProducers.tell(links, this, to);
-        MessageAges.tell(links, this, to);
+        MessageAges.tell(links, log, to);
       }
     }
   }
