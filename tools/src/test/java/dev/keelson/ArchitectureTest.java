@@ -57,7 +57,7 @@ class ArchitectureTest {
       """
       core
       group group.assignor group.state
-      cluster.member cluster.recovery cluster.controller cluster.audit cluster.balance
+      cluster.returned cluster.member cluster.recovery cluster.controller cluster.audit cluster.balance
         cluster.gossip cluster.placement
         cluster cluster.metadata
       record

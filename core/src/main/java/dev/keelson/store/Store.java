@@ -82,6 +82,8 @@ public interface Store {
   void readSetAsideAt(
       long logId, long recoveryVersion, long offset, int maxBytes, Consumer<SetAside> done);
 
+  SetAsideFiles setAsideFiles();
+
   /** The newest value put under {@code key}, durable or not. */
   byte @Nullable [] note(String key);
 

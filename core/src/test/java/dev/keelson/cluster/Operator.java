@@ -1,5 +1,7 @@
 package dev.keelson.cluster;
 
+import java.util.stream.Stream;
+import dev.keelson.cluster.metadata.Topic;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,6 +144,39 @@ public record Operator(Simulation cluster) {
       }
     }
     return true;
+  }
+
+  /** Runs until the nodes that run have gone through all that they have set aside. */
+  public void awaitReturns() {
+    cluster.runFor(seconds(1));
+    cluster.await(
+        "the set-aside messages to be returned",
+        () -> cluster.nodes().stream().noneMatch(SimNode::isReturningMessages));
+  }
+
+  /** What the stream's returned streams have of its first partition, once all has been returned. */
+  public List<String> returnedOf(String stream) {
+    awaitReturns();
+    Topic origin = cluster.metadata().topic(stream);
+    return ReturnedStreams.allIn(cluster.metadata()).stream()
+        .filter(topic -> Objects.equals(origin, ReturnedStreams.originOf(topic, cluster.metadata())))
+        .flatMap(topic -> readAll(topic.partitionId(0)).stream())
+        .toList();
+  }
+
+  /** All that a reader can get of a stream: its own messages, and then the returned ones. */
+  public List<String> readWithReturned(String stream) {
+    List<String> returned = returnedOf(stream);
+    return Stream.concat(cluster.readAll(stream).stream(), returned.stream()).toList();
+  }
+
+  public List<String> readAll(long partitionId) {
+    var texts = new ArrayList<String>();
+    var reader =
+        new SimConsumer(cluster, partitionId, batch -> texts.addAll(SimBatches.texts(batch))).start();
+    cluster.await("a reader to reach the end of s" + partitionId, reader::isAtEnd);
+    reader.stop();
+    return texts;
   }
 
   /** The messages in a node's set-aside files, in the order of their offsets. */

@@ -1,5 +1,7 @@
 package dev.keelson.sim;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.TreeSet;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
@@ -45,13 +47,15 @@ public final class RecoveryRun {
 
   private static final List<String> STREAMS = List.of("s0", "s1", "s2", "s3", COMPACTED);
 
-  private record Sent(String stream, String text, Publish publish) {}
+  private record Sent(String stream, String text, Publish publish, int wipesBefore) {}
 
   private final SplittableRandom random;
   private final Simulation cluster;
   private final Operator operator;
   private final List<Sent> mustSurvive = new ArrayList<>();
+  private final List<Sent> allSent = new ArrayList<>();
   private int messages;
+  private int wipes;
 
   private final boolean keepsThePause;
   private boolean isPaused;
@@ -153,7 +157,7 @@ public final class RecoveryRun {
   /**
    * Two replicas of a stream get ahead of the third, and are given up. As they return, the survivor
    * loses its disk or has a damaged segment. Their own disks are sound throughout, so every message
-   * that they saved must end up in the stream or set aside.
+   * that they saved must end up in the stream or be returned.
    */
   private void loseTheSurvivor() {
     String stream = anyStream();
@@ -189,8 +193,7 @@ public final class RecoveryRun {
         "the news", () -> away.stream().allMatch(node -> node.metadata().version() >= version));
     cluster.runFor(millis(random.nextInt(random.nextBoolean() ? 20 : 500)));
     if (isDestroyed) {
-      survivor.wipe();
-      survivor.start();
+wipe(survivor);
     }
     if (random.nextBoolean()) {
       kill(away.getFirst());
@@ -204,8 +207,8 @@ public final class RecoveryRun {
     if (!isCompacted) {
       assertThat(found).as("%s, below the recovery", stream).containsAll(textsOf(shared));
     }
-    away.forEach(node -> found.addAll(Operator.setAsideOn(node)));
-    assertThat(found).as("%s and what is set aside", stream).containsAll(textsOf(saved));
+    found.addAll(operator.returnedOf(stream));
+    assertThat(found).as("%s and what is returned", stream).containsAll(textsOf(saved));
   }
 
   private List<Sent> savedIn(String stream) {
@@ -251,10 +254,7 @@ public final class RecoveryRun {
       int fate = wipesSeeds && seeds.contains(node) ? 1 : random.nextInt(4);
       switch (node.equals(nodes.getLast()) ? 0 : fate) {
         case 0 -> node.restartOnCopyOf(node.disk().backup());
-        case 1 -> {
-          node.wipe();
-          node.start();
-        }
+        case 1 -> wipe(node);
         default -> away.add(node);
       }
     }
@@ -315,13 +315,41 @@ public final class RecoveryRun {
   }
 
   private void check(String stream) {
-    operator.save(stream, "the end");
+    operator.save(stream, "the end, after message " + messages++);
     Map<Long, String> read = operator.readByOffset(stream);
+    checkReturned(stream);
     for (Sent sent : mustSurvive) {
       if (sent.stream.equals(stream) && sent.publish.outcome() instanceof Saved(long offset, _)) {
         assertThat(read.get(offset)).as("offset %d of %s", offset, stream).isEqualTo(sent.text);
       }
     }
+  }
+
+  /**
+   * Whatever a plan gave up, every node is back. A message was saved on two disks, so it can be
+   * missing only if two have been wiped since it was sent.
+   */
+  private void checkReturned(String stream) {
+    List<String> owed =
+        allSent.stream()
+            .filter(sent -> sent.stream.equals(stream) && sent.publish.isSaved())
+            .filter(sent -> wipes - sent.wipesBefore < 2)
+            .map(Sent::text)
+            .toList();
+    List<String> readable = operator.readWithReturned(stream);
+    assertThat(readable).as("%s and what is returned", stream).doesNotHaveDuplicates();
+
+    var missing = new TreeSet<>(owed);
+    cluster.nodes().forEach(node -> missing.addAll(Operator.setAsideOn(node)));
+    missing.retainAll(allSent.stream().filter(sent -> sent.stream.equals(stream)).map(Sent::text).collect(toSet()));
+    readable.forEach(missing::remove);
+    assertThat(missing).as("what is missing of %s, though it is on a disk", stream).isEmpty();
+  }
+
+  private void wipe(SimNode node) {
+    wipes++;
+    node.wipe();
+    node.start();
   }
 
   private void publishFor(long nanos) {
@@ -330,7 +358,8 @@ public final class RecoveryRun {
       String text =
           (stream.equals(COMPACTED) ? SimBatches.keyed(messages) : "") + "message " + messages++;
       SimNode via = cluster.node(1 + random.nextInt(cluster.nodes().size()));
-      mustSurvive.add(new Sent(stream, text, cluster.publish(via, stream, text)));
+      allSent.add(new Sent(stream, text, cluster.publish(via, stream, text), wipes));
+      mustSurvive.add(allSent.getLast());
     }
   }
 

@@ -4,7 +4,9 @@ import static dev.keelson.sim.checks.Invariant.MEMORY_IS_BOUNDED;
 import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.returned.ReturnedMessages;
 import dev.keelson.core.Core;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
@@ -53,6 +55,7 @@ public final class SimNode {
   private final List<NodeEvent> events = new ArrayList<>();
   private boolean mayDiverge;
   private @Nullable Running process;
+  private @Nullable ReturnedMessages returned;
   private @Nullable SimLoop lastLoop;
 
   private @Nullable String exitReason;
@@ -339,6 +342,14 @@ public final class SimNode {
     WatchedStore store = promises.passTo(opened);
     Core.Settings settings = setup.settingsOf(id, machine, why -> exitSoon(loop, why));
     var core = new Core(loop, host.start(loop), store, settings);
+    returned =
+        new ReturnedMessages(
+            loop,
+            core.cluster(),
+            core.partitions(),
+            core.peers().rpc(),
+            store.setAsideFiles(),
+            task -> loop.schedule(loop.random().nextLong(Nanos.millis(5)), task));
     var links = (Links) core.peers();
     var linked = loop.loops().each(each -> new LinkedProcesses(simulation, links.of(each)));
     process = new Running(loop, opened, store, core, linked);
@@ -347,6 +358,11 @@ public final class SimNode {
     loop.afterEachCycle(this::checkBounds);
     simulation.started(this);
     reached(Moment.START, -1);
+  }
+
+  /** Whether the node runs, and has set-aside files that it has yet to go through. */
+  public boolean isReturningMessages() {
+    return isRunning() && !Objects.requireNonNull(returned).waiting().isEmpty();
   }
 
   private void diskFailed(SimLoop loop, Throwable cause) {

@@ -43,13 +43,9 @@ final class SetAsidePrinter {
    * Returns false if a file is damaged or a batch is unreadable. The rest is printed all the same.
    */
   boolean print(List<Path> paths) throws IOException {
-    Comparator<SetAsideFile> order =
-        Comparator.comparingLong(SetAsideFile::log)
-            .thenComparingLong(SetAsideFile::recoveryVersion)
-            .thenComparingLong(SetAsideFile::fromOffset)
-            .thenComparingLong(SetAsideFile::serial);
     var printed = new HashSet<>();
-    for (Path path : paths.stream().sorted(Comparator.comparing(this::fileAt, order)).toList()) {
+    for (Path path :
+        paths.stream().sorted(Comparator.comparing(this::fileAt, SetAsideFile.ORDER)).toList()) {
       if (fileAt(path).log() == Cluster.CONTROLLER_PARTITION) {
         api.err()
             .println("keelson: " + path + " is the controller's old log, and has no messages.");
@@ -62,7 +58,7 @@ final class SetAsidePrinter {
       }
       try (var channel = FileChannel.open(path)) {
         ByteBuffer contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
-        int damagedBytes =
+        long damagedBytes =
             fileAt(path).read(contents, entry -> print(Payload.batch(entry.payload())));
         out.flush();
         if (damagedBytes > 0) {

@@ -10,6 +10,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
@@ -391,6 +392,7 @@ final class ControllerLogic {
       return Verdict.NOT_FOUND;
     }
     deletions.delete(topic);
+    ReturnedStreams.onDeletion(topic, delta);
     if (!TopicSettings.DEFAULT.keepsAsMuchAs(topic.settings())) {
       deletedTopics.remember(topic.name());
     }
@@ -564,7 +566,9 @@ final class ControllerLogic {
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {
     boolean isLateStart =
         STARTS.owns(key) && !STARTS.decode(value).mayReplace(STARTS.get(delta, STARTS.nameIn(key)));
-    if (isLateStart || (onlyIfAbsent && delta.hasValue(key))) {
+    if (isLateStart
+        || ReturnedStreams.isStaleLedger(key, value, delta)
+        || (onlyIfAbsent && delta.hasValue(key))) {
       return Verdict.ALREADY_EXISTS;
     }
     boolean fits =

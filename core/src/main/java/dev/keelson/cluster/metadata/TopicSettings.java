@@ -147,7 +147,9 @@ public final class TopicSettings {
         return objection;
       }
     }
-    if (number(MIN_COMPACTION_LAG_MS) > number(MAX_COMPACTION_LAG_MS)) {
+    if (returnedFrom != null && !equals(forReturned(returnedFrom))) {
+      return "A returned stream's settings cannot change: it keeps all until it is appended or deleted.";
+    } else if (number(MIN_COMPACTION_LAG_MS) > number(MAX_COMPACTION_LAG_MS)) {
       return "min.compaction.lag.ms cannot be more than max.compaction.lag.ms.";
     } else if (value(UNCLEAN_LEADER_ELECTION_ENABLE).equals(true)) {
       return "unclean.leader.election.enable cannot be true: such a leader could lose saved messages.";

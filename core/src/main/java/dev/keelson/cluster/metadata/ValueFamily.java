@@ -5,6 +5,7 @@ import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.kafka.common.acl.AclPermissionType;
@@ -114,6 +115,17 @@ public final class ValueFamily<V> {
   /** The history in which {@link #PAUSE} and {@link #PAUSED_SETTINGS} hold. */
   public static final ValueFamily<Long> PAUSE_HISTORY =
       of("paused-cleanup-history", Codec.LONG, MergeRule.OF_ONE_HISTORY);
+
+  /** {@code PARTITION ID}: a revision, and which of the partition's messages have been returned. */
+  public static final ValueFamily<ByteBuffer> LEDGERS =
+      of("returned/", Codec.BYTES, MergeRule.OF_ONE_HISTORY);
+
+  /** {@code STREAM}: the id of the returned stream that is being appended to it. */
+  public static final ValueFamily<UUID> APPEND_ORDERS =
+      of(
+          "append-returned/",
+          Codec.of((id, out) -> out.uuid(id).end(), in -> in.end(in.uuid())),
+          MergeRule.OF_ONE_HISTORY);
 
   private static final int PERMISSION_FIELD = 4;
 

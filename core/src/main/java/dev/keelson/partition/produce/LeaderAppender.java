@@ -320,8 +320,12 @@ public final class LeaderAppender {
     listener.onAppending(payload.remaining());
     traffic.published(payload.remaining());
     Payload.stamp(payload, offset, replica.state().logEpoch().number());
+    // What this node appends by itself is a copy, which keeps the time of its first append.
+    boolean isPublished = publish.epoch == PendingProduce.ANY_EPOCH;
     long appendMillis =
-        Payload.wantsAppendTime(payload) ? Payload.stampTime(payload, loop.wallMillis()) : -1;
+        isPublished && Payload.wantsAppendTime(payload)
+            ? Payload.stampTime(payload, loop.wallMillis())
+            : -1;
     long index =
         replica
             .raft()

@@ -7,6 +7,7 @@ import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
+import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
@@ -26,6 +27,7 @@ import dev.keelson.store.log.LogCutter;
 import dev.keelson.store.log.LogReader;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Scrubber;
+import dev.keelson.store.log.SetAsideFolder;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.segment.SetAsideFile;
@@ -72,6 +74,7 @@ public final class DiskStore implements Store {
   private final Wal wal;
   private final FreeSpace space;
   private final SegmentFlusher flusher;
+  private final SetAsideFolder setAside;
 
   private final boolean hasNewIncarnation;
   private final HighWaterMark mark;
@@ -101,6 +104,7 @@ public final class DiskStore implements Store {
             loop, disk, settings, workers, wal, node, contents, space, checkpointFiles);
     this.flusher =
         new SegmentFlusher(loop, disk, settings, workers, wal, contents, space, checkpointer);
+    this.setAside = new SetAsideFolder(loop, disk, workers.maintenance);
     SegmentFiles files = new SegmentFiles(disk, settings);
     var cleanerThread = new CleanerThread(loop.loops(), disk, settings, workers);
     for (ShardLoop shard : loop.loops().shards()) {
@@ -112,7 +116,8 @@ public final class DiskStore implements Store {
           done -> loop.execute(() -> flusher.checkpointNow(() -> shard.execute(done)));
       var timing = new CompactionTiming(settings, logs);
       var cutter =
-          new LogCutter(shard, disk, settings, own.maintenance, logs, space, checkpointSoon);
+          new LogCutter(
+              shard, disk, settings, own.maintenance, logs, space, setAside, checkpointSoon);
       var cleaner =
           new Cleaner(shard, settings, cleanerThread, logs, timing, space, checkpointSoon);
       shards.add(
@@ -250,6 +255,11 @@ public final class DiskStore implements Store {
   @Override
   public void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done) {
     shardOf(logId).cutter.readSetAside(logId, index, maxBytes, done);
+  }
+
+  @Override
+  public SetAsideFiles setAsideFiles() {
+    return setAside;
   }
 
   @Override

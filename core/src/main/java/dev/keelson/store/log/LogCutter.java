@@ -42,6 +42,7 @@ public final class LogCutter {
   private final DiskWorkers.Worker worker;
   private final StoreContents contents;
   private final FreeSpace space;
+  private final SetAsideFolder folder;
   private final Consumer<Runnable> checkpoint;
 
   /**
@@ -55,6 +56,7 @@ public final class LogCutter {
       DiskWorkers.Worker worker,
       StoreContents contents,
       FreeSpace space,
+      SetAsideFolder folder,
       Consumer<Runnable> checkpoint) {
     this.loop = loop;
     this.disk = disk;
@@ -63,6 +65,7 @@ public final class LogCutter {
     this.worker = worker;
     this.contents = contents;
     this.space = space;
+    this.folder = folder;
     this.checkpoint = checkpoint;
   }
 
@@ -110,6 +113,7 @@ public final class LogCutter {
         cut::setAside,
         point -> {
           cut.point = point;
+          folder.noteAdded();
           if (!log.isDeleted()) {
             done.accept(cut);
           }

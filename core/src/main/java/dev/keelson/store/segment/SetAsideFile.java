@@ -1,14 +1,17 @@
 package dev.keelson.store.segment;
 
 import dev.keelson.raft.Entry;
+import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.Store.SetAside;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -28,12 +31,49 @@ import org.slf4j.LoggerFactory;
  * @param cleanedOffset the file has no record that was replaced by one below this offset, or 0
  */
 public record SetAsideFile(
-    long log, long serial, long recoveryVersion, long fromOffset, long cleanedOffset) {
+    long log,
+    long serial,
+    long recoveryVersion,
+    long fromOffset,
+    long cleanedOffset,
+    long comparedVersion)
+    implements SetAsideFiles.Name {
+  /** See {@link Disk.File#read}. */
+  public interface Contents {
+    void read(ByteBuffer into, long position) throws IOException;
+  }
+
+  /** The order in which each log's messages were written. */
+  public static final Comparator<SetAsideFile> ORDER =
+      Comparator.comparingLong(SetAsideFile::log)
+          .thenComparingLong(SetAsideFile::recoveryVersion)
+          .thenComparingLong(SetAsideFile::fromOffset)
+          .thenComparingLong(SetAsideFile::serial);
+
+  private static final int HEADER_BYTES = Segment.RECORD_HEADER_BYTES + EntryBody.HEADER_BYTES;
   private static final Logger LOG = LoggerFactory.getLogger(SetAsideFile.class);
   private static final Pattern NAME =
       Pattern.compile(
           "stream(\\d{1,18})-(\\d{1,18})\\.set-aside-(\\d{1,18})-from-(\\d{1,18})"
-              + "(?:-cleaned-(\\d{1,18}))?");
+              + "(?:-cleaned-(\\d{1,18}))?(?:-returned-(\\d{1,18}))?");
+
+  public SetAsideFile(
+      long log, long serial, long recoveryVersion, long fromOffset, long cleanedOffset) {
+    this(log, serial, recoveryVersion, fromOffset, cleanedOffset, SetAsideFiles.NEVER_COMPARED);
+  }
+
+  public SetAsideFile comparedAt(long version) {
+    return new SetAsideFile(log, serial, recoveryVersion, fromOffset, cleanedOffset, version);
+  }
+
+  /** In {@link #ORDER}. This blocks. */
+  public static List<SetAsideFile> allOn(Disk disk) throws IOException {
+    return disk.list().stream()
+        .map(SetAsideFile::named)
+        .filter(Objects::nonNull)
+        .sorted(ORDER)
+        .toList();
+  }
 
   /** Null if the name is not that of such a file. */
   public static @Nullable SetAsideFile named(String name) {
@@ -44,7 +84,8 @@ public record SetAsideFile(
             Long.parseLong(parts.group(2)),
             Long.parseLong(parts.group(3)),
             Long.parseLong(parts.group(4)),
-            parts.group(5) == null ? 0 : Long.parseLong(parts.group(5)))
+            parts.group(5) == null ? 0 : Long.parseLong(parts.group(5)),
+            parts.group(6) == null ? SetAsideFiles.NEVER_COMPARED : Long.parseLong(parts.group(6)))
         : null;
   }
 
@@ -70,7 +111,8 @@ public record SetAsideFile(
         + recoveryVersion
         + "-from-"
         + fromOffset
-        + (cleanedOffset > 0 ? "-cleaned-" + cleanedOffset : "");
+        + (cleanedOffset > 0 ? "-cleaned-" + cleanedOffset : "")
+        + (comparedVersion == SetAsideFiles.NEVER_COMPARED ? "" : "-returned-" + comparedVersion);
   }
 
   /**
@@ -106,9 +148,8 @@ public record SetAsideFile(
       Disk disk, Predicate<SetAsideFile> mayHaveIt, ToIntFunction<ByteBuffer> place, int maxBytes)
       throws IOException {
     List<SetAsideFile> newestFirst =
-        disk.list().stream()
-            .map(SetAsideFile::named)
-            .filter(file -> file != null && mayHaveIt.test(file))
+        allOn(disk).stream()
+            .filter(mayHaveIt)
             .sorted(
                 Comparator.comparingLong(SetAsideFile::recoveryVersion)
                     .thenComparingLong(SetAsideFile::fromOffset)
@@ -132,7 +173,7 @@ public record SetAsideFile(
   private List<Entry> entriesFrom(Disk.File file, ToIntFunction<ByteBuffer> place, int maxBytes)
       throws IOException {
     var entries = new ArrayList<Entry>();
-    var header = ByteBuffer.allocate(Segment.RECORD_HEADER_BYTES + EntryBody.HEADER_BYTES);
+    var header = ByteBuffer.allocate(HEADER_BYTES);
     long size = file.size();
     for (long at = 0, bytes = 0; at + header.capacity() <= size && bytes < maxBytes; ) {
       file.read(header.clear(), at);
@@ -166,31 +207,66 @@ public record SetAsideFile(
   }
 
   /**
-   * Visits the entries whose messages were given up, and passes over damage.
-   *
-   * @return how many bytes were damaged
+   * Reads about {@code maxBytes} from {@code position} on, or one entry if that is longer. It gives
+   * the entries whose messages were given up, and passes over damage. This blocks.
    */
-  public int read(ByteBuffer contents, Consumer<Entry> visitor) {
+  public SetAsideFiles.Part read(Contents file, long size, long position, int maxBytes)
+      throws IOException {
+    long leftBytes = Math.max(0, size - position);
+    var contents = ByteBuffer.allocate((int) Math.min(leftBytes, maxBytes));
+    file.read(contents, position);
+    contents.clear();
+
+    var entries = new ArrayList<Entry>();
     var checksum = new Checksum();
     int at = 0;
     int soundBytes = 0;
-    while (at + Segment.RECORD_HEADER_BYTES + EntryBody.HEADER_BYTES <= contents.limit()) {
-      int lengthAt = at + Integer.BYTES;
+    while (at + HEADER_BYTES <= contents.limit()) {
       int bodyAt = at + Segment.RECORD_HEADER_BYTES;
-      int length = contents.getInt(lengthAt);
-      if (length < EntryBody.HEADER_BYTES
-          || length > Math.min(EntryBody.MAX_BYTES, contents.limit() - bodyAt)
-          || !isSound(contents, at, length, checksum)) {
+      int length = contents.getInt(at + Integer.BYTES);
+      boolean isPlausible =
+          length >= EntryBody.HEADER_BYTES
+              && length <= Math.min(EntryBody.MAX_BYTES, leftBytes - bodyAt)
+              && EntryBody.isOfKnownKind(contents, bodyAt);
+      if (isPlausible && bodyAt + length > contents.limit()) {
+        if (at == 0) {
+          return read(file, size, position, bodyAt + length);
+        }
+        break;
+      } else if (!isPlausible || !isSound(contents, at, length, checksum)) {
         at++;
         continue;
       }
       Entry entry = EntryBody.decode(contents, bodyAt, length);
       if (entry.records() > 0 && EntryBody.offset(contents, bodyAt) >= fromOffset) {
-        visitor.accept(entry);
+        entries.add(entry);
       }
       soundBytes += Segment.RECORD_HEADER_BYTES + length;
       at = bodyAt + length;
     }
-    return contents.limit() - soundBytes;
+    boolean isLast = at + HEADER_BYTES > leftBytes;
+    return new SetAsideFiles.Part(
+        entries, position + at, (isLast ? leftBytes : at) - soundBytes, isLast);
+  }
+
+  /**
+   * Visits all that {@link #read} gives of a file that is in memory.
+   *
+   * @return how many bytes were damaged
+   */
+  public long read(ByteBuffer contents, Consumer<Entry> visitor) {
+    Contents file = (into, at) -> into.put(contents.slice((int) at, into.remaining()));
+    var part = new SetAsideFiles.Part(List.of(), 0, 0, false);
+    long damagedBytes = 0;
+    try {
+      while (!part.isLast()) {
+        part = read(file, contents.limit(), part.nextPosition(), 1 << 20);
+        part.entries().forEach(visitor);
+        damagedBytes += part.damagedBytes();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return damagedBytes;
   }
 }

@@ -263,22 +263,6 @@ class RecoveryTest {
         .isEqualTo(Long.MAX_VALUE);
   }
 
-  /** The operator's word is wrong, and nothing tells either side: see the journal. */
-  @Test
-  @KnownBug(id = "L15", failsWith = "COMMITTED_NEVER_CHANGES")
-  void anOldMajorityThatIsOnlyCutOffAcknowledgesNothingAfterARecovery() {
-    saveEverywhere("parcel 1");
-    survivor.host().isolate();
-    cluster.runFor(seconds(3));
-    operator.recover(survivor);
-    cluster.runFor(seconds(1));
-
-    Publish publish = cluster.publish(others.getFirst(), "scans", "doomed");
-    cluster.await("an answer", publish::isAnswered);
-
-    assertThat(publish.isSaved()).isFalse();
-  }
-
   @Test
   void lossIsUnknownIfAVotersNodeHasOnlyBegunToRefillItsLog() {
     saveEverywhere("parcel 1");

@@ -10,11 +10,15 @@ import static dev.keelson.sim.checks.Invariant.ONE_LEADER_PER_TERM;
 import static dev.keelson.sim.checks.Invariant.VOTES_STAY_UNDER_CEILINGS;
 
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
+import dev.keelson.sim.clients.SimBatches;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -206,10 +210,21 @@ public final class PartitionHistory {
         unsentGrowths.add(written);
       }
       history.reached(Moment.MEMBERSHIP_CHANGE, node, partitionId);
-    } else if (written.kind == Entry.Kind.DATA) {
+    } else if (written.kind == Entry.Kind.DATA && !mayBeACopy(entry, node)) {
       written.publish = history.publishIn(entry.payload());
     }
     return written;
+  }
+
+  /** A returned stream holds copies of publishes, and an append takes those to their origin. */
+  private boolean mayBeACopy(Entry entry, SimNode leader) {
+    Topic topic = leader.metadata().topicOf(partitionId);
+    long id = SimBatches.idOf(entry.payload());
+    if (topic != null && topic.settings().returnedFrom() != null) {
+      history.returnedPublishes.add(id);
+    }
+    return history.returnedPublishes.contains(id)
+        && Payload.producerKey(entry.payload()) == Partitions.NO_PRODUCER;
   }
 
   /**

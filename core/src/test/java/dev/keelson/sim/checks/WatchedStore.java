@@ -7,6 +7,7 @@ import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
+import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
@@ -113,6 +114,11 @@ public final class WatchedStore implements Store {
   @Override
   public void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done) {
     store.readSetAside(logId, index, maxBytes, done);
+  }
+
+  @Override
+  public SetAsideFiles setAsideFiles() {
+    return store.setAsideFiles();
   }
 
   @Override

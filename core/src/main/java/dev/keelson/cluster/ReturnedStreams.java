@@ -1,0 +1,89 @@
+package dev.keelson.cluster;
+
+import static dev.keelson.cluster.metadata.ValueFamily.APPEND_ORDERS;
+import static dev.keelson.cluster.metadata.ValueFamily.LEDGERS;
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings.Origin;
+import dev.keelson.cluster.metadata.Values;
+import dev.keelson.schema.Decoder;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the metadata says of returned streams. A returned stream holds the messages that its
+ * <i>origin</i> had lost, and that came back on some node's disk. It lasts until an operator
+ * deletes it, or has it appended to its origin.
+ */
+public final class ReturnedStreams {
+  private ReturnedStreams() {}
+
+  /** Any loop may ask. */
+  public static List<Topic> allIn(Metadata metadata) {
+    return metadata.topicsInAnyOrder().stream()
+        .filter(topic -> topic.settings().returnedFrom() != null)
+        .sorted(Comparator.comparing(Topic::name))
+        .toList();
+  }
+
+  /** Null if the topic is not a returned stream, or its origin has been deleted. */
+  public static @Nullable Topic originOf(Topic topic, Metadata metadata) {
+    Origin origin = topic.settings().returnedFrom();
+    return origin == null ? null : metadata.topic(origin.id());
+  }
+
+  /** The name by which access rules judge a stream: for a returned stream, its origin's. */
+  public static String nameForRules(String name, Metadata metadata) {
+    Topic topic = metadata.topic(name);
+    Origin origin = topic == null ? null : topic.settings().returnedFrom();
+    if (origin == null) {
+      return name;
+    }
+    Topic present = metadata.topic(origin.id());
+    return present == null ? origin.name() : present.name();
+  }
+
+  /** The operator's order to append. An origin has one at a time, and a second already exists. */
+  public static Command append(Topic returned) {
+    String origin = requireNonNull(returned.settings().returnedFrom()).name();
+    return new Command.PutValue(
+        APPEND_ORDERS.key(origin), APPEND_ORDERS.encode(returned.id()), true);
+  }
+
+  public static boolean isBeingAppended(Topic topic, Values values) {
+    Origin origin = topic.settings().returnedFrom();
+    return origin != null && topic.id().equals(APPEND_ORDERS.get(values, origin.name()));
+  }
+
+  public static List<Topic> beingAppended(Metadata metadata) {
+    return metadata.values(APPEND_ORDERS.prefix()).values().stream()
+        .map(order -> metadata.topic(APPEND_ORDERS.decode(order)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Whether the value is a ledger that was not made from the one that it would replace. */
+  public static boolean isStaleLedger(String key, ByteBuffer value, Values values) {
+    return LEDGERS.owns(key) && revisionOf(value) != revisionOf(values.value(key)) + 1;
+  }
+
+  /** Removes the values that end with a stream. */
+  public static void onDeletion(Topic topic, MetadataDelta delta) {
+    topic.partitionIds().stream()
+        .filter(id -> LEDGERS.has(delta, id))
+        .forEach(id -> delta.add(LEDGERS.delete(id)));
+    if (isBeingAppended(topic, delta)) {
+      delta.add(APPEND_ORDERS.delete(requireNonNull(topic.settings().returnedFrom()).name()));
+    }
+  }
+
+  private static long revisionOf(@Nullable ByteBuffer ledger) {
+    return ledger == null ? 0 : new Decoder(ledger).number();
+  }
+}

@@ -1,0 +1,210 @@
+package dev.keelson.cluster.returned;
+
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.RecordReader;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which messages of one window are left out of an append. It is shown the window, then the
+ * origin, and then the window again. It decodes records, so it runs on a worker. It leaves out:
+ *
+ * <ul>
+ *   <li>a batch that an interrupted attempt has appended;
+ *   <li>a message that its producer has retried: with the same content and number, or with the same
+ *       content and time in a later epoch, which is how a Kafka client goes on after a gap;
+ *   <li>in a compacted stream, a message whose key has a value with a later time.
+ * </ul>
+ *
+ * <p>Whatever cannot be decoded, or does not fit in memory, is appended.
+ */
+final class AppendFilter {
+  private static final int WINDOW_MESSAGES = 50_000;
+  private static final int MAX_MESSAGES = 4 * WINDOW_MESSAGES;
+  private static final int MAX_DECODED_BYTES = 8 << 20;
+  private static final long ABSENT = Long.MIN_VALUE;
+  private static final long AWAITED = ABSENT + 1;
+  private static final long FOUND = 0;
+
+  /** The hashes by which a message is known. The first two include its producer and its content. */
+  private record Message(
+      int index, long byNumber, long byTime, @Nullable Long key, long epoch, long timeMillis) {
+    boolean hasProducer() {
+      return epoch >= 0;
+    }
+  }
+
+  private final boolean isCompacted;
+  private final long seed;
+
+  // Each is looked up by a hash. The origin's batches change only what the window has put there.
+  private final Long2LongHashMap appendedBatches = new Long2LongHashMap(ABSENT);
+  private final Long2LongHashMap numbers = new Long2LongHashMap(ABSENT);
+  private final Long2LongHashMap epochs = new Long2LongHashMap(ABSENT);
+  private final Long2LongCounterMap copiesByTime = new Long2LongCounterMap(0);
+  private final Long2LongHashMap latestMillisByKey = new Long2LongHashMap(ABSENT);
+
+  private int messages;
+  private long oldestMillis = Long.MAX_VALUE;
+
+  /** {@code seed} keeps a publisher from choosing messages whose hashes collide. */
+  AppendFilter(boolean isCompacted, long seed) {
+    this.isCompacted = isCompacted;
+    this.seed = seed;
+  }
+
+  boolean isFull() {
+    return messages >= WINDOW_MESSAGES;
+  }
+
+  /** False if no message of the window can have been retried or replaced. */
+  boolean looksAtMessages() {
+    return messages > 0;
+  }
+
+  long oldestMillis() {
+    return Math.max(0, oldestMillis);
+  }
+
+  /** Adds a batch to the window. */
+  void expect(ByteBuffer batch, boolean mayBeAppended) {
+    if (mayBeAppended) {
+      appendedBatches.put(Chunks.fingerprintOf(batch), 0);
+    }
+    forEachMessage(
+        batch,
+        message -> {
+          if (messages < MAX_MESSAGES) {
+            messages++;
+            oldestMillis = Math.min(oldestMillis, message.timeMillis);
+            if (message.hasProducer()) {
+              numbers.put(message.byNumber, AWAITED);
+            }
+              epochs.put(message.byTime, message.epoch);
+            if (message.key != null) {
+              latestMillisByKey.put((long) message.key, AWAITED);
+            }
+          }
+        });
+  }
+
+  /**
+   * Takes a batch of the origin. The ledger knows of no append from {@code unrecordedOffset} on.
+   */
+  void see(ByteBuffer batch, long unrecordedOffset) {
+    long fingerprint = Chunks.fingerprintOf(batch);
+    long copies = appendedBatches.get(fingerprint);
+    boolean isUnrecorded = RecordBatches.offsetAfter(batch) > unrecordedOffset;
+    if (copies != ABSENT && isUnrecorded) {
+      appendedBatches.put(fingerprint, copies + 1);
+    }
+    forEachMessage(
+        batch,
+        message -> {
+          long epoch = epochs.get(message.byTime);
+          // An interrupted attempt may have appended a part of a batch that has no numbers.
+          boolean isCopy = message.hasProducer() ? message.epoch > epoch : isUnrecorded;
+          if (epoch != ABSENT && isCopy) {
+            copiesByTime.incrementAndGet(message.byTime);
+          }
+          noteInOrigin(message);
+        });
+  }
+
+  private void noteInOrigin(Message message) {
+    if (numbers.containsKey(message.byNumber)) {
+      numbers.put(message.byNumber, FOUND);
+    }
+    if (message.key != null && latestMillisByKey.containsKey((long) message.key)) {
+      long key = message.key;
+      latestMillisByKey.put(key, Math.max(latestMillisByKey.get(key), message.timeMillis));
+    }
+  }
+
+  /** What is to be appended of the window's next batch. */
+  Optional<ByteBuffer> whatIsLeftOf(ByteBuffer batch) {
+    var kept = new BitSet();
+    kept.set(0, Chunks.messagesIn(batch));
+    forEachMessage(
+        batch,
+        message -> {
+          kept.set(message.index, !isRetried(message) && !isReplaced(message));
+          noteInOrigin(message);
+        });
+    long fingerprint = Chunks.fingerprintOf(batch);
+    long copies = appendedBatches.get(fingerprint);
+    if (copies > 0) {
+      appendedBatches.put(fingerprint, copies - 1);
+    }
+    if (copies > 0 || kept.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      boolean isWhole = kept.cardinality() == Chunks.messagesIn(batch);
+      return Optional.of(isWhole ? batch : BatchFilter.keepOnly(batch, kept));
+    } catch (IOException _) {
+      return Optional.of(batch);
+    }
+  }
+
+  private boolean isRetried(Message message) {
+    if (numbers.get(message.byNumber) == FOUND) {
+      return true;
+    } else if (copiesByTime.get(message.byTime) == 0) {
+      return false;
+    }
+    copiesByTime.decrementAndGet(message.byTime);
+    return true;
+  }
+
+  private boolean isReplaced(Message message) {
+    return message.key != null && latestMillisByKey.get((long) message.key) > message.timeMillis;
+  }
+
+  private void forEachMessage(ByteBuffer batch, Consumer<Message> visitor) {
+    var header = RecordBatches.view(batch);
+    if (!header.hasProducerId() && !isCompacted) {
+      return;
+    }
+    long epoch = header.hasProducerId() ? header.producerEpoch() : -1;
+    try (RecordReader records = RecordReader.ofStored(batch)) {
+      for (int index = 0; records.next(); index++) {
+        if (records.recordBytes() <= MAX_DECODED_BYTES) {
+          RecordReader.Fields fields = records.fields();
+          long key = hash(seed, fields.key());
+          long content = hash(Hash.of(key, header.producerId()), fields.value());
+          for (RecordReader.Header each : fields.headers()) {
+            content = hash(hash(content, each.name()), each.value());
+          }
+          int sequence = (header.baseSequence() + records.offsetDelta()) & Integer.MAX_VALUE;
+          visitor.accept(
+              new Message(
+                  index,
+                  Hash.of(content, epoch << 32 | sequence),
+                  Hash.of(content, records.timeMillis()),
+                  isCompacted && records.hasKey() ? key : null,
+                  epoch,
+                  records.timeMillis()));
+        }
+      }
+    } catch (IOException _) {
+      // The rest of the batch matches nothing.
+    }
+  }
+
+  private static long hash(long before, @Nullable ByteBuffer field) {
+    long hash = Hash.of(before, field == null ? -1 : field.remaining());
+    while (field != null && field.hasRemaining()) {
+      hash = Hash.of(hash, field.remaining() < Long.BYTES ? field.get() : field.getLong());
+    }
+    return hash;
+  }
+}

@@ -1,0 +1,159 @@
+package dev.keelson.cluster.returned;
+
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.record.RecordBatches;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * One attempt to append a returned partition to its origin's, on that one's leader. It works in
+ * <i>windows</i>, each as long as an {@link AppendFilter} can remember: it reads the window, then
+ * reads the origin for what that has of it already, and then appends the rest.
+ */
+record ReturnedAppender(
+    Attempt attempt,
+    Executor worker,
+    LeaderHandle origin,
+    boolean isCompacted,
+    long returnedPartitionId,
+    Ledger ledger,
+    Runnable done) {
+
+  private record Chunk(List<ByteBuffer> batches, long nextOffset) {}
+
+  /**
+   * The first revision fixes what is to be appended, and shuts out the returned stream's writer.
+   */
+  void begin() {
+    if (ledger.appendedOffset == Ledger.NOT_APPENDING) {
+      ledger.catchUp(attempt, () -> record(0, this::beginWindow));
+    } else {
+      attempt.flush(origin, this::beginWindow);
+    }
+  }
+
+  private void record(long appendedOffset, Runnable then) {
+    ledger.appendedOffset = appendedOffset;
+    ledger.originOffset = origin.endOffset();
+    attempt.submit(ledger.nextRevision(), then);
+  }
+
+  private void beginWindow() {
+    if (ledger.isAppended()) {
+      done.run();
+    } else {
+      var filter = new AppendFilter(isCompacted, attempt.loop().random().nextLong());
+      readWindow(filter, ledger.appendedOffset);
+    }
+  }
+
+  private void readWindow(AppendFilter filter, long offset) {
+    if (offset >= ledger.endOffset || filter.isFull()) {
+      findStart(filter, start -> readOrigin(filter, start, () -> appendUpTo(filter, offset)));
+      return;
+    }
+    boolean isFirst = offset == ledger.appendedOffset;
+    readChunk(
+        offset,
+        new ArrayList<>(),
+        chunk ->
+            onWorker(
+                () -> chunk.batches.forEach(batch -> filter.expect(batch, isFirst)),
+                () -> readWindow(filter, chunk.nextOffset)));
+  }
+
+  /** A retry is no older than its message, unless clocks differ, and follows what was kept. */
+  private void findStart(AppendFilter filter, Consumer<Long> then) {
+    Placement placement = attempt.cluster().metadata().placement(origin.partitionId());
+    if (placement == null || !filter.looksAtMessages()) {
+      then.accept(ledger.originOffset);
+      return;
+    }
+    List<RecoveryPoint.Cut> cuts = placement.recovery().cuts();
+    long latest =
+        Math.min(
+            ledger.originOffset, cuts.isEmpty() ? Long.MAX_VALUE : cuts.getLast().savedOffset());
+    attempt
+        .partitions()
+        .findByTime(
+            origin.partitionId(),
+            filter.oldestMillis(),
+            found ->
+                found.ifPresentOrElse(
+                    offset -> then.accept(Math.min(offset, latest)),
+                    () -> attempt.fail("A partition cannot be read.")));
+  }
+
+  private void readOrigin(AppendFilter filter, long start, Runnable then) {
+    readOrigin(filter, start, origin.endOffset(), then);
+  }
+
+  private void readOrigin(AppendFilter filter, long offset, long endOffset, Runnable then) {
+    if (offset >= endOffset) {
+      then.run();
+      return;
+    }
+    long unrecordedOffset = ledger.originOffset;
+    attempt.read(
+        origin.partitionId(),
+        offset,
+        page ->
+            onWorker(
+                () -> page.batches().forEach(batch -> filter.see(batch, unrecordedOffset)),
+                () ->
+                    readOrigin(
+                        filter, page.nextOffset(), Math.min(endOffset, page.endOffset()), then)));
+  }
+
+  private void appendUpTo(AppendFilter filter, long windowEndOffset) {
+    if (ledger.appendedOffset >= windowEndOffset) {
+      beginWindow();
+      return;
+    }
+    var wanted = new ArrayList<ByteBuffer>();
+    Runnable goOn = () -> appendUpTo(filter, windowEndOffset);
+    readChunk(
+        ledger.appendedOffset,
+        new ArrayList<>(),
+        chunk ->
+            onWorker(
+                () ->
+                    chunk.batches.forEach(
+                        batch -> filter.whatIsLeftOf(batch).ifPresent(wanted::add)),
+                () -> attempt.append(origin, wanted, () -> record(chunk.nextOffset, goOn))));
+  }
+
+  /** A chunk depends only on where it begins, so an interrupted one is the next attempt's first. */
+  private void readChunk(long offset, List<ByteBuffer> batches, Consumer<Chunk> then) {
+    int count = Chunks.batchesToFill(batches);
+    if (count > 0) {
+      long nextOffset = RecordBatches.offsetAfter(batches.get(count - 1));
+      then.accept(new Chunk(batches.subList(0, count), nextOffset));
+    } else if (offset >= ledger.endOffset) {
+      then.accept(new Chunk(batches, ledger.endOffset));
+    } else {
+      attempt.read(
+          returnedPartitionId,
+          offset,
+          page -> {
+            page.batches().stream()
+                .filter(batch -> RecordBatches.offsetAfter(batch) <= ledger.endOffset)
+                .forEach(batches::add);
+            readChunk(page.isLast() ? ledger.endOffset : page.nextOffset(), batches, then);
+          });
+    }
+  }
+
+  private void onWorker(Runnable work, Runnable then) {
+    worker.execute(
+        () -> {
+          work.run();
+          attempt.loop().execute(then);
+        });
+  }
+}

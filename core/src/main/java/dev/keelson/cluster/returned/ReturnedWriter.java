@@ -1,0 +1,74 @@
+package dev.keelson.cluster.returned;
+
+import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.partition.LeaderHandle;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The only writer of the returned streams' partitions that this node leads. It saves each batch
+ * once, however many nodes send it and however often.
+ */
+final class ReturnedWriter {
+  /** The answer to a parcel whose batches are all committed. Any other says what has failed. */
+  static final String SAVED = "";
+
+  private static final int MAX_PARCELS_AT_ONCE = 2;
+
+  private final Attempt.Factory attempts;
+  private final Set<Long> busyPartitions = new HashSet<>();
+
+  ReturnedWriter(Attempt.Factory attempts) {
+    this.attempts = attempts;
+  }
+
+  void receive(Parcel parcel, Consumer<String> answer) {
+    Attempt check = attempts.begin(answer);
+    Metadata metadata = check.cluster().metadata();
+    Topic returned = metadata.topic(parcel.returned());
+    Topic origin = returned == null ? null : ReturnedStreams.originOf(returned, metadata);
+    LeaderHandle leader =
+        returned == null
+            ? null
+            : check.partitions().leadership(returned.partitionId(parcel.partition()));
+    if (origin == null || leader == null) {
+      check.fail("The returned stream has no leader.");
+    } else if (busyPartitions.size() == MAX_PARCELS_AT_ONCE
+        || !busyPartitions.add(leader.partitionId())) {
+      check.fail("Other nodes are returning theirs.");
+    } else {
+      Consumer<String> end =
+          outcome -> {
+            busyPartitions.remove(leader.partitionId());
+            answer.accept(outcome);
+          };
+      var ledger =
+          new Ledger(metadata, origin.partitionId(parcel.partition()), leader.partitionId());
+      write(attempts.begin(end), leader, ledger, parcel, () -> end.accept(SAVED));
+    }
+  }
+
+  private static void write(
+      Attempt attempt, LeaderHandle leader, Ledger ledger, Parcel parcel, Runnable done) {
+    if (ledger.appendedOffset != Ledger.NOT_APPENDING) {
+      attempt.fail("The messages that returned earlier are being appended.");
+      return;
+    }
+    Runnable saveWhatIsNew =
+        () -> {
+          var batches = new ArrayList<ByteBuffer>();
+          for (Parcel.Item item : parcel.items()) {
+            if (ledger.add(item.span(), item.batch())) {
+              batches.add(item.batch());
+            }
+          }
+          attempt.append(leader, batches, () -> attempt.submit(ledger.nextRevision(), done));
+        };
+    attempt.flush(leader, () -> ledger.catchUp(attempt, saveWhatIsNew));
+  }
+}

@@ -1,0 +1,261 @@
+package dev.keelson.cluster.returned;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.peer.transport.PeerRpc;
+import dev.keelson.peer.transport.Service;
+import dev.keelson.raft.Entry;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Feature;
+import dev.keelson.store.SetAsideFiles;
+import dev.keelson.store.SetAsideFiles.Name;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Goes through this node's set-aside files, a chunk at a time, and sends the batches that a stream
+ * has lost to its returned stream. A batch may be sent any number of times, so after a crash or a
+ * further recovery a file is simply gone through again.
+ */
+final class SetAsideSender {
+  private static final Logger LOG = LoggerFactory.getLogger(SetAsideSender.class);
+
+  private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(30);
+  private static final int MAX_NAME_CHARS = 249;
+
+  /** How far a file has been compared with its partition as that recovery left it. */
+  private record Progress(long recoveryVersion, long position) {}
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final PeerRpc rpc;
+  private final SetAsideFiles folder;
+  private final Attempt.Factory attempts;
+  private final Map<Name, Progress> progress = new HashMap<>();
+
+  /** Why each partition's last attempt has failed. */
+  private final Map<Long, String> obstacles = new HashMap<>();
+
+  private List<? extends Name> files = List.of();
+
+  SetAsideSender(
+      Loop loop, Cluster cluster, PeerRpc rpc, SetAsideFiles folder, Attempt.Factory attempts) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.rpc = rpc;
+    this.folder = folder;
+    this.attempts = attempts;
+  }
+
+  void listFiles(Runnable done) {
+    folder.list(
+        all -> {
+          files = all;
+          done.run();
+        });
+  }
+
+  /** The streams whose files have yet to be gone through, each with its obstacle or "". */
+  SortedMap<String, String> waiting() {
+    var streams = new TreeMap<String, String>();
+    for (Name file : dueFiles()) {
+      streams.merge(
+          requireNonNull(originOf(file)).name(),
+          obstacles.getOrDefault(file.log(), ""),
+          (one, other) -> one.isEmpty() ? other : one);
+    }
+    return streams;
+  }
+
+  boolean hasWork() {
+    return files.stream().anyMatch(this::isDue)
+        && cluster.metadata().isOn(Feature.RETURNED_STREAMS);
+  }
+
+  /** Takes each partition as far as it can go now. */
+  void round(Runnable done) {
+    sendFiles(dueFiles().iterator(), -1, () -> listFiles(done));
+  }
+
+  private List<? extends Name> dueFiles() {
+    return files.stream().filter(this::isDue).toList();
+  }
+
+  private boolean isDue(Name file) {
+    return originOf(file) != null && file.comparedVersion() != recoveryOf(file).version();
+  }
+
+  /**
+   * Null if the stream is deleted or is Keelson's own: old offsets would take groups back. What a
+   * returned stream has lost is returned to it again.
+   */
+  private @Nullable Topic originOf(Name file) {
+    Topic topic = cluster.metadata().topicOf(file.log());
+    return topic == null || !topic.settings().isReadOnly()
+        ? topic
+        : ReturnedStreams.originOf(topic, cluster.metadata());
+  }
+
+  private RecoveryPoint recoveryOf(Name file) {
+    return requireNonNull(cluster.metadata().placement(file.log())).recovery();
+  }
+
+  /** A partition's later files wait for one that has failed, so that its messages stay in order. */
+  private void sendFiles(Iterator<? extends Name> left, long failedLog, Runnable done) {
+    while (left.hasNext()) {
+      Name file = left.next();
+      if (file.log() != failedLog && isDue(file)) {
+        long version = recoveryOf(file).version();
+        Progress known = progress.get(file);
+        Attempt attempt =
+            attempts.begin(
+                why -> {
+                  obstacles.put(file.log(), why);
+                  sendFiles(left, file.log(), done);
+                });
+        sendFrom(
+            attempt,
+            file,
+            known != null && known.recoveryVersion == version ? known : new Progress(version, 0),
+            () -> sendFiles(left, -1, done));
+        return;
+      }
+    }
+    done.run();
+  }
+
+  private void sendFrom(Attempt attempt, Name file, Progress from, Runnable done) {
+    progress.put(file, from);
+    Consumer<SetAsideFiles.Part> goOnAfter =
+        part -> {
+          obstacles.remove(file.log());
+          if (part.damagedBytes() > 0) {
+            LOG.warn("{} bytes of {} are damaged", part.damagedBytes(), file.name());
+          }
+          if (part.isLast()) {
+            progress.remove(file);
+            folder.markCompared(file, from.recoveryVersion, done);
+          } else {
+            var next = new Progress(from.recoveryVersion, part.nextPosition());
+            loop.schedule(Chunks.REST_NANOS, () -> sendFrom(attempt, file, next, done));
+          }
+        };
+    folder.read(
+        file,
+        from.position,
+        Chunks.MAX_BYTES,
+        part -> {
+          LeaderAndEpoch leader = cluster.leaderOf(file.log());
+          if (part.isEmpty() || leader == null) {
+            attempt.fail(file.name() + " cannot be read.");
+            return;
+          }
+          new StreamComparison(attempt, file, recoveryOf(file), leader.epoch())
+              .findLost(
+                  itemsOf(file, part.get().entries()),
+                  lost -> send(attempt, file, lost, () -> goOnAfter.accept(part.get())));
+        });
+  }
+
+  private static List<Parcel.Item> itemsOf(Name file, List<Entry> entries) {
+    return entries.stream()
+        .filter(entry -> Parcel.isBatch(Payload.batch(entry.payload())))
+        .map(entry -> itemOf(file.log(), entry))
+        .toList();
+  }
+
+  /** An entry of compacted data also stands for the offsets that were removed before it. */
+  private static Parcel.Item itemOf(long partitionId, Entry entry) {
+    ByteBuffer batch = Payload.batch(entry.payload());
+    long endOffset = RecordBatches.offsetAfter(batch);
+    int epoch = Payload.leaderEpochOfBatch(batch);
+    return new Parcel.Item(
+        new Ledger.Span(partitionId, epoch, entry.term(), endOffset - entry.records(), endOffset),
+        batch);
+  }
+
+  private void send(Attempt attempt, Name file, List<Parcel.Item> lost, Runnable done) {
+    Metadata metadata = cluster.metadata();
+    Topic origin = originOf(file);
+    if (origin == null) {
+      attempt.fail("The stream is gone.");
+      return;
+    }
+    int partition = requireNonNull(metadata.topicOf(file.log())).partitionIds().indexOf(file.log());
+    var ledger = new Ledger(metadata, origin.partitionId(partition), -1);
+    List<Parcel.Item> items = lost.stream().filter(item -> !ledger.has(item.span())).toList();
+    if (items.isEmpty()) {
+      done.run();
+      return;
+    }
+    Topic returned = returnedStreamOf(origin);
+    if (returned == null || returned.partitions() <= partition) {
+      attempt.submit(
+          returned == null
+              ? creationFor(origin)
+              : new Command.AddPartitions(returned.id(), origin.partitions()),
+          () -> send(attempt, file, items, done));
+      return;
+    }
+    int count = Math.min(items.size(), Chunks.MAX_BATCHES);
+    rpc.call(
+        requireNonNull(cluster.leaderOf(returned.partitionId(partition))).node(),
+        Service.RETURNED,
+        new Parcel(returned.id(), partition, items.subList(0, count)).encode(),
+        CALL_TIMEOUT_NANOS,
+        reply -> new Decoder(reply).text(),
+        answer -> {
+          if (ReturnedWriter.SAVED.equals(answer)) {
+            send(attempt, file, items.subList(count, items.size()), done);
+          } else {
+            attempt.fail(requireNonNullElse(answer, "The returned stream has no leader."));
+          }
+        });
+  }
+
+  private @Nullable Topic returnedStreamOf(Topic origin) {
+    return ReturnedStreams.allIn(cluster.metadata()).stream()
+        .filter(topic -> origin.equals(ReturnedStreams.originOf(topic, cluster.metadata())))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Nodes choose the same name, so only the first of them creates a stream. */
+  private Command creationFor(Topic origin) {
+    Metadata metadata = cluster.metadata();
+    for (int number = 1; ; number++) {
+      String suffix = number == 1 ? ".returned" : ".returned-" + number;
+      int kept = Math.min(origin.name().length(), MAX_NAME_CHARS - suffix.length());
+      String name = origin.name().substring(0, kept) + suffix;
+      if (metadata.topic(name) == null && metadata.pendingDeletions().of(name).isEmpty()) {
+        var settings =
+            TopicSettings.forReturned(new TopicSettings.Origin(origin.id(), origin.name()));
+        return new Command.CreateTopics(
+            List.of(new NewTopic(name, origin.partitions(), NewTopic.DEFAULT_REPLICAS, settings)));
+      }
+    }
+  }
+}

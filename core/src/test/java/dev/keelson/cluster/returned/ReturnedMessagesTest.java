@@ -1,0 +1,402 @@
+package dev.keelson.cluster.returned;
+
+import static dev.keelson.cluster.metadata.SettingEdit.set;
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.sim.clients.SimBatches.keyed;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.Publish.Sequence;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A stream is on nodes 1, 4 and 5. The last two get ahead, and a recovery gives them up. */
+class ReturnedMessagesTest {
+  private static final TopicSettings COMPACTED =
+      TopicSettings.DEFAULT.with(
+          List.of(
+              set(CLEANUP_POLICY, "compact"),
+              set(SEGMENT_MS, 500),
+              set(MIN_CLEANABLE_DIRTY_RATIO, 0)));
+
+  private Simulation cluster = Simulation.ofNodes(5);
+  private Operator operator = new Operator(cluster);
+  private String stream = "scans";
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("returned.seeds", 4));
+  }
+
+  /** The operator's word is wrong, and nothing tells either side. */
+  @Test
+  void majorityThatIsOnlyCutOffLosesNothingThatItAcknowledgesAfterARecovery() {
+    cluster.history.mayHaveRivals = true;
+    create(TopicSettings.DEFAULT);
+    saveEverywhere("before");
+    cluster.cutOff(old());
+    recover();
+    operator.save(stream, "after");
+    saveVia(4, null, "doomed 1");
+    saveVia(5, null, "doomed 2");
+
+    cluster.network().heal();
+    operator.awaitWhole();
+    operator.save(stream, "the end");
+
+    assertThat(operator.returnedOf(stream)).containsExactly("doomed 1", "doomed 2");
+    assertThat(cluster.readAll(stream)).containsExactly("before", "after", "the end");
+    assertThat(cluster.replicasOf("scans.returned")).hasSize(3);
+  }
+
+  @Test
+  void messagesAppearOnceThoughTheirReplicasReturnAtDifferentTimes() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveAtOnce(List.of("same", "same", "other")));
+
+    cluster.node(4).start();
+    cluster.runFor(seconds(10));
+    assertThat(operator.returnedOf(stream)).containsExactly("same", "same", "other");
+    bringBack();
+
+    assertThat(operator.returnedOf(stream)).containsExactly("same", "same", "other");
+  }
+
+  @Test
+  void droppedMessagesDoNotComeBackWithALaterReplica() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, null, "lost"));
+    cluster.node(4).start();
+    cluster.runFor(seconds(10));
+
+    cluster.submit(new Command.DeleteTopics(List.of(returned().id())));
+    bringBack();
+
+    assertThat(ReturnedStreams.allIn(cluster.metadata())).isEmpty();
+  }
+
+  @Test
+  void appendedMessagesDoNotComeBackWithALaterReplica() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, null, "lost"));
+    cluster.node(4).start();
+    cluster.runFor(seconds(10));
+
+    append();
+    bringBack();
+
+    assertThat(ReturnedStreams.allIn(cluster.metadata())).isEmpty();
+    assertThat(cluster.readAll(stream)).containsExactly("lost");
+  }
+
+  @Test
+  void eachPartitionsMessagesReturnToTheSamePartition() {
+    create(12, TopicSettings.DEFAULT);
+    giveUp(() -> IntStream.range(0, 12).forEach(i -> save(i, 4, null, "lost in " + i)));
+
+    bringBack();
+
+    for (int i = 0; i < 12; i++) {
+      assertThat(operator.readAll(returned().partitionId(i))).containsExactly("lost in " + i);
+    }
+    append();
+    for (int i = 0; i < 12; i++) {
+      assertThat(operator.readAll(origin().partitionId(i))).containsExactly("lost in " + i);
+    }
+  }
+
+  @Test
+  void returnedStreamTakesAnotherNameIfItsOwnIsTooLongOrTaken() {
+    stream = "s".repeat(249);
+    create(TopicSettings.DEFAULT);
+    String taken = "s".repeat(240) + ".returned";
+    cluster.withStream(taken);
+    giveUp(() -> saveVia(4, null, "lost"));
+
+    bringBack();
+
+    assertThat(cluster.readAll("s".repeat(238) + ".returned-2")).containsExactly("lost");
+    assertThat(cluster.readAll(taken)).isEmpty();
+  }
+
+  @Test
+  void nothingExpiresInAReturnedStream() {
+    create(TopicSettings.DEFAULT.with(List.of(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 500))));
+    giveUp(() -> saveVia(4, null, "lost"));
+    bringBack();
+
+    var shorten = new Command.AlterSettings(returned().id(), List.of(set(RETENTION_MS, 1)));
+    assertThat(cluster.submit(shorten))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.INVALID_SETTINGS)));
+    cluster.runFor(seconds(60));
+
+    assertThat(operator.returnedOf(stream)).containsExactly("lost");
+  }
+
+  @Test
+  void keelsonsOwnStreamsSuchAsTheGroupsOffsetsAreNotReturned() {
+    create(new TopicSettings(-1, -1, 1 << 20, true));
+    giveUp(() -> saveVia(4, null, "an old offset"));
+
+    bringBack();
+
+    assertThat(Operator.setAsideOn(cluster.node(4))).contains("an old offset");
+    assertThat(ReturnedStreams.allIn(cluster.metadata())).isEmpty();
+  }
+
+  @Test
+  void logThatIsSetAsideWholeReturnsNothingThatTheStreamHasDeleted() {
+    create(TopicSettings.DEFAULT);
+    Stream.of("trimmed by both", "trimmed since", "kept").forEach(this::saveEverywhere);
+    giveUp(
+        () -> {
+          cluster.trimBefore(origin().partitionId(0), 1);
+          saveVia(4, null, "lost");
+          cluster.runFor(seconds(2));
+        });
+    cluster.trimBefore(origin().partitionId(0), 2);
+
+    bringBack();
+
+    assertThat(Operator.setAsideOn(cluster.node(4))).contains("trimmed since", "kept");
+    assertThat(operator.returnedOf(stream)).containsExactly("lost");
+  }
+
+  @Test
+  void compactedStreamReturnsEachKeysLostValueAndAnAppendReplacesNoLaterOne() {
+    create(COMPACTED);
+    saveEverywhere(keyed("a") + "first");
+    saveEverywhere(keyed("c") + "first");
+    giveUp(
+        () -> {
+          saveVia(4, null, keyed("a") + "replaced");
+          saveVia(4, null, keyed("a") + "lost", keyed("b") + "lost");
+          cluster.runFor(seconds(10));
+        });
+    saveVia(1, null, keyed("b") + "later", keyed("c") + "later");
+    cluster.runFor(seconds(10));
+    bringBack();
+    assertThat(operator.returnedOf(stream)).containsExactly("key:a=lost", "key:b=lost");
+
+    append();
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.readAll(stream)).containsExactly("key:b=later", "key:c=later", "key:a=lost");
+  }
+
+  @Test
+  void appendLeavesOutOnlyWhatProducersHaveRetried() {
+    create(TopicSettings.DEFAULT);
+    giveUp(
+        () -> {
+          saveVia(4, new Sequence(7, 0, 0), "lost 0", "lost 1");
+          saveVia(4, null, "with no producer");
+        });
+    saveVia(1, new Sequence(7, 0, 0), "another 0");
+    bringBack();
+
+    append();
+
+    assertThat(cluster.readAll(stream))
+        .containsExactly("another 0", "lost 0", "lost 1", "with no producer");
+  }
+
+  @Test
+  void whatAReturnedStreamLosesInASecondRecoveryReturnsToIt() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, null, "lost"));
+    bringBack();
+    List<SimNode> replicas = cluster.replicasOf("scans.returned");
+    replicas.forEach(SimNode::crash);
+    replicas.getFirst().wipe();
+    replicas.getFirst().start();
+    cluster.runFor(seconds(5));
+    operator.recover(replicas.getFirst());
+    assertThat(cluster.readAll("scans.returned")).isEmpty();
+
+    bringBack();
+
+    assertThat(cluster.readAll("scans.returned")).containsExactly("lost");
+    append();
+    assertThat(cluster.readAll(stream)).containsExactly("lost");
+  }
+
+  @Test
+  void deletedStreamLeavesNoLedger() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, null, "lost"));
+    bringBack();
+    append();
+    assertThat(ValueFamily.LEDGERS.names(cluster.metadata())).hasSize(1);
+
+    cluster.submit(new Command.DeleteTopics(List.of(origin().id())));
+
+    assertThat(ValueFamily.LEDGERS.names(cluster.metadata())).isEmpty();
+    assertThat(ValueFamily.APPEND_ORDERS.names(cluster.metadata())).isEmpty();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void copyAndAppendSaveEachMessageOnceAndInOrderThoughNodesKeepFailing(int seed) {
+    cluster = Simulation.setup(5).seed(seed).start();
+    operator = new Operator(cluster);
+    var random = new SplittableRandom(seed);
+    create(TopicSettings.DEFAULT);
+    List<String> texts =
+        IntStream.range(0, 3_000).mapToObj(i -> i + "x".repeat(i == 99 ? 400_000 : 500)).toList();
+    giveUp(
+        () -> IntStream.range(0, 30).forEach(i -> saveAtOnce(texts.subList(100 * i, 100 * i + 100))));
+
+    old().forEach(SimNode::start);
+    cluster.await("the stream", () -> cluster.metadata().topic("scans.returned") != null);
+    Topic returned = returned();
+    int faults =
+        failWhileItGrows(
+            random, endOf(returned), () -> old().stream().noneMatch(SimNode::isReturningMessages));
+    bringBack();
+    assertThat(faults).isPositive();
+    assertThat(operator.returnedOf(stream).equals(texts)).as("all is returned once").isTrue();
+
+    cluster.submit(ReturnedStreams.append(returned));
+    faults =
+        failWhileItGrows(
+            random, endOf(origin()), () -> cluster.metadata().topic(returned.id()) == null);
+    assertThat(faults).isPositive();
+    assertThat(cluster.readAll(stream).equals(texts)).as("all is appended once").isTrue();
+  }
+
+  private record End(long partitionId, LongSupplier offset) {}
+
+  private End endOf(Topic topic) {
+    return new End(topic.partitionId(0), cluster.history.of(topic.partitionId(0)).answers::endOffset);
+  }
+
+  /** Each fault comes as the partition commits, which is before the ledger can have that. */
+  private int failWhileItGrows(SplittableRandom random, End end, BooleanSupplier isOver) {
+    for (int faults = 0; ; faults++) {
+      long before = end.offset.getAsLong();
+      assertThat(
+              cluster.runUntil(
+                  () -> end.offset.getAsLong() > before || isOver.getAsBoolean(), seconds(120)))
+          .as("the copy goes on")
+          .isTrue();
+      if (end.offset.getAsLong() == before) {
+        return faults;
+      }
+      cluster.runFor(random.nextBoolean() ? 0 : random.nextLong(millis(20)));
+      SimNode victim =
+          random.nextBoolean()
+              ? cluster.leaderOf(end.partitionId)
+              : cluster.node(1 + random.nextInt(5));
+      switch (random.nextInt(4)) {
+        case 0 -> victim.crash();
+        case 1 -> victim.cutPower();
+        case 2 -> victim.pause();
+        default -> victim.host().isolate();
+      }
+      cluster.runUntil(() -> false, millis(random.nextInt(700)));
+      cluster.network().heal();
+      if (victim.isRunning()) {
+        victim.resume();
+      } else {
+        victim.start();
+      }
+    }
+  }
+
+  private void create(TopicSettings settings) {
+    create(1, settings);
+  }
+
+  private void create(int partitions, TopicSettings settings) {
+    var placedOn = Stream.generate(() -> List.of(4, 5, 1)).limit(partitions).toList();
+    cluster.withTopics(List.of(new NewTopic(stream, partitions, 3, settings, placedOn)));
+    cluster.runFor(seconds(3));
+  }
+
+  private void giveUp(Runnable getAhead) {
+    cluster.node(1).crash();
+    cluster.runFor(seconds(2));
+    getAhead.run();
+    old().forEach(SimNode::crash);
+    cluster.node(1).start();
+    recover();
+  }
+
+  private void recover() {
+    cluster.runFor(seconds(5));
+    operator.recover(cluster.node(1));
+    cluster.runFor(seconds(5));
+  }
+
+  private void bringBack() {
+    cluster.nodes().forEach(SimNode::start);
+    operator.awaitWhole();
+    operator.awaitReturns();
+  }
+
+  private void append() {
+    Topic returned = returned();
+    cluster.submit(ReturnedStreams.append(returned));
+    cluster.await("the append", () -> cluster.metadata().topic(returned.id()) == null);
+  }
+
+  private void saveEverywhere(String text) {
+    operator.save(stream, text);
+    cluster.runFor(seconds(2));
+  }
+
+  private void saveAtOnce(List<String> texts) {
+    var publishes = new ArrayList<Publish>();
+    texts.forEach(text -> publishes.add(cluster.publish(stream, text)));
+    cluster.await("the publishes", () -> publishes.stream().allMatch(Publish::isSaved));
+  }
+
+  private void saveVia(int node, @Nullable Sequence sequence, String... texts) {
+    save(0, node, sequence, texts);
+  }
+
+  private void save(int partition, int node, @Nullable Sequence sequence, String... texts) {
+    var publish = new Publish(cluster, origin().partitionId(partition), sequence, texts.length);
+    publish.send(cluster.node(node), Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList());
+    cluster.await("the publish", publish::isSaved);
+  }
+
+  private List<SimNode> old() {
+    return cluster.nodes().subList(3, 5);
+  }
+
+  private Topic origin() {
+    return requireNonNull(cluster.metadata().topic(stream));
+  }
+
+  private Topic returned() {
+    return requireNonNull(cluster.metadata().topic(stream + ".returned"));
+  }
+}
