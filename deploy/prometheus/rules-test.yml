@@ -213,6 +213,16 @@ tests:
           - {labels: '{alertname="KeelsonIgnoredALeader", severity="ticket"}', value: 1}
           - {labels: '{alertname="KeelsonReplicasDisagree", severity="page"}', value: 1}
 
+  - name: messages that have returned are a ticket
+    interval: 1m
+    input_series:
+      - {series: 'keelson_returned_streams{job="keelson", instance="n1"}', values: 0 0 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KeelsonLostMessagesReturned", severity="ticket"}', value: 1}
+
   - name: a consumer that falls behind is a ticket, and one that is catching up is not
     interval: 1m
     input_series:

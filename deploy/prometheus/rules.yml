@@ -158,6 +158,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Replicas on {{ $labels.instance }} disagree with their leader on what is saved. Keep every data folder."
+      - alert: KeelsonLostMessagesReturned
+        expr: max by (job) (keelson_returned_streams) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Lost messages have come back. `keelson status` says how to append or drop them."
       - alert: KeelsonIgnoredALeader
         expr: increase(keelson_commit_conflicts_total[1h]) > 0
         labels: {severity: ticket}

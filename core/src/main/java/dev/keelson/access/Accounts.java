@@ -2,6 +2,7 @@ package dev.keelson.access;
 
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.ReturnedStreams;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,10 +100,11 @@ public final class Accounts {
     if (!identity.isCurrent()) {
       return false;
     }
+    String judged = type == ResourceType.TOPIC ? nameForRules(name) : name;
     // With no controller to confirm the users, the administrator must still be able to recover it.
     return isAdministrator(identity.user())
         ? type == ResourceType.CLUSTER || areConfirmed()
-        : areConfirmed() && account(identity.user(), true).allows(operation, type, name);
+        : areConfirmed() && account(identity.user(), true).allows(operation, type, judged);
   }
 
   /** Whether a rule lets the user create or configure a topic, whatever its name. */
@@ -115,7 +117,12 @@ public final class Accounts {
   public Predicate<String> topicsVisibleTo(String user) {
     Account account = account(user, false);
     return name ->
-        isAdministrator(user) || account.allows(AclOperation.DESCRIBE, ResourceType.TOPIC, name);
+        isAdministrator(user)
+            || account.allows(AclOperation.DESCRIBE, ResourceType.TOPIC, nameForRules(name));
+  }
+
+  private String nameForRules(String topic) {
+    return ReturnedStreams.nameForRules(topic, cluster.metadata());
   }
 
   /** What a claim to be {@code user} is checked against: a decoy, if there is nothing real. */

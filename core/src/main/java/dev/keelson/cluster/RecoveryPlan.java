@@ -1,6 +1,7 @@
 package dev.keelson.cluster;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachable the nodes that did not answer
  * @param absent those of them that the operator must name as lost: the nodes with a replica that is
  *     given up, or all if the controller is recovered
+ * @param httpAddresses those of the absent nodes, at which a client can see whether they still run
  * @param rivals the nodes that are known to have a rival history
  * @param partitions those to recover, with the controller partition first if it is among them
  * @param skipped the partitions that have no leader, and would not be recovered
@@ -19,17 +21,14 @@ public record RecoveryPlan(
     String id,
     List<Integer> unreachable,
     List<Integer> absent,
+    Map<Integer, String> httpAddresses,
     List<Integer> rivals,
     List<Partition> partitions,
     List<Skipped> skipped) {
 
-  /**
-   * A node of an earlier release answers with no {@code absent} and no {@code rivals}. Any node
-   * that it could not reach may be given up.
-   */
+  /** During an upgrade, a node of 0.3.0 answers with no addresses. */
   public RecoveryPlan {
-    absent = Objects.requireNonNullElse(absent, partitions.isEmpty() ? List.of() : unreachable);
-    rivals = Objects.requireNonNullElse(rivals, List.of());
+    httpAddresses = Objects.requireNonNullElse(httpAddresses, Map.of());
   }
 
   /**

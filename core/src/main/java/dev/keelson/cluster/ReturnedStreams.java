@@ -68,9 +68,14 @@ public final class ReturnedStreams {
         .toList();
   }
 
-  /** Whether the value is a ledger that was not made from the one that it would replace. */
-  public static boolean isStaleLedger(String key, ByteBuffer value, Values values) {
-    return LEDGERS.owns(key) && revisionOf(value) != revisionOf(values.value(key)) + 1;
+  /**
+   * Whether the value is a ledger that was not made from the one that it would replace, or an order
+   * to append a stream that is gone.
+   */
+  public static boolean isStale(String key, ByteBuffer value, MetadataDelta delta) {
+    return LEDGERS.owns(key)
+        ? revisionOf(value) != revisionOf(delta.value(key)) + 1
+        : APPEND_ORDERS.owns(key) && delta.topic(APPEND_ORDERS.decode(value)) == null;
   }
 
   /** Removes the values that end with a stream. */

@@ -1,7 +1,5 @@
 package dev.keelson.cluster;
 
-import java.util.stream.Stream;
-import dev.keelson.cluster.metadata.Topic;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,7 @@ import dev.keelson.cluster.Recoveries.Outcome;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Someone who recovers a simulated cluster, and sees whether that has worked. */
 public record Operator(Simulation cluster) {
@@ -159,7 +159,8 @@ public record Operator(Simulation cluster) {
     awaitReturns();
     Topic origin = cluster.metadata().topic(stream);
     return ReturnedStreams.allIn(cluster.metadata()).stream()
-        .filter(topic -> Objects.equals(origin, ReturnedStreams.originOf(topic, cluster.metadata())))
+        .filter(
+            topic -> Objects.equals(origin, ReturnedStreams.originOf(topic, cluster.metadata())))
         .flatMap(topic -> readAll(topic.partitionId(0)).stream())
         .toList();
   }
@@ -173,7 +174,8 @@ public record Operator(Simulation cluster) {
   public List<String> readAll(long partitionId) {
     var texts = new ArrayList<String>();
     var reader =
-        new SimConsumer(cluster, partitionId, batch -> texts.addAll(SimBatches.texts(batch))).start();
+        new SimConsumer(cluster, partitionId, batch -> texts.addAll(SimBatches.texts(batch)))
+            .start();
     cluster.await("a reader to reach the end of s" + partitionId, reader::isAtEnd);
     reader.stop();
     return texts;

@@ -1,7 +1,5 @@
 package dev.keelson.sim;
 
-import static java.util.stream.Collectors.toSet;
-import java.util.TreeSet;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
@@ -9,6 +7,7 @@ import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.NewTopic;
@@ -30,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -194,7 +194,7 @@ public final class RecoveryRun {
         "the news", () -> away.stream().allMatch(node -> node.metadata().version() >= version));
     cluster.runFor(millis(random.nextInt(random.nextBoolean() ? 20 : 500)));
     if (isDestroyed) {
-wipe(survivor);
+      wipe(survivor);
     }
     if (random.nextBoolean()) {
       kill(away.getFirst());
@@ -342,7 +342,11 @@ wipe(survivor);
 
     var missing = new TreeSet<>(owed);
     cluster.nodes().forEach(node -> missing.addAll(Operator.setAsideOn(node)));
-    missing.retainAll(allSent.stream().filter(sent -> sent.stream.equals(stream)).map(Sent::text).collect(toSet()));
+    missing.retainAll(
+        allSent.stream()
+            .filter(sent -> sent.stream.equals(stream))
+            .map(Sent::text)
+            .collect(toSet()));
     readable.forEach(missing::remove);
     assertThat(missing).as("what is missing of %s, though it is on a disk", stream).isEmpty();
   }

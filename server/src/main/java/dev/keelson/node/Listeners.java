@@ -1,6 +1,8 @@
 package dev.keelson.node;
 
 import dev.keelson.access.Accounts;
+import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.cluster.returned.ReturnedMessages;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
@@ -31,11 +33,14 @@ import dev.keelson.security.CertificateWatcher;
 import dev.keelson.security.Passwords;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.NodeStatus.Notice;
+import dev.keelson.status.ReturnedNotices;
 import dev.keelson.store.Store;
 import dev.keelson.store.engine.DiskStore;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The Kafka and HTTP listeners, wired to a node's core. */
@@ -122,8 +127,26 @@ final class Listeners {
     if (accounts != null) {
       monitor.expectUsers();
     }
+    var returned =
+        new ReturnedMessages(
+            loop,
+            core.cluster(),
+            core.partitions(),
+            core.peers().rpc(),
+            store.setAsideFiles(),
+            threads("keelson-append-", 1));
     monitor.reportNotices(
-        () -> Notice.of(settings.id(), store.uncompactableLogs(), groups.fullness()));
+        () ->
+            Stream.of(
+                    Notice.of(settings.id(), store.uncompactableLogs(), groups.fullness()),
+                    ReturnedNotices.of(
+                        settings.id(), core.cluster().metadata(), returned.waiting()))
+                .flatMap(List::stream)
+                .toList());
+    metrics.gauge(
+        "returned_streams",
+        "Streams of lost messages that have come back, and wait to be appended or dropped.",
+        () -> ReturnedStreams.allIn(core.cluster().metadata()).size());
     metrics.gauge(
         "partitions_uncompactable",
         "Replicas on this node that have a batch which compaction cannot write again.",

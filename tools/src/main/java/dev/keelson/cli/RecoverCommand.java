@@ -19,8 +19,11 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,7 @@ import picocli.CommandLine.Parameters;
 final class RecoverCommand implements Callable<Integer> {
   private static final int NOT_RECOVERED = 3;
   private static final int MAX_NAMED = 5;
+  private static final Duration APPEND_POLL = Duration.ofMillis(250);
   private static final String PAUSED_CLEANUP =
       """
       This recovery pauses retention and compaction, since it may bring back settings that had been
@@ -103,6 +107,13 @@ final class RecoverCommand implements Callable<Integer> {
   boolean resumesCleanup;
 
   @Option(
+      names = "--append",
+      paramLabel = "STREAM.returned",
+      description =
+          "Instead, append these returned messages to their stream, but for those that producers have retried, and then delete the returned stream.")
+  @Nullable String returned;
+
+  @Option(
       names = "--read",
       arity = "1..*",
       paramLabel = "FILE",
@@ -116,6 +127,8 @@ final class RecoverCommand implements Callable<Integer> {
       return new SetAsidePrinter(api).print(setAside) ? 0 : 1;
     } else if (restored != null) {
       return markRestored(restored);
+    } else if (returned != null) {
+      return append(returned);
     } else if (resumesCleanup) {
       return resumeCleanup();
     } else if (partition != null && stream == null) {
@@ -147,6 +160,9 @@ final class RecoverCommand implements Callable<Integer> {
       }
       planId = plan.id();
     }
+    if (!lost.isEmpty() && !overrule) {
+      refuseIfAnyRuns(ApiClient.as(RecoveryPlan.class, api.persist(() -> client.get(path))));
+    }
     JsonNode answer =
         client.send(
             "POST",
@@ -160,6 +176,32 @@ final class RecoverCommand implements Callable<Integer> {
         answer,
         "Recovered %s. Run 'keelson recover' again, to see that nothing is left to do.%s"
             .formatted(subjectOf(done), done.pausesCleanup() ? "\n\n" + PAUSED_CLEANUP : ""));
+    return 0;
+  }
+
+  private void refuseIfAnyRuns(RecoveryPlan plan) throws IOException, InterruptedException {
+    Set<Integer> running = LostNodes.stillRunning(api, plan.httpAddresses());
+    if (!running.isEmpty()) {
+      throw new CommandFailure(
+          "Nothing changed: the plan gives up nodes that are still running (%s), and could go on acknowledging messages. Mend the network between the nodes, or stop those, and run this again."
+              .formatted(listOf(running)));
+    }
+  }
+
+  /** The cluster goes on with an append even if this command is interrupted. */
+  private int append(String name) throws Exception {
+    if (stream != null || confirmed != null) {
+      throw api.misuse("--append takes the returned stream's name, and no other stream or plan");
+    }
+    ApiClient client = api.client();
+    String path = "/v1/recovery/append?stream=" + ApiClient.escape(name);
+    JsonNode answer = client.send("POST", path, null);
+    String again = path + "&id=" + answer.path("id").asText();
+    while (!answer.path("done").asBoolean()) {
+      Thread.sleep(APPEND_POLL);
+      answer = api.persist(() -> client.send("POST", again, null));
+    }
+    api.print(answer, "Appended %s to its stream, and deleted %<s.".formatted(name));
     return 0;
   }
 
@@ -224,8 +266,8 @@ final class RecoverCommand implements Callable<Integer> {
           """
           The plan does without the unreachable nodes, and needs your word for each: --lost %s
           Start them instead if you can. If not, make sure that they are stopped. If they are only cut
-          off, they can go on acknowledging messages, and those will be lost. When such a node
-          returns, the messages that it has and the survivor lacks are set aside in its data folder."""
+          off, they can go on acknowledging messages, which the stream will lack. When such a node
+          returns, the messages that it has and the stream lacks appear in STREAM.returned."""
               .formatted(listOf(plan.absent())));
     }
     if (plan.pausesCleanup()) {
@@ -340,7 +382,7 @@ final class RecoverCommand implements Callable<Integer> {
     };
   }
 
-  private static String listOf(List<Integer> nodes) {
+  private static String listOf(Collection<Integer> nodes) {
     return nodes.isEmpty()
         ? "-"
         : nodes.stream().map(String::valueOf).collect(Collectors.joining(","));

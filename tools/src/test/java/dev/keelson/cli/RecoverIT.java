@@ -101,7 +101,10 @@ class RecoverIT {
     ahead.start();
     cluster.node(3).start();
     resumeCleanup();
-    statusOnceItSays("all is well");
+    statusOnceItSays("scans.returned");
+    while (keelson("status").out().contains("has set aside")) {
+      Thread.onSpinWait();
+    }
 
     var command = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "recover", "--read"));
     try (var files = Files.newDirectoryStream(ahead.dataDirectory(), "*.set-aside-*")) {
@@ -113,7 +116,9 @@ class RecoverIT {
     Path first =
         Path.of(
             command.stream().skip(3).filter(n -> !n.contains("stream0-")).findAny().orElseThrow());
-    Path twin = first.resolveSibling(first.getFileName() + "-cleaned-1");
+    Path twin =
+        first.resolveSibling(
+            first.getFileName().toString().replace("-returned", "-cleaned-1-returned"));
     command.add(Files.createLink(twin, first).toString());
     assertThat(kept + Ran.program(new byte[0], command).output())
         .as("with a segment under two names")

@@ -567,7 +567,7 @@ final class ControllerLogic {
     boolean isLateStart =
         STARTS.owns(key) && !STARTS.decode(value).mayReplace(STARTS.get(delta, STARTS.nameIn(key)));
     if (isLateStart
-        || ReturnedStreams.isStaleLedger(key, value, delta)
+        || ReturnedStreams.isStale(key, value, delta)
         || (onlyIfAbsent && delta.hasValue(key))) {
       return Verdict.ALREADY_EXISTS;
     }

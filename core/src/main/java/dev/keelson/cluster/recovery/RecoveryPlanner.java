@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongToIntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -133,6 +134,9 @@ final class RecoveryPlanner {
             id,
             unreachable,
             List.copyOf(absent),
+            metadata.nodes().stream()
+                .filter(node -> absent.contains(node.id()))
+                .collect(Collectors.toMap(Node::id, node -> node.http().toString())),
             List.copyOf(rivals.keySet()),
             partitions,
             skipped);

@@ -88,7 +88,7 @@ final class AppendFilter {
             if (message.hasProducer()) {
               numbers.put(message.byNumber, AWAITED);
             }
-              epochs.put(message.byTime, message.epoch);
+            epochs.put(message.byTime, message.epoch);
             if (message.key != null) {
               latestMillisByKey.put((long) message.key, AWAITED);
             }

@@ -1,9 +1,8 @@
 package dev.keelson.cluster.returned;
 
-import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;

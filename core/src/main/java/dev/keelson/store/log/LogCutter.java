@@ -209,8 +209,8 @@ public final class LogCutter {
         }
         LOG.warn(
             "{} has given up this node's messages of partition {} from offset {} on. They"
-                + " are set aside as {}/stream{}-*.set-aside-{}-*, and may be the only copy. Read"
-                + " them with `keelson recover --read`, and then delete the files.",
+                + " are set aside as {}/stream{}-*.set-aside-{}-*, and may be the only copy. Those"
+                + " that its stream lacks will appear in STREAM.returned.",
             recoveryVersion > 0 ? "A recovery" : "A leader whose log has a hole",
             unflushed.log(),
             at.offset(),

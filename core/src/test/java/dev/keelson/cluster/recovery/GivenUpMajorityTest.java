@@ -1,11 +1,9 @@
 package dev.keelson.cluster.recovery;
 
-import java.util.ArrayList;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
@@ -14,6 +12,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -263,7 +262,9 @@ class GivenUpMajorityTest {
     operator.save("scans", "the end");
 
     assertThat(acknowledged).isNotEmpty();
-    assertThat(operator.readWithReturned("scans")).containsAll(acknowledged).doesNotHaveDuplicates();
+    assertThat(operator.readWithReturned("scans"))
+        .containsAll(acknowledged)
+        .doesNotHaveDuplicates();
   }
 
   private void assertSavesNothingAfter(Consumer<SimNode> comeBack) {

@@ -271,7 +271,8 @@ class ReturnedMessagesTest {
     List<String> texts =
         IntStream.range(0, 3_000).mapToObj(i -> i + "x".repeat(i == 99 ? 400_000 : 500)).toList();
     giveUp(
-        () -> IntStream.range(0, 30).forEach(i -> saveAtOnce(texts.subList(100 * i, 100 * i + 100))));
+        () ->
+            IntStream.range(0, 30).forEach(i -> saveAtOnce(texts.subList(100 * i, 100 * i + 100))));
 
     old().forEach(SimNode::start);
     cluster.await("the stream", () -> cluster.metadata().topic("scans.returned") != null);
@@ -294,7 +295,8 @@ class ReturnedMessagesTest {
   private record End(long partitionId, LongSupplier offset) {}
 
   private End endOf(Topic topic) {
-    return new End(topic.partitionId(0), cluster.history.of(topic.partitionId(0)).answers::endOffset);
+    return new End(
+        topic.partitionId(0), cluster.history.of(topic.partitionId(0)).answers::endOffset);
   }
 
   /** Each fault comes as the partition commits, which is before the ledger can have that. */

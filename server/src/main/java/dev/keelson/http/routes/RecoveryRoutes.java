@@ -5,6 +5,7 @@ import static org.apache.kafka.common.acl.AclOperation.ALTER;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.http.network.Exchange;
@@ -12,9 +13,11 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans and carries out the recovery of partitions that have lost their majority. These routes work
@@ -25,6 +28,7 @@ public record RecoveryRoutes(Cluster cluster) {
     return List.of(
         Route.of("GET /v1/recovery", Route.onCluster(ALTER), this::plan),
         Route.of("POST /v1/recovery", Route.onCluster(ALTER), this::carryOut),
+        Route.of("POST /v1/recovery/append", Route.onCluster(ALTER), this::append),
         Route.of("POST /v1/recovery/resume-cleanup", Route.onCluster(ALTER), this::resumeCleanup));
   }
 
@@ -39,6 +43,49 @@ public record RecoveryRoutes(Cluster cluster) {
                 CommandSubmitter.expectDone(verdict, Problem.badRequest("Nothing is paused."));
               }
               exchange.reply(Response.noContent());
+            });
+  }
+
+  /** {@code done} once the returned stream with this id is gone. */
+  record Appending(String id, boolean done) {}
+
+  private void append(Exchange exchange) {
+    String name = exchange.request().parameter("stream");
+    if (name == null) {
+      throw Problem.badRequest("Name the returned stream, as in ?stream=scans.returned.");
+    }
+    exchange.requireConfirmation(() -> append(exchange, name, exchange.request().parameter("id")));
+  }
+
+  /** With the id, a repeated request cannot append what has returned since under the same name. */
+  private void append(Exchange exchange, String name, @Nullable String id) {
+    Topic returned = cluster.metadata().topic(name);
+    if (id != null && (returned == null || !id.equals(returned.id().toString()))) {
+      exchange.replyFromWorker(() -> Response.json(new Appending(id, true)));
+      return;
+    } else if (returned == null) {
+      throw TopicLookup.noSuchStream(name);
+    } else if (returned.settings().returnedFrom() == null) {
+      throw Problem.badRequest(name + " is not a returned stream. The status names those.");
+    } else if (ReturnedStreams.originOf(returned, cluster.metadata()) == null) {
+      throw new Problem(Problem.Kind.CONFLICT, "The stream that lost these messages is deleted.");
+    }
+    new CommandSubmitter(cluster)
+        .submit(
+            exchange,
+            ReturnedStreams.append(returned),
+            verdict -> {
+              boolean isOver = cluster.metadata().topic(returned.id()) == null;
+              if (verdict != Verdict.ALREADY_EXISTS) {
+                CommandSubmitter.expectDone(verdict, TopicLookup.noSuchStream(name));
+              } else if (!isOver
+                  && !ReturnedStreams.isBeingAppended(returned, cluster.metadata())) {
+                throw new Problem(
+                    Problem.Kind.CONFLICT, "Another append to that stream must end first.");
+              }
+              var status = isOver ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED;
+              exchange.replyFromWorker(
+                  () -> Response.json(status, new Appending(returned.id().toString(), isOver)));
             });
   }
 

@@ -142,7 +142,7 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     // In this order: what is published after the client has given up lies beyond the offset.
     if (!call.requester().isWaiting().getAsBoolean()) {
       end(answer, Errors.REQUEST_TIMED_OUT, parts);
-    } else if (topic != null && topic.settings().internal()) {
+    } else if (topic != null && topic.settings().isReadOnly()) {
       end(answer, OfferedBatch.INTERNAL_TOPIC.error(), parts);
     } else if (topic != null && topic.settings().compacts() && !topic.settings().deletes()) {
       end(answer, Errors.POLICY_VIOLATION, parts);

@@ -698,6 +698,24 @@ paths:
         - {name: lost, in: query, description: "Your word that these nodes are stopped and may be given up: the plan's `absent`, with commas between.", schema: {type: string}}
       responses: *recoveryPlan
 
+  /v1/recovery/append:
+    post:
+      operationId: appendReturned
+      summary: Append a returned stream's messages to the stream that lost them, and then delete it.
+      description: Messages that producers have retried are left out. The append goes on by itself. To see whether it has ended, repeat the request with the answer's `id`.
+      x-needs: ALTER on the cluster
+      parameters:
+        - {name: stream, in: query, required: true, description: "The returned stream, such as `scans.returned`.", schema: {type: string}}
+        - {name: id, in: query, description: From an earlier answer. A later stream of the same name is then left alone., schema: {type: string}}
+      responses:
+        "200":
+          description: The returned stream with that id is gone.
+          content: &appending
+            application/json:
+              schema: {type: object, properties: {id: {type: string}, done: {type: boolean}}}
+        "202": {description: The append is under way., content: *appending}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/recovery/resume-cleanup:
     post:
       operationId: resumeCleanup
@@ -861,6 +879,7 @@ components:
         id: {type: string, description: "Changes if the partitions, their survivors or what they may lose do."}
         unreachable: &nodeIds {type: array, items: {type: integer}}
         absent: {type: array, items: {type: integer}, description: The unreachable nodes that must be named in `lost`.}
+        httpAddresses: {type: object, additionalProperties: {type: string}, description: "The absent nodes' HTTP addresses, by id. Do not give up a node that answers there."}
         rivals: {type: array, items: {type: integer}, description: Nodes that a rival recovery has left with another history.}
         partitions:
           type: array

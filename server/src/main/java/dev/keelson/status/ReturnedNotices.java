@@ -1,0 +1,57 @@
+package dev.keelson.status;
+
+import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.schema.Feature;
+import dev.keelson.status.NodeStatus.Notice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+
+/** What the status says of messages that were lost, and that a disk has brought back. */
+public final class ReturnedNotices {
+  private ReturnedNotices() {}
+
+  /** {@code waiting} has the streams whose set-aside files the node has yet to go through. */
+  public static List<Notice> of(int node, Metadata metadata, SortedMap<String, String> waiting) {
+    var notices = new ArrayList<Notice>();
+    List<Topic> returned = ReturnedStreams.allIn(metadata);
+    if (!returned.isEmpty()) {
+      List<String> others = returned.stream().skip(1).map(Topic::name).toList();
+      String more = others.isEmpty() ? "" : ", and more are in " + Words.list(others, "and");
+      notices.add(new Notice(true, describe(returned.getFirst(), metadata) + more));
+    }
+
+    if (!waiting.isEmpty()) {
+      String text =
+          "node %d has set aside messages of %s, and "
+              .formatted(node, Words.list(List.copyOf(waiting.keySet()), "and"));
+      String obstacle = waiting.values().stream().max(String::compareTo).orElseThrow();
+      // A rolling upgrade waits for a healthy cluster, and comes before the raise.
+      notices.add(
+          metadata.isOn(Feature.RETURNED_STREAMS)
+              ? new Notice(
+                  true,
+                  text
+                      + "has yet to return those that were lost"
+                      + (obstacle.isEmpty() ? "" : " (" + obstacle + ")"))
+              : new Notice(
+                  false, text + "returns those that were lost after 'keelson feature raise'"));
+    }
+    return notices;
+  }
+
+  private static String describe(Topic returned, Metadata metadata) {
+    Topic origin = ReturnedStreams.originOf(returned, metadata);
+    if (origin == null) {
+      return "lost messages of a deleted stream are in %1$s: drop them with 'keelson stream delete %1$s'"
+          .formatted(returned.name());
+    } else if (ReturnedStreams.isBeingAppended(returned, metadata)) {
+      return "lost messages in %s are being appended to %s"
+          .formatted(returned.name(), origin.name());
+    }
+    return "lost messages of %2$s have come back in %1$s: append them with 'keelson recover --append %1$s', or drop them with 'keelson stream delete %1$s'"
+        .formatted(returned.name(), origin.name());
+  }
+}
