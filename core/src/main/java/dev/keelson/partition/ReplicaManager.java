@@ -59,6 +59,9 @@ public interface ReplicaManager {
      */
     void settled(long partitionId, long version);
 
+    /** Has this node's replica of that generation deleted, and an empty one made in its place. */
+    void renewSlot(long partitionId, long generation);
+
     /** Tells all nodes which replicas the leader of this epoch, which is here, cannot count on. */
     void behind(long partitionId, int epoch, List<Integer> nodes);
 

@@ -29,19 +29,20 @@ class DivergenceTest {
   }
 
   @Test
-  void statusNamesThePartitionAndTheNodesUntilTheFollowerAgreesWithALeader() {
+  void statusNamesThePartitionAndTheNodesUntilTheFollowerHasSetItsLogAside() {
     follower.allowDivergence();
+    follower.disk().freeze();
 
     forgeConflict();
 
     assertThat(reason())
-        .isEqualTo(
-            "the replicas of partition 0 of scans disagree on what is saved: node %d differs from the leader, node %d",
-            follower.id(), leader.id());
+        .startsWith(
+            "the replicas of partition 0 of scans disagree on what is saved: node %d differs from the leader, node %d"
+                .formatted(follower.id(), leader.id()));
     assertThat(http.metric(follower, "partitions_diverged")).isEqualTo(1);
     assertThat(http.metric(follower, "commit_conflicts_total")).isEqualTo(1);
 
-    leader.restart();
+    follower.disk().thaw();
     cluster.runFor(seconds(10));
     assertThat(http.metric(follower, "partitions_diverged")).isZero();
   }

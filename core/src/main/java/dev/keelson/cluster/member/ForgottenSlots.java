@@ -15,7 +15,8 @@ import java.util.function.Predicate;
 /**
  * The slots that a recovery of the controller has handed back to this node, after it may have
  * deleted their replicas. An empty replica must not vote under the old one's member id, so the node
- * leaves them unfilled, and asks the controller for new ones.
+ * leaves them unfilled, and asks the controller for new ones. It does the same with the slot of a
+ * replica that has diverged.
  */
 final class ForgottenSlots {
   private static final String NOTE = "cluster.forgottenSlots";

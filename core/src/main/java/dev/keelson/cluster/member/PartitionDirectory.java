@@ -129,6 +129,11 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
+  public void renewSlot(long partitionId, long generation) {
+    loop.execute(() -> reconciler.renew(partitionId, generation));
+  }
+
+  @Override
   public void settled(long partitionId, long version) {
     loop.execute(
         () -> {

@@ -143,6 +143,12 @@ final class ReplicaReconciler {
     }
   }
 
+  /** Asks the controller for a new slot in place of this one, until it has been given. */
+  void renew(long partitionId, long generation) {
+    forgotten.addAll(List.of(new ForgottenSlot(partitionId, generation)));
+    renewals.reportSoon();
+  }
+
   /** The other nodes with which this one shares a partition. */
   Set<Integer> coReplicas() {
     var nodes = new TreeSet<Integer>();

@@ -72,6 +72,11 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public void renewSlot(long partitionId, long generation) {
+    Objects.requireNonNull(real, "no feature is on yet").renewSlot(partitionId, generation);
+  }
+
+  @Override
   public void settled(long partitionId, long version) {
     if (real != null) {
       real.settled(partitionId, version);

@@ -144,7 +144,7 @@ final class Shard {
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
     repairs =
         new DamageRepair(loop, node.store, links, node.copyMemory, this::replica, node.events);
-    conflicts = new CommitConflicts(loop, node.events);
+    conflicts = new CommitConflicts(loop, node.directory, node.events);
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);

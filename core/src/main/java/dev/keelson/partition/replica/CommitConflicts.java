@@ -3,7 +3,10 @@ package dev.keelson.partition.replica;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * The replicas on this node whose leader's log has differed from theirs on a committed entry. Every
  * such conflict is reported. It counts as divergence once Raft has proven that, or once it has gone
  * on for much longer than a deposed leader lasts. It ends when the replica agrees with a leader.
+ *
+ * <p>A stream's replica that has diverged may have the only copy of saved messages. It sets its
+ * whole log aside, from where those are returned, and then makes way for a new replica.
  */
 public final class CommitConflicts {
   private static final Logger LOG = LoggerFactory.getLogger(CommitConflicts.class);
@@ -40,13 +46,15 @@ public final class CommitConflicts {
   }
 
   private final Loop loop;
+  private final Directory directory;
   private final Consumer<NodeEvent> events;
   private final Map<Long, Conflict> byPartition = new TreeMap<>();
   private long nextWarningNanos;
   private long nextErrorNanos;
 
-  public CommitConflicts(Loop loop, Consumer<NodeEvent> events) {
+  public CommitConflicts(Loop loop, Directory directory, Consumer<NodeEvent> events) {
     this.loop = loop;
+    this.directory = directory;
     this.events = events;
   }
 
@@ -68,6 +76,33 @@ public final class CommitConflicts {
     if (diverged && !wasDiverged) {
       events.accept(new NodeEvent(NodeEvent.Kind.DIVERGED, replica.partitionId(), leader));
     }
+    if (diverged && !replica.isController() && directory.isOn(Feature.RETURNED_STREAMS)) {
+      loop.atCycleEnd(() -> giveWay(replica));
+    }
+  }
+
+  private void giveWay(Replica replica) {
+    if (!replica.isFenced() && !replica.isDeleted()) {
+      replica.fence();
+      setAside(replica, replica.log().generation());
+    }
+  }
+
+  /** The logs may have parted long before the entry at which that was noticed. */
+  private void setAside(Replica replica, long generation) {
+    replica
+        .log()
+        .setAsideAfter(
+            RecoveryPoint.NOTHING,
+            0,
+            0,
+            cut -> {
+              if (cut.isStale()) {
+                setAside(replica, generation);
+              } else {
+                directory.renewSlot(replica.partitionId(), generation);
+              }
+            });
   }
 
   public void tick() {
@@ -89,7 +124,7 @@ public final class CommitConflicts {
     if (conflict.diverged && loop.nanos() >= nextErrorNanos) {
       nextErrorNanos = loop.nanos() + BETWEEN_LINES_NANOS;
       LOG.error(
-          "the replicas of partition {} disagree: this node and its leader, node {}, differ on committed entry {}. This node keeps its copy, and follows no further. See 'Replicas that disagree' in docs/operations.md.",
+          "the replicas of partition {} disagree: this node and its leader, node {}, differ on committed entry {}. See 'Replicas that disagree' in docs/recovery.md.",
           conflict.replica.partitionId(),
           conflict.leader,
           conflict.index);

@@ -494,7 +494,7 @@ class LastCopyTest {
     assertThat(names).isNotEmpty();
     for (String name : names) {
       assertThatNoException()
-          .isThrownBy(() -> disk.rename(name, name.replaceAll("\\d+$", "" + cleanedOffset)));
+          .isThrownBy(() -> disk.rename(name, name.replaceAll("cleaned-\\d+", "cleaned-" + cleanedOffset)));
     }
   }
 

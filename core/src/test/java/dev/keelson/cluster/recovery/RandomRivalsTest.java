@@ -1,5 +1,6 @@
 package dev.keelson.cluster.recovery;
 
+import dev.keelson.cluster.metadata.Metadata;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.loop.Nanos.millis;
@@ -69,7 +70,7 @@ class RandomRivalsTest {
 
     var found = new HashSet<String>();
     cluster.nodes().forEach(node -> found.addAll(Operator.setAsideOn(node)));
-    for (Topic topic : List.copyOf(cluster.metadata().topics())) {
+    for (Topic topic : streamsIn(cluster.metadata())) {
       operator.save(topic.name(), "the end");
       List<String> read = cluster.readAll(topic.name());
       assertThat(read).allMatch(text -> text.equals("the end") || text.endsWith(topic.name()));
@@ -100,7 +101,7 @@ class RandomRivalsTest {
   private void work(List<SimNode> side, int times) {
     for (int i = 0; i < times; i++) {
       SimNode via = shuffled(side).getFirst();
-      List<Topic> topics = shuffled(List.copyOf(via.metadata().topics()));
+      List<Topic> topics = shuffled(streamsIn(via.metadata()));
       List<Integer> nodes = shuffled(side).stream().limit(3).map(SimNode::id).toList();
       int kind = random.nextInt(5);
       if (topics.isEmpty() || kind < 2) {
@@ -118,8 +119,12 @@ class RandomRivalsTest {
         cluster.submit(via, new Command.Reassign(List.of(move)));
       }
       cluster.runFor(millis(random.nextInt(1_000)));
-      List.copyOf(via.metadata().topics()).forEach(topic -> publish(via, topic));
+      streamsIn(via.metadata()).forEach(topic -> publish(via, topic));
     }
+  }
+
+  private static List<Topic> streamsIn(Metadata metadata) {
+    return metadata.topics().stream().filter(topic -> !topic.settings().isReadOnly()).toList();
   }
 
   private void publish(SimNode via, Topic topic) {

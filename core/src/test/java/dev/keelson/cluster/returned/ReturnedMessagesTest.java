@@ -197,7 +197,7 @@ class ReturnedMessagesTest {
         () -> {
           saveVia(4, null, keyed("a") + "replaced");
           saveVia(4, null, keyed("a") + "lost", keyed("b") + "lost");
-          cluster.runFor(seconds(10));
+          cluster.runFor(seconds(30)); // Compaction first waits for the replica that is away.
         });
     saveVia(1, null, keyed("b") + "later", keyed("c") + "later");
     cluster.runFor(seconds(10));

@@ -73,6 +73,9 @@ public final class PartitionHistory {
    */
   public boolean nameIsFree;
 
+  /** Whether a fault that no node can detect may give a leader that lacks committed entries. */
+  public boolean mayLoseCommits;
+
   PartitionHistory(long partitionId, RunHistory history) {
     this.partitionId = partitionId;
     this.history = history;
@@ -201,6 +204,9 @@ public final class PartitionHistory {
     if (opensTerm) {
       noteRecovery(written, node);
       leaveRivalsOf(written);
+      while (mayLoseCommits && !written.includes(lastCommitted())) {
+        giveUpLastCommitted();
+      }
       checkElection(written, node);
       history.reached(Moment.ELECTION, node, partitionId);
     } else if (written.kind == Entry.Kind.MEMBERSHIP) {

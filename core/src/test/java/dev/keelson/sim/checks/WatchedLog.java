@@ -271,7 +271,10 @@ public final class WatchedLog implements StoredLog {
           } else {
             requireSound(
                 entry,
-                isGivenUp || history.mayHaveRivals() || isReadForARecovery(entry)
+                isGivenUp
+                        || history.mayLoseCommits
+                        || history.mayHaveRivals()
+                        || isReadForARecovery(entry)
                     ? history.find(entry.index(), entry.term())
                     : history.committedAt(entry.index()));
           }
