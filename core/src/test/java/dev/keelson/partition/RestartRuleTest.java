@@ -132,8 +132,12 @@ class RestartRuleTest extends OnePartition {
     leader.resume();
     cluster.runFor(seconds(10));
 
+    // One disk has gone back and another has diverged, which is a lost majority.
+    assertThat(stale.replicas().waiting().needRecovery()).isEqualTo(1);
     var operator = new Operator(cluster);
+    operator.recover(stale);
     operator.awaitWhole();
+    operator.awaitReturns();
     leader.cutPower();
     assertThat(operator.readWithReturned("scans")).containsExactly("parcel 8", PARCEL);
   }

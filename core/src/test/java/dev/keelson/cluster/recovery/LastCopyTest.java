@@ -494,7 +494,8 @@ class LastCopyTest {
     assertThat(names).isNotEmpty();
     for (String name : names) {
       assertThatNoException()
-          .isThrownBy(() -> disk.rename(name, name.replaceAll("cleaned-\\d+", "cleaned-" + cleanedOffset)));
+          .isThrownBy(
+              () -> disk.rename(name, name.replaceAll("cleaned-\\d+", "cleaned-" + cleanedOffset)));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.recovery;
 
-import dev.keelson.cluster.metadata.Metadata;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.loop.Nanos.millis;
@@ -13,6 +12,7 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
