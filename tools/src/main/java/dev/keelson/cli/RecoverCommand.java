@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.LostNodes;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.RecoveryPlan.Loss;

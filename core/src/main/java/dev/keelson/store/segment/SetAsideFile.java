@@ -102,6 +102,7 @@ public record SetAsideFile(
         .toList();
   }
 
+  @Override
   public String name() {
     return "stream"
         + log

@@ -197,7 +197,14 @@ class ReturnedMessagesTest {
         () -> {
           saveVia(4, null, keyed("a") + "replaced");
           saveVia(4, null, keyed("a") + "lost", keyed("b") + "lost");
-          cluster.runFor(seconds(30)); // Compaction first waits for the replica that is away.
+          long partitionId = origin().partitionId(0);
+          cluster.await(
+              "compaction",
+              () ->
+                  old().stream()
+                      .allMatch(
+                          node -> requireNonNull(node.log(partitionId)).base().offset() == 5));
+          cluster.runFor(seconds(5));
         });
     saveVia(1, null, keyed("b") + "later", keyed("c") + "later");
     cluster.runFor(seconds(10));

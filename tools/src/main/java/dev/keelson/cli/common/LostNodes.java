@@ -1,6 +1,5 @@
-package dev.keelson.cli;
+package dev.keelson.cli.common;
 
-import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
 import java.io.IOException;
@@ -14,13 +13,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** Checks an operator's word that nodes are lost, from a place that their cut may not affect. */
-final class LostNodes {
+public final class LostNodes {
   private static final long PATIENCE_SECONDS = 3;
 
   private LostNodes() {}
 
   /** Those that answer at their HTTP addresses. */
-  static SortedSet<Integer> stillRunning(ApiOptions api, Map<Integer, String> addresses)
+  public static SortedSet<Integer> stillRunning(ApiOptions api, Map<Integer, String> addresses)
       throws IOException, InterruptedException {
     var running = new ConcurrentSkipListSet<Integer>();
     var probes = new ArrayList<Callable<Boolean>>();
