@@ -42,10 +42,14 @@ public final class CompactionChecker {
   void committed(WrittenEntry entry) {
     List<Message> messages = entry.publish == null ? List.of() : entry.publish.messages;
     for (int i = 0; i < messages.size(); i++) {
-      String key = messages.get(i).key();
-      if (key != null) {
-        offsetsByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(entry.firstOffset() + i);
-      }
+      committed(entry.firstOffset() + i, messages.get(i));
+    }
+    entry.copied.forEach(this::committed);
+  }
+
+  private void committed(long offset, Message message) {
+    if (message.key() != null) {
+      offsetsByKey.computeIfAbsent(message.key(), _ -> new TreeSet<>()).add(offset);
     }
   }
 
@@ -57,7 +61,7 @@ public final class CompactionChecker {
   private @Nullable Message publishedAt(long offset) {
     WrittenEntry entry = partition.holding(offset);
     return entry.publish == null
-        ? null
+        ? entry.copied.get(offset)
         : entry.publish.messages.get((int) (offset - entry.firstOffset()));
   }
 

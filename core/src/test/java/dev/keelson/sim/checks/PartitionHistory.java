@@ -216,7 +216,9 @@ public final class PartitionHistory {
         unsentGrowths.add(written);
       }
       history.reached(Moment.MEMBERSHIP_CHANGE, node, partitionId);
-    } else if (written.kind == Entry.Kind.DATA && !mayBeACopy(entry, node)) {
+    } else if (written.kind == Entry.Kind.DATA && mayBeACopy(entry, node)) {
+      written.copied = SimBatches.messages(Payload.batch(entry.payload()));
+    } else if (written.kind == Entry.Kind.DATA) {
       written.publish = history.publishIn(entry.payload());
     }
     return written;

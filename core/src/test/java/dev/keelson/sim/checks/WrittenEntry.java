@@ -1,5 +1,7 @@
 package dev.keelson.sim.checks;
 
+import dev.keelson.sim.clients.SimBatches;
+import java.util.Map;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionCommand;
@@ -61,6 +63,9 @@ public final class WrittenEntry {
 
   /** The simulated client's publish that this entry holds, if any. */
   @Nullable Publish publish;
+
+  /** If this entry is a copy of a returned publish, that one's messages. Some may be left out. */
+  Map<Long, SimBatches.Message> copied = Map.of();
 
   /** The term of the leader that committed it, or 0. */
   long committedInTerm;
