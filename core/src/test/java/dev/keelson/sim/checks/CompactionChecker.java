@@ -67,6 +67,10 @@ public final class CompactionChecker {
 
   /** Whether compaction may have removed the record. */
   boolean isRemovable(long offset) {
+    Map<Long, Message> copied = partition.holding(offset).copied;
+    if (!copied.isEmpty() && !copied.containsKey(offset)) {
+      return true; // An append has left it out.
+    }
     Message message = mayBeCompacted ? publishedAt(offset) : null;
     return message != null
         && message.key() != null

@@ -1,14 +1,14 @@
 package dev.keelson.sim.checks;
 
-import dev.keelson.sim.clients.SimBatches;
-import java.util.Map;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
