@@ -59,7 +59,7 @@ class ArchitectureTest {
       core
       door quota access
       group group.assignor group.state
-      cluster.member cluster.recovery cluster.controller cluster.audit cluster.balance
+      cluster.returned cluster.member cluster.recovery cluster.controller cluster.audit cluster.balance
         cluster.gossip cluster.placement
         cluster cluster.metadata
       record

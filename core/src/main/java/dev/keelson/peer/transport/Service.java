@@ -34,7 +34,8 @@ public enum Service {
   CLEANUP_BARRIER,
   ADDRESSES,
   MOVING_PRODUCERS(0),
-  MESSAGE_AGES(0);
+  MESSAGE_AGES(0),
+  RETURNED;
 
   private final int partitionIdAt;
 

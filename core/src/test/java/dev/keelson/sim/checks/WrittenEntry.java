@@ -6,7 +6,9 @@ import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
 import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,9 @@ public final class WrittenEntry {
 
   /** The simulated client's publish that this entry holds, if any. */
   @Nullable Publish publish;
+
+  /** If this entry is a copy of a returned publish, that one's messages. Some may be left out. */
+  Map<Long, SimBatches.Message> copied = Map.of();
 
   /** The term of the leader that committed it, or 0. */
   long committedInTerm;
