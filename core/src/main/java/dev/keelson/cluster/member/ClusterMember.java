@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.recovery.StrayHistory;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -91,6 +92,7 @@ public final class ClusterMember implements Cluster {
   private final Registration registration;
   private final StartRecord startRecord;
   private final Recoveries recoveries;
+  private final StrayHistory strayHistory;
   private final AuditLog audit;
   private final LoadSurvey survey;
   private final AddressFinder addresses;
@@ -155,6 +157,7 @@ public final class ClusterMember implements Cluster {
         _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
     var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.recovery());
     var history = new HistoryKeeper(loop, peers, cache, client, replicaManager.recovery(), store);
+    strayHistory = new StrayHistory(peers, cache, controllerRecovery);
     gossip.setHistoryGate(history);
     cache.onChange(_ -> announceIfHistoryIsNew());
     addresses = new AddressFinder(loop, peers, this, settings.peer());
@@ -442,6 +445,7 @@ public final class ClusterMember implements Cluster {
     gossip.leaders().learn(self(), leadership.partitionId(), self(), leadership.epoch());
     survey.onLeadership(leadership);
     if (leadership.partitionId() == CONTROLLER_PARTITION) {
+      strayHistory.onLeadingController();
       var idClaims = new IdClaims(peers.duplicateIds(), gossip.health());
       controller =
           new Controller(

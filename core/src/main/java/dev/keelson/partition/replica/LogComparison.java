@@ -46,6 +46,12 @@ public final class LogComparison {
   private static final long FIRST_RETRY_NANOS = Nanos.millis(100);
   private static final long LAST_RETRY_NANOS = Nanos.seconds(1);
 
+  /**
+   * No other voter can tell an only voter of the terms that it has forgotten. So it skips a random
+   * number, or the different entries of its two pasts could pass for the same.
+   */
+  private static final long LONE_TERM_JUMP = 1 << 19;
+
   private final Replica replica;
   private final LoopLinks links;
   private final Directory directory;
@@ -171,6 +177,9 @@ public final class LogComparison {
       End best = best().end();
       if (floor == null) {
         ofVoters().forEach(report -> replica.raft().assumeVotedIn(report.term()));
+        if (isOnlyVoter()) {
+          replica.raft().assumeVotedIn(replica.raft().term() + replica.jitterNanos(LONE_TERM_JUMP));
+        }
       }
       floor = floor == null || best.isBefore(floor) ? best : floor;
       replica.become(new Standing.BelowFloor(this, floor));

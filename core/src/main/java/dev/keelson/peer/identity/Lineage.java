@@ -14,10 +14,12 @@ import org.slf4j.LoggerFactory;
  * at the same offsets, so only an operator can say which goes on.
  *
  * <p>A lineage is the ids of the histories that a history succeeds, and last its own. It is empty
- * for a cluster's first history, which is nobody's rival.
+ * for a cluster's first history. A node that has {@linkplain LoneRuns strayed} begins a history that succeeds none, and only such a one is a rival of the first.
  */
 public final class Lineage {
   private static final Logger LOG = LoggerFactory.getLogger(Lineage.class);
+
+  private static final List<Long> FIRST = List.of(0L);
 
   private final IntConsumer closeLink;
   private final SortedMap<Integer, List<Long>> rivals = new TreeMap<>();
@@ -47,9 +49,9 @@ public final class Lineage {
       rivals.remove(node);
       return true;
     }
-    if (rivals.put(node, theirs) == null) {
+    if (rivals.put(node, theirs.isEmpty() ? FIRST : theirs) == null) {
       LOG.warn(
-          "node {} was recovered apart from this node, and has a rival history. Each keeps its own"
+          "node {} has gone on apart from this node, and has a rival history. Each keeps its own"
               + " until you run 'keelson recover --overrule' at a node of the side that is to go on.",
           node);
     }
@@ -57,10 +59,16 @@ public final class Lineage {
     return false;
   }
 
+  /** Whether a lineage that is no rival has overruled this stray one, or is succeeded by this one. */
+  boolean hasSettledWith(List<Long> theirs) {
+    return own.size() == 1 || own.size() > theirs.size();
+  }
+
   private boolean isRival(List<Long> theirs) {
-    return !own.isEmpty()
-        && !theirs.isEmpty()
-        && !own.contains(theirs.getLast())
+    if (own.isEmpty() || theirs.isEmpty()) {
+      return own.size() == 1 || theirs.size() == 1;
+    }
+    return !own.contains(theirs.getLast())
         && !theirs.contains(own.getLast());
   }
 }

@@ -66,6 +66,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   private final DuplicateIds duplicateIds;
   private final RecoveryFence fence;
   private final Lineage lineage;
+  private final LoneRuns loneRuns;
   private boolean renewing;
   private boolean withdrawn;
 
@@ -86,6 +87,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos(), listener::onCloneFound);
     fence = new RecoveryFence(settings.node(), store, loop.nanos(), settings.restartWaitNanos());
     lineage = new Lineage(listener::onRival);
+    loneRuns = new LoneRuns(settings.node(), store, rollbackDetector);
     ceiling = new TermCeiling(store, listener::onCeilingRaised);
     IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
     compatibility = new Compatibility(loop, settings);
@@ -148,6 +150,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   public Lineage lineage() {
     return lineage;
+  }
+
+  public LoneRuns loneRuns() {
+    return loneRuns;
   }
 
   public Compatibility compatibility() {
@@ -227,7 +233,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         rollbackDetector.marksOf(to),
         settings.release(),
         Math.max(compatibility.featureLevel(), founding == null ? 0 : founding.featureLevel()),
-        lineage.own());
+        lineage.own(), loneRuns.own(), loneRuns.heardOf(to));
   }
 
   @Override
@@ -257,7 +263,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         || renewing
         || withdrawn
         || !compatibility.admits(hello)
-        || !lineage.admits(hello.node(), hello.lineage())) {
+        || !lineage.admits(hello.node(), hello.lineage())
+ || !(lineage.hasSettledWith(hello.lineage()) || loneRuns.admits(hello))) {
       return false;
     }
     if (hello.marks().stream().noneMatch(rollbackDetector::provesLoss)) {
@@ -300,6 +307,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   @Override
   public PeerProgress onLinkUp(Hello hello) {
     fence.onLinkUp(hello.node(), hello.lastRecoveryVersion());
+    loneRuns.onLinkUp(hello);
     DurableMark mark =
         rollbackDetector.open(
             hello.node(), hello.incarnation(), hello.boot(), listener::onRunNoted);

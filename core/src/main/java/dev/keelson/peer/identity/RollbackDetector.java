@@ -23,7 +23,7 @@ final class RollbackDetector {
   private static final String MARKS_NOTE = "marks";
 
   private static final int RUNS_KEPT = 64;
-  private static final int MARKS_KEPT_PER_NODE = 4;
+  static final int MARKS_KEPT_PER_NODE = 4;
 
   private record Run(Boot boot, long endPosition) {}
 

@@ -1,5 +1,6 @@
 package dev.keelson.peer.node;
 
+import dev.keelson.peer.identity.LoneRuns;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
@@ -218,6 +219,11 @@ public final class Links implements Peers {
   }
 
   @Override
+  public LoneRuns loneRuns() {
+ return identity.loneRuns();
+}
+
+@Override
   public Lineage lineage() {
     return identity.lineage();
   }

@@ -1,5 +1,6 @@
 package dev.keelson.peer.node;
 
+import dev.keelson.peer.identity.LoneRuns;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Founding;
@@ -95,6 +96,8 @@ public interface Peers {
   RestartWait restartWait();
 
   Lineage lineage();
+
+  LoneRuns loneRuns();
 
   Compatibility compatibility();
 

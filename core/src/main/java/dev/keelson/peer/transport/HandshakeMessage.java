@@ -46,6 +46,8 @@ public sealed interface HandshakeMessage {
    * @param marks what the sender remembers of the receiver's disk
    * @param featureLevel the cluster's, as far as the sender knows
    * @param lineage the histories that the sender's metadata succeeds, and last its own
+   * @param loneRuns the runs in which the sender has led the controller as its only replica
+   * @param heardLoneRuns those that the receiver last told the sender of
    */
   record Hello(
       long session,
@@ -60,7 +62,7 @@ public sealed interface HandshakeMessage {
       List<DurableMark> marks,
       Release release,
       int featureLevel,
-      List<Long> lineage)
+      List<Long> lineage, List<Long> loneRuns, List<Long> heardLoneRuns)
       implements HandshakeMessage {}
 
   /**
@@ -136,6 +138,8 @@ public sealed interface HandshakeMessage {
     out.number(hello.lastRecoveryVersion).list(hello.marks, mark -> write(out, mark));
     hello.release.write(out).number(hello.featureLevel);
     out.ignorable(7, hello.lineage, List.<Long>of(), ids -> out.list(ids, out::number));
+    out.ignorable(8, hello.loneRuns, List.<Long>of(), ids -> out.list(ids, out::bits));
+    out.ignorable(9, hello.heardLoneRuns, List.<Long>of(), ids -> out.list(ids, out::bits));
   }
 
   private static Hello readHello(Decoder in) {
@@ -152,7 +156,9 @@ public sealed interface HandshakeMessage {
         in.list(() -> readMark(in)),
         Release.read(in),
         in.integer(),
-        in.tagged(7, () -> in.list(in::number), List.of()));
+        in.tagged(7, () -> in.list(in::number), List.of()),
+ in.tagged(8, () -> in.list(in::bits), List.of()),
+ in.tagged(9, () -> in.list(in::bits), List.of()));
   }
 
   private static void write(Encoder out, DurableMark mark) {
