@@ -114,10 +114,10 @@ A node that reboots before it has saved its last record needs a second write. On
 
 ## Still open
 
-`RestartRuleTest` has an expected failure for each of two cases. Both need every peer that remembers better to be out of reach. In each, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
+Two cases cannot be prevented. Both need every peer that remembers better to be out of reach. In each, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
 
 - **A virtual machine goes back with its memory** (`machineThatGoesBackTogetherWithItsMemoryWaitsToo`). Node 3 is cut off, and node 2 stands still at some moment. In one run node 1 then dies, and node 2 goes on from that moment. In the other, node 2 first goes on, saves a message with node 1,
   and is put back to that moment as node 1 dies. Node 3 returns. Only node 1 saw the difference. To wait for it in the second run is to wait in the first, where one node of three has died.
   To put a node in doubt after every pause or restart would not end it, since its clocks can go back with its memory. It then sees only that a link has gone, so every election would need every voter. A clone that gets the memory too is the same case.
-- **The first node goes back to before any other had joined, and hears nobody** (`firstNodeThatGoesBackToBeforeAnyOtherJoinedWaitsToo`). In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either, or was drained or replaced at the time.
-  Only an operator can tell the two runs apart, so a fix would have every cluster of one wait for its operator after every reboot.
+- **The first node goes back to before any other had joined, and hears nobody**. In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either, or was drained or replaced at the time.
+  Only an operator can tell the two runs apart, so a fix would have every cluster of one wait for its operator after every reboot. [What it acknowledges is now kept](bug-l2-first-node.md).

@@ -11,5 +11,5 @@ Two gates stay outside it, because they are not the replica's own state, and it 
 | `mayCommit` | the node, and the present instant (`RecoveryFence`) | It must turn false during a pause, when no code runs that could change a field. |
 | `awaitsRecovery` | the partition's assignment and voters | A leader can be below its floor and yet take publishes, since its disk need not be in the majority. To order the two would make publishes wait for that disk. |
 
-**Check.** The simulator's digest of the first 12 seeds is unchanged. That of the first 60 is not, nor that of 40 runs with recoveries, though all pass. The first difference was not traced.
-Two differences are known. A fenced or deleted replica is no longer also in doubt. And whether a message is routine no longer depends on whether `takesPart` has been asked before.
+**Check.** Of the simulator's first 40 seeds, 38 have the same digest as before, and all pass.
+Seed 26 differs because `isRoutine` used to read a flag that only `takesPart` set, so a replica's first message always woke it. With that flag put back, its trace is the same. Seed 19 has the same trace, but some frame's bytes differ, which was not traced.
