@@ -1,6 +1,9 @@
 package dev.keelson.cluster;
 
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.ValueFamily;
+import java.util.List;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** The values that say who may do what. Each key is a prefix, a user's name, a slash, and more. */
@@ -12,6 +15,16 @@ public final class AccountKeys {
   public static final String EVERYONE = "*";
 
   private AccountKeys() {}
+
+  /** The keys of the rules that deny a stream by its name, as they would be for another name. */
+  public static List<String> denialsOn(String stream, Metadata metadata, String otherName) {
+    return metadata.values(RULES).keySet().stream()
+        .filter(key -> key.endsWith("/" + stream))
+        .filter(key -> key.startsWith(RULES + userOf(key) + "/" + ResourceType.TOPIC.code() + "/"))
+        .filter(key -> ValueFamily.mergeRuleOf(key) == ValueFamily.MergeRule.DENIAL)
+        .map(key -> key.substring(0, key.length() - stream.length()) + otherName)
+        .toList();
+  }
 
   /** Whose password or rule the key holds, or null if it holds neither. */
   public static @Nullable String userOf(String key) {

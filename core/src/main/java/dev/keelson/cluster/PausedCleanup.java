@@ -2,10 +2,13 @@ package dev.keelson.cluster;
 
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
-import static dev.keelson.cluster.metadata.TopicSetting.MAX_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
+import static dev.keelson.cluster.metadata.ValueFamily.ONLY;
+import static dev.keelson.cluster.metadata.ValueFamily.PAUSE;
+import static dev.keelson.cluster.metadata.ValueFamily.PAUSED_SETTINGS;
+import static dev.keelson.cluster.metadata.ValueFamily.PAUSE_HISTORY;
 
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
@@ -15,14 +18,12 @@ import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Values;
 import dev.keelson.partition.CleanupPolicy;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A recovery of the controller may bring back settings that had been replaced, and a deletion
@@ -37,12 +38,8 @@ import org.jspecify.annotations.Nullable;
  * may have been recovered without them, so its migration {@linkplain #record records} the pause.
  */
 public final class PausedCleanup {
-  private static final String KEY = "paused-cleanup";
-  private static final String STREAM_PREFIX = KEY + "/";
-  private static final String HISTORY_KEY = KEY + "-history";
-
   /** The operator's word that the settings of all streams are right. */
-  public static final Command RESUME = new Command.DeleteValue(KEY);
+  public static final Command RESUME = new Command.DeleteValue(PAUSE.key(ONLY));
 
   /** The settings that say what may be deleted. Their order is stored. */
   public static final List<TopicSetting> SETTINGS =
@@ -58,18 +55,18 @@ public final class PausedCleanup {
   private PausedCleanup() {}
 
   public static boolean isOn(Metadata metadata) {
-    return metadata.value(KEY) != null;
+    return PAUSE.has(metadata, ONLY);
   }
 
   /** Whether an earlier release has recovered the controller, and no value says so yet. */
   public static boolean isUnrecorded(Metadata metadata) {
     long history = History.idOf(metadata);
-    return history != 0 && !bytesOf(history).equals(metadata.value(HISTORY_KEY));
+    return history != 0 && !Objects.equals(PAUSE_HISTORY.get(metadata, ONLY), history);
   }
 
   /** The change that makes the other values hold in this history. */
   public static Change recordedFor(long history) {
-    return new Change.ValuePut(HISTORY_KEY, bytesOf(history));
+    return PAUSE_HISTORY.put(ONLY, history);
   }
 
   /**
@@ -87,38 +84,24 @@ public final class PausedCleanup {
 
   /** Whether the id was given out before the recovery for which cleanup is paused. */
   public static boolean isFromBefore(long partitionId, Metadata metadata) {
-    ByteBuffer firstNewId = metadata.value(KEY);
-    return firstNewId != null && partitionId < firstNewId.getLong();
-  }
-
-  public static boolean owns(String key) {
-    return key.equals(KEY) || key.equals(HISTORY_KEY) || key.startsWith(STREAM_PREFIX);
+    Long firstNewId = PAUSE.get(metadata, ONLY);
+    return firstNewId != null && partitionId < firstNewId;
   }
 
   /** The changes that pause every stream whose first partition has a lower id than this. */
   public static List<Change> below(long partitionId, Metadata metadata) {
     var changes = new ArrayList<Change>();
-    metadata.values(STREAM_PREFIX).keySet().forEach(k -> changes.add(new Change.ValueDeleted(k)));
-    changes.add(new Change.ValuePut(KEY, bytesOf(partitionId)));
+    PAUSED_SETTINGS.names(metadata).forEach(name -> changes.add(PAUSED_SETTINGS.delete(name)));
+    changes.add(PAUSE.put(ONLY, partitionId));
     return changes;
-  }
-
-  /** Pauses these settings of one stream, unless it has been paused since the last resumption. */
-  public static void pause(MetadataDelta delta, Topic topic, Predicate<TopicSetting> settings) {
-    if (!delta.hasValue(KEY)) {
-      below(0, delta.committed()).forEach(delta::add);
-    }
-    if (!delta.hasValue(keyOf(topic)) && pausedIn(topic, delta::value) == 0) {
-      store(delta, topic, bitsOf(settings));
-    }
   }
 
   /** Resumes the settings that the edits name, even if they leave the values as they are. */
   public static void onEdits(MetadataDelta delta, Topic topic, List<SettingEdit> edits) {
-    int paused = pausedIn(topic, delta::value);
+    int paused = pausedIn(topic, delta);
     int edited = bitsOf(setting -> edits.stream().anyMatch(edit -> edit.setting() == setting));
     if ((paused & edited) != 0) {
-      store(delta, topic, paused & ~edited);
+      delta.add(PAUSED_SETTINGS.put(topic.partitionId(0), (byte) (paused & ~edited)));
     }
   }
 
@@ -136,25 +119,20 @@ public final class PausedCleanup {
   }
 
   private static TopicSettings settingsInForce(Topic topic, Metadata metadata, long noLimit) {
-    int paused = pausedIn(topic, metadata::value);
+    int paused = pausedIn(topic, metadata);
     if (paused == 0) {
       return topic.settings();
     }
     Predicate<TopicSetting> isPaused = setting -> (paused & bitOf(setting)) != 0;
     // The stream still counts as compacted, since its log may have been.
-    Predicate<TopicSetting> isEndless =
-        lag -> topic.settings().compacts() && (isPaused.test(CLEANUP_POLICY) || isPaused.test(lag));
-    var edits = new ArrayList<SettingEdit>();
-    Stream.of(RETENTION_MS, RETENTION_BYTES)
-        .filter(limit -> isPaused.test(limit) && topic.settings().number(limit) >= 0)
-        .forEach(limit -> edits.add(SettingEdit.set(limit, noLimit)));
-    Stream.of(DELETE_RETENTION_MS, MIN_COMPACTION_LAG_MS)
-        .filter(isEndless)
-        .forEach(lag -> edits.add(SettingEdit.set(lag, Long.MAX_VALUE)));
-    if (isEndless.test(MIN_COMPACTION_LAG_MS)) {
-      edits.add(SettingEdit.set(MAX_COMPACTION_LAG_MS, Long.MAX_VALUE));
-    }
-    return topic.settings().with(edits);
+    boolean mayNotCompact = isPaused.test(CLEANUP_POLICY);
+    return topic
+        .settings()
+        .keepingAtLeast(
+            isPaused.test(RETENTION_MS) ? noLimit : 0,
+            isPaused.test(RETENTION_BYTES) ? noLimit : 0,
+            mayNotCompact || isPaused.test(DELETE_RETENTION_MS) ? Long.MAX_VALUE : 0,
+            mayNotCompact || isPaused.test(MIN_COMPACTION_LAG_MS) ? Long.MAX_VALUE : 0);
   }
 
   /** The names of the streams that keep more than their settings say. */
@@ -168,28 +146,16 @@ public final class PausedCleanup {
   }
 
   /** Nobody can change the settings of Keelson's own topics, so those are never out of date. */
-  private static int pausedIn(Topic topic, Function<String, @Nullable ByteBuffer> values) {
-    ByteBuffer firstNewId = values.apply(KEY);
+  private static int pausedIn(Topic topic, Values values) {
+    Long firstNewId = PAUSE.get(values, ONLY);
     if (firstNewId == null || topic.settings().internal()) {
       return 0;
     }
-    ByteBuffer own = values.apply(keyOf(topic));
+    Byte own = PAUSED_SETTINGS.get(values, topic.partitionId(0));
     if (own != null) {
-      return own.get();
+      return own;
     }
-    return topic.partitionId(0) < firstNewId.getLong() ? ALL : 0;
-  }
-
-  private static void store(MetadataDelta delta, Topic topic, int paused) {
-    delta.add(new Change.ValuePut(keyOf(topic), ByteBuffer.wrap(new byte[] {(byte) paused})));
-  }
-
-  private static ByteBuffer bytesOf(long number) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(0, number);
-  }
-
-  private static String keyOf(Topic topic) {
-    return STREAM_PREFIX + topic.partitionId(0);
+    return topic.partitionId(0) < firstNewId ? ALL : 0;
   }
 
   private static int bitsOf(Predicate<TopicSetting> settings) {

@@ -20,6 +20,7 @@ import dev.keelson.http.routes.FaultRoutes;
 import dev.keelson.http.routes.FeatureRoutes;
 import dev.keelson.http.routes.FileRoutes;
 import dev.keelson.http.routes.FoundingRoutes;
+import dev.keelson.http.routes.MergeRoutes;
 import dev.keelson.http.routes.NodeRoutes;
 import dev.keelson.http.routes.PublishRoutes;
 import dev.keelson.http.routes.QuotaRoutes;
@@ -134,6 +135,7 @@ public final class HttpListener {
     routes.addAll(new FeatureRoutes(cluster).routes());
     routes.addAll(new QuotaRoutes(cluster).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
+    routes.addAll(new MergeRoutes(cluster).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());
     routes.addAll(FileRoutes.load());

@@ -2,6 +2,7 @@ package dev.keelson.status;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.metadata.MergeReport;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Room;
@@ -193,6 +194,10 @@ public final class NodeMonitor {
 
   private List<Notice> allNotices() {
     var all = new ArrayList<>(notices.get());
+    List<MergeReport> merges = MergeReport.allIn(cluster.metadata());
+    if (!merges.isEmpty()) {
+      all.add(Notice.ofMerges(merges));
+    }
     List<String> paused = PausedCleanup.streamsIn(cluster.metadata());
     if (!paused.isEmpty()) {
       all.add(

@@ -1,5 +1,6 @@
 package dev.keelson.status;
 
+import dev.keelson.cluster.metadata.MergeReport;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
@@ -57,6 +58,22 @@ public record NodeStatus(
   /** Something that only one node can see, in words for the cluster's status. */
   public record Notice(boolean degrades, String text) {
     private static final int GROUP_ROOM_PERCENT = 60;
+
+    /** A stream under a name that no application knows needs the operator, so it degrades. */
+    static Notice ofMerges(List<MergeReport> reports) {
+      List<String> renamed =
+          reports.stream()
+              .flatMap(report -> report.items().stream())
+              .filter(item -> item.action().equals(MergeReport.RENAME))
+              .map(
+                  item ->
+                      "two streams had the name %s (%s)".formatted(item.target(), item.details()))
+              .toList();
+      return new Notice(
+          !renamed.isEmpty(),
+          "nodes have returned with changes that a recovery had undone%s: see 'keelson merge list'"
+              .formatted(renamed.isEmpty() ? "" : ", and " + Words.list(renamed, "and")));
+    }
 
     /** What a node has to say of its compaction, and of the room for its consumer groups. */
     public static List<Notice> of(int node, int uncompactableLogs, double groupFullness) {

@@ -36,6 +36,7 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       FeatureCommand.class,
       RecoverCommand.class,
+      MergeCommand.class,
       FaultCommand.class,
       SecureCommand.class,
       UserCommand.class,

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,53 +39,10 @@ record CommandOrder(MetadataDelta delta) {
     return new Receipt(request, delta.version(), List.of(), footprint);
   }
 
-  /**
-   * Tells whether a command from that version on, which {@code other} lacks, may have been aimed at
-   * a target: a stream's name, or the result of {@link #valueAt}.
-   */
-  Predicate<String> targetsUnknownTo(Metadata other, long version) {
-    List<Receipt> receipts =
-        delta.receiptsAfter(version - 1).stream()
-            .filter(receipt -> !receipt.equals(other.receipt(receipt.request())))
-            .filter(receipt -> other.receipt(twinOf(receipt.request())) == null)
-            .toList();
-    if (delta.committed().receiptsForgottenUpTo() >= version
-        || receipts.stream().anyMatch(receipt -> receipt.footprint() == null)) {
-      return _ -> true;
-    }
-    Set<Integer> targets = new HashSet<>();
-    receipts.forEach(each -> targets.addAll(Objects.requireNonNull(each.footprint()).targets()));
-    return name -> isAimedAt(name, targets);
-  }
-
   /** What is revoked from everyone is revoked from each user. */
   private static boolean isAimedAt(String name, Set<Integer> targets) {
     return targets.contains(hash(name))
         || (name.startsWith(ACCOUNT) && targets.contains(hash(account(AccountKeys.EVERYONE))));
-  }
-
-  /** Gives the last commands of {@code other} receipts here too, if they were aimed at a stream. */
-  void adoptLastCommands(Metadata other, Set<String> streams) {
-    for (Receipt receipt : other.newestReceipts()) {
-      if (receipt.version() < other.version()) {
-        break;
-      }
-      Footprint theirs = receipt.footprint();
-      List<Integer> targets =
-          streams.stream()
-              .map(CommandOrder::hash)
-              .filter(target -> theirs == null || theirs.targets().contains(target))
-              .toList();
-      long twin = twinOf(receipt.request());
-      if (!targets.isEmpty() && delta.receipt(twin) == null) {
-        delta.add(new Receipt(twin, delta.version(), List.of(), footprint(null, targets)));
-      }
-    }
-  }
-
-  /** The id of an adopted receipt, which must not answer a retry. Each is the other's twin. */
-  private static long twinOf(long request) {
-    return ~request;
   }
 
   /** Call this before the command is carried out. */
@@ -178,7 +134,7 @@ record CommandOrder(MetadataDelta delta) {
     return Stream.ofNullable(topic).map(Topic::name);
   }
 
-  static String valueAt(String key) {
+  private static String valueAt(String key) {
     String user = AccountKeys.userOf(key);
     return user == null ? "value/" + key : account(user);
   }

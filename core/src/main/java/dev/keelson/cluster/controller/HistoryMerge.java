@@ -1,7 +1,7 @@
 package dev.keelson.cluster.controller;
 
+import static dev.keelson.cluster.metadata.ValueFamily.MERGE_REPORTS;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditLog;
@@ -9,10 +9,12 @@ import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.metadata.MergeReport;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -22,27 +24,17 @@ import dev.keelson.partition.RecoveryPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes back changes that a recovery of the controller has undone, from a node that returns with
- * them. It is a three-way merge: a fact that only the earlier history has changed since the {@link
- * History.Fork} is changed here too, and one that this history has changed stays as it is.
- *
- * <p>A command since the recovery may have left a fact as it was at the fork, and must not be
- * undone either. So if one was aimed at a stream or an account, no change is taken that would
- * delete more of the stream, or allow the user more. The same holds for all that an overruled rival
- * has changed.
- *
- * <p>The last command before the fork may never have committed. The earlier history then lacks what
- * it did, and has not taken it back. So it counts as a command since the recovery, unless the
- * earlier history has its receipt. Each merge moves the fork, so the same goes for the last command
- * from which a merge has taken settings.
+ * Merges the metadata of a node that returns with changes which a recovery of the controller has
+ * undone. There is one rule: <b>a returning node can only add data or take away rights.</b> Its
+ * streams, longer retentions and revocations are taken, whatever has been done here since, and
+ * whether or not they had committed: none of them can lose a message or let anybody in. Its other
+ * changes are not taken. A {@link MergeReport} tells the operator of both kinds.
  */
 final class HistoryMerge {
   private final MetadataDelta delta;
@@ -50,12 +42,10 @@ final class HistoryMerge {
   private final DeletionRules deletions;
   private final Metadata ours;
   private final Metadata theirs;
-  private final boolean isOfRival;
   private final History.Fork fork;
-  private final Set<Long> stalled;
-  private final Predicate<String> isDecidedHere;
-  private final Map<String, Long> ourFacts;
-  private final Map<String, Long> theirFacts;
+  private final Predicate<String> isNews;
+  private final Predicate<String> hasChangedHere;
+  private final List<MergeReport.Item> report = new ArrayList<>();
 
   /** The delta must be empty, and {@code theirs} {@linkplain History#isUnmerged unmerged}. */
   HistoryMerge(MetadataDelta delta, AuditRecorder audit, DeletionRules deletions, Metadata theirs) {
@@ -64,161 +54,193 @@ final class HistoryMerge {
     this.deletions = deletions;
     this.theirs = theirs;
     ours = delta.committed();
-    History.Fork stored = requireNonNull(History.forkFrom(History.idOf(theirs), ours));
-    isOfRival = stored.isOfRival();
-    fork =
-        isOfRival
-            ? requireNonNullElse(
-                History.forkOfRival(theirs, ours), History.Fork.at(theirs, List.of(), List.of()))
-            : stored;
-    stalled = Set.copyOf(fork.stalled());
-    isDecidedHere =
-        isOfRival ? _ -> true : new CommandOrder(delta).targetsUnknownTo(theirs, fork.version());
-    ourFacts = History.factsOf(ours);
-    theirFacts = History.factsOf(theirs);
+    fork = History.forkBetween(theirs, ours);
+    isNews = fork.changesIn(theirs);
+    hasChangedHere = fork.changesIn(ours);
   }
 
   void run() {
-    if (!isOfRival && theirs.version() < fork.version()) {
-      settleContestedIds();
-      return;
+    theirs.nodes().forEach(this::addIfUnknown);
+    theirs.topics().forEach(this::mergeTopic);
+    mergeValues();
+    listOtherChanges();
+    if (!report.isEmpty()) {
+      delta.add(MERGE_REPORTS.put(delta.version(), MergeReport.of(delta.version(), report)));
     }
-    History.Fork next = isOfRival ? History.Fork.ofRival(theirs.version()) : mergeLayout();
-    var altered = new TreeSet<String>();
-    for (Topic their : theirs.topics()) {
-      Topic our = delta.topic(their.id());
-      if (our != null && ours.topic(their.id()) != null) {
-        mergeSettings(our, their);
-        if (!our.equals(delta.topic(our.id()))) {
-          altered.add(our.name());
-        }
-      }
-    }
-    new CommandOrder(delta).adoptLastCommands(theirs, altered);
-    if (!isOfRival && theirs.topic(AuditLog.TOPIC) != null) {
-      audit.moveWhatTheyOvertook(
-          theirs, key -> theirs.value(key) == null && !isAsAtFork(History.valueFact(key)));
-    }
-    var keys = new TreeSet<>(theirs.values("").keySet());
-    keys.addAll(ours.values("").keySet());
-    keys.removeIf(PausedCleanup::owns); // Their operator knew nothing of this recovery.
-    keys.stream().filter(key -> isTheirChange(History.valueFact(key))).forEach(this::takeValue);
-    delta.add(next.storedFor(History.idOf(theirs)));
+    long otherBytes = delta.sizeBytes() - 16L * fork.hashes().size();
+    delta.add(History.Fork.at(theirs, fork.present()).storedFor(History.idOf(theirs), otherBytes));
     delta.invalidateLayouts();
   }
 
-  /** Metadata from before the fork has no changes. To merge it would undo the later ones. */
-  private void settleContestedIds() {
-    for (long partitionId : History.contestedIds(theirs, ours, fork)) {
-      disownAbsentLogs(partitionId);
-      fork.note(requireNonNull(theirs.topicOf(partitionId)));
+  private void addIfUnknown(Node node) {
+    if (delta.node(node.id()) == null) {
+      delta.add(new Change.NodePut(node));
     }
-    delta.add(fork.storedFor(History.idOf(theirs)));
-    delta.invalidateLayouts();
   }
 
-  /** Merges nodes, topics and placements. Returns the fork for the next merge. */
-  private History.Fork mergeLayout() {
-    for (Node node : theirs.nodes()) {
-      if (ours.node(node.id()) == null && ours.removedNode(node.id()) == null) {
-        delta.add(new Change.NodePut(node));
-      }
+  private void mergeTopic(Topic their) {
+    Topic our = delta.topic(their.id());
+    if (our == null && fork.has(History.topicFact(their))) {
+      return; // It has been deleted here.
     }
-    var nextFork = History.Fork.at(theirs, fork.present(), fork.stalled());
-    for (Topic topic : ours.topics()) {
-      if (isDeletedByThem(topic)) {
-        if (hasSavedNothingSinceItsDeletion(topic)) {
-          deletions.delete(topic);
-        } else {
-          nextFork.keep(History.topicFact(topic), fork); // A later version may show that.
+    var added = new ArrayList<Long>();
+    for (long partitionId : their.partitionIds()) {
+      Placement placement = requireNonNull(theirs.placement(partitionId));
+      if (ours.placement(partitionId) == null) {
+        if (!fork.has(History.placementFact(partitionId))) {
+          added.add(partitionId);
         }
+      } else if (isNews.test(History.placementFact(partitionId))) {
+        mergePlacement(their, placement);
       }
     }
-    theirs.topics().forEach(this::mergePartitions);
-    History.contestedIds(theirs, ours, fork).forEach(this::disownAbsentLogs);
-    return nextFork;
+    if (our != null) {
+      mergeSettings(our, their);
+    }
+    if (!added.isEmpty()) {
+      addPartitions(their, added);
+    }
   }
 
-  /** A stream whose partition ids they have given to another makes way for that one if it can. */
-  private boolean isDeletedByThem(Topic topic) {
-    return theirs.topic(topic.id()) == null
-        && isTheirChange(History.topicFact(topic))
-        && (!isDecidedHere.test(topic.name())
-            || topic.partitionIds().stream().anyMatch(id -> theirs.topicOf(id) != null));
-  }
-
-  /**
-   * The absent nodes' logs with this id are another topic's. They get new slots, and set those
-   * aside.
-   */
-  private void disownAbsentLogs(long partitionId) {
-    Placement placement = delta.placement(partitionId);
-    if (placement == null) {
+  /** Partitions whose numbers have been given to others here become a stream of their own. */
+  private void addPartitions(Topic their, List<Long> added) {
+    Topic our = delta.topic(their.id());
+    if (our == null && their.name().equals(AuditLog.TOPIC) && ours.topic(their.name()) != null) {
+      // Under another name, a rule for every stream would let users read it.
+      note("CreateTopics", their.name(), "its log is set aside", false);
       return;
     }
-    for (ReplicaSlot slot : placement.allSlots()) {
-      if (!fork.present().contains(slot.node()) && slot.generation() < History.idOf(ours)) {
-        placement = placement.renewed(slot, delta.version());
-      }
+    for (long partitionId : added) {
+      Placement placement = requireNonNull(theirs.placement(partitionId));
+      delta.add(new Change.Placed(placement.withVersion(delta.version())));
     }
-    delta.add(new Change.Placed(placement));
-    keepOldLogsWhole(partitionId);
-  }
-
-  private boolean isTheirChange(String fact) {
-    return isAsAtFork(fact) && !Objects.equals(theirFacts.get(fact), fork.hashOf(fact));
-  }
-
-  private boolean isAsAtFork(String fact) {
-    return Objects.equals(ourFacts.get(fact), fork.hashOf(fact));
-  }
-
-  /**
-   * A deletion is repeated only if the topic cannot have saved a message since: too few of its
-   * replicas were left for a majority, and none of its partitions has been recovered.
-   */
-  private boolean hasSavedNothingSinceItsDeletion(Topic topic) {
-    return theirs.pendingDeletions().of(topic.name()).isEmpty()
-        && topic.partitionIds().stream()
-            .map(id -> requireNonNull(ours.placement(id)))
-            .allMatch(each -> each.recovery().version() <= fork.version() && !hadMajority(each));
-  }
-
-  private boolean hadMajority(Placement placement) {
-    List<Integer> replicas = placement.replicas();
-    return !stalled.contains(placement.partitionId())
-        && 2 * replicas.stream().filter(fork.present()::contains).count() > replicas.size();
-  }
-
-  private void mergePartitions(Topic their) {
-    Topic our = ours.topic(their.id());
-    boolean hasMorePartitions =
-        isTheirChange(History.topicFact(their))
-            && (our == null || Set.copyOf(their.partitionIds()).containsAll(our.partitionIds()))
-            && their.partitionIds().stream().allMatch(id -> isFreeOrOf(our, id));
-    if (our == null && (!hasMorePartitions || delta.topic(their.name()) != null)) {
-      return; // This history has deleted it, or has given its name to another topic.
-    }
-    List<Long> partitionIds =
-        our == null || hasMorePartitions ? their.partitionIds() : our.partitionIds();
-    for (long partitionId : partitionIds) {
-      Placement placement = theirs.placement(partitionId);
-      if (placement != null && isTheirChange(History.placementFact(partitionId))) {
-        take(placement, ours.placement(partitionId));
-      }
-    }
-    var merged =
-        new Topic(their.name(), their.id(), partitionIds, (our == null ? their : our).settings());
-    if (!merged.equals(our)) {
-      delta.add(new Change.TopicPut(merged));
+    if (our == null) {
+      adopt(new Topic(their.name(), their.id(), added, their.settings()));
+    } else if (their.partitions() == our.partitions() + added.size()
+        && their.partitionIds().subList(0, our.partitions()).equals(our.partitionIds())) {
+      put(new Topic(our.name(), our.id(), their.partitionIds(), our.settings()));
+      note("AddPartitions", our.name(), "total=" + their.partitions(), true);
+    } else {
+      var id = new UUID(their.id().getMostSignificantBits(), added.getFirst());
+      displace(new Topic(our.name(), id, added, their.settings()), "the returning partitions are");
     }
   }
 
   /**
-   * The recovery may have applied an entry that gave the id to another topic, and never committed.
+   * While cleanup is paused, the operator still expects streams to come back, so a returning stream
+   * gets its name back from whichever stands in for it. Later the name stays where it is.
    */
-  private boolean isFreeOrOf(@Nullable Topic our, long partitionId) {
-    return ours.placement(partitionId) == null || Objects.equals(ours.topicOf(partitionId), our);
+  private void adopt(Topic their) {
+    note("CreateTopics", their.name(), "partitions=" + their.partitions(), true);
+    Topic namesake = delta.topic(their.name());
+    if (namesake == null) {
+      put(their);
+    } else if (PausedCleanup.isOn(ours) && !fork.isOfRival() && !their.settings().isReadOnly()) {
+      displace(namesake, "the one that was in use since the recovery is");
+      put(their);
+    } else {
+      displace(their, "the returning one is");
+    }
+  }
+
+  /** Gives a stream a free name. Whoever was denied its old name is denied that one too. */
+  private void displace(Topic topic, String subject) {
+    String name = topic.displacedName(free -> delta.topic(free) == null);
+    put(new Topic(name, topic.id(), topic.partitionIds(), topic.settings()));
+    if (!topic.settings().internal()) {
+      note(MergeReport.RENAME, topic.name(), subject + " now " + name, true);
+    }
+    for (Metadata side : List.of(ours, theirs)) {
+      AccountKeys.denialsOn(topic.name(), side, name)
+          .forEach(key -> takeValue(key, ValueFamily.ACCESS_RULES.encode(true)));
+    }
+  }
+
+  private void mergeSettings(Topic our, Topic their) {
+    TopicSettings wanted = our.settings();
+    for (TopicSetting setting : TopicSetting.values()) {
+      if (isNews.test(History.settingFact(their, setting))) {
+        wanted = wanted.withSettingOf(their.settings(), setting);
+      }
+    }
+    if (wanted.equals(our.settings())) {
+      return;
+    }
+    TopicSettings merged = our.settings().keepingAsMuchAs(wanted);
+    for (TopicSetting setting : TopicSetting.values()) {
+      String before = our.settings().text(setting);
+      boolean taken = !merged.text(setting).equals(before);
+      String after = (taken ? merged : wanted).text(setting);
+      if (!after.equals(before)) {
+        String details = "%s=%s in place of %s".formatted(setting.key(), after, before);
+        note("AlterSettings", our.name(), details, taken);
+      }
+    }
+    if (!merged.equals(our.settings())) {
+      put(new Topic(our.name(), our.id(), our.partitionIds(), merged));
+      our.partitionIds().forEach(this::keepOldLogsWhole);
+    }
+  }
+
+  /**
+   * A move says where the partition's data is, so it is followed, unless either side has recovered
+   * the partition or this side has moved it too.
+   */
+  private void mergePlacement(Topic topic, Placement their) {
+    long partitionId = their.partitionId();
+    Placement our = requireNonNull(ours.placement(partitionId));
+    String fact = History.placementFact(partitionId);
+    String name = topic.name() + "/" + topic.partitionIds().indexOf(partitionId);
+    if (!fork.has(fact) && !requireNonNull(ours.topicOf(partitionId)).id().equals(topic.id())) {
+      disown(our, their.allSlots());
+      note("CreateTopics", name, "another stream has its id, so its log is set aside", false);
+    } else if (!fork.isOfRival()
+        && !hasChangedHere.test(fact)
+        && our.recovery().version() == their.recovery().version()) {
+      follow(our, their);
+    } else if (!our.replicas().equals(their.replicas())) {
+      note("Reassign", name, "replicas=" + their.replicas(), false);
+    }
+  }
+
+  /** The replicas that this history has may vote, so they leave as in any move. */
+  private void follow(Placement our, Placement their) {
+    var leaving = new ArrayList<ReplicaSlot>();
+    their.leaving().forEach(slot -> leaving.add(usable(slot, our)));
+    our.allSlots().stream().filter(slot -> their.slotOf(slot.node()) == null).forEach(leaving::add);
+    var followed =
+        new Placement(
+            their.partitionId(),
+            delta.version(),
+            their.slots().stream().map(slot -> usable(slot, our)).toList(),
+            List.copyOf(leaving),
+            their.initialVoters(),
+            their.recovery());
+    delta.add(new Change.Placed(followed.withPinned(their.pinned())));
+  }
+
+  /**
+   * A node that took part in the recovery has only the replicas that this history gave it. If it
+   * once had another, it has forgotten that one's votes, and must be a new member.
+   */
+  private ReplicaSlot usable(ReplicaSlot slot, Placement our) {
+    if (!fork.present().contains(slot.node())) {
+      return slot;
+    }
+    ReplicaSlot held = our.slotOf(slot.node());
+    return held != null ? held : new ReplicaSlot(slot.node(), delta.version());
+  }
+
+  /** Renews the slots in which the returning nodes have another stream's logs. */
+  private void disown(Placement our, List<ReplicaSlot> slots) {
+    Placement renewed = our;
+    for (ReplicaSlot slot : slots) {
+      if (!fork.present().contains(slot.node())) {
+        renewed = renewed.renewed(slot, delta.version());
+      }
+    }
+    delta.add(new Change.Placed(renewed));
+    keepOldLogsWhole(our.partitionId());
   }
 
   /**
@@ -229,98 +251,107 @@ final class HistoryMerge {
     Placement placement = requireNonNull(delta.placement(partitionId));
     RecoveryPoint point = placement.recovery();
     if (point.version() >= History.idOf(ours)) {
-      delta.add(
-          new Change.Placed(
-              placement.withRecovery(
-                  point.at(point.version(), point.version(), point.generations()))));
+      RecoveryPoint whole = point.at(point.version(), point.version(), point.generations());
+      delta.add(new Change.Placed(placement.withRecovery(whole)));
     }
   }
 
-  private void mergeSettings(Topic our, Topic their) {
-    TopicSettings wanted = our.settings();
-    for (TopicSetting setting : TopicSetting.values()) {
-      if (isTheirChange(History.settingFact(their, setting))) {
-        wanted = wanted.withSettingOf(their.settings(), setting);
-      }
+  private void mergeValues() {
+    if (theirs.topic(AuditLog.TOPIC) != null) {
+      audit.moveWhatTheyOvertook(
+          theirs, key -> theirs.value(key) == null && hasChangedHere.test(History.valueFact(key)));
     }
-    TopicSettings merged =
-        isDecidedHere.test(our.name()) ? our.settings().withWhatKeepsMore(wanted) : wanted;
-    // Compaction and a retention each keep something that the other does not.
-    boolean needsOperator = !merged.keepsAsMuchAs(wanted);
-    if (needsOperator) {
-      PausedCleanup.pause(delta, our, setting -> isAsAtFork(History.settingFact(our, setting)));
-    }
-    if (needsOperator || !merged.cleanupPolicy().equals(our.settings().cleanupPolicy())) {
-      our.partitionIds().forEach(this::keepOldLogsWhole);
-    }
-    if (needsOperator || !merged.equals(our.settings())) {
-      delta.add(new Change.TopicPut(new Topic(our.name(), our.id(), our.partitionIds(), merged)));
-    }
+    var keys = new TreeSet<>(theirs.values("").keySet());
+    keys.addAll(ours.values("").keySet());
+    keys.stream().filter(key -> isNews.test(History.valueFact(key))).forEach(this::mergeValue);
   }
 
-  /**
-   * The replicas that this history has may vote, so they leave as in any move. A recovery of the
-   * partition is not taken over, since those replicas may have saved messages without knowing of
-   * it.
-   */
-  private void take(Placement their, @Nullable Placement our) {
-    if (our != null && our.recovery().version() != their.recovery().version()) {
+  private void mergeValue(String key) {
+    ByteBuffer their = theirs.value(key);
+    ByteBuffer our = ours.value(key);
+    if (their != null && their.equals(our)) {
       return;
     }
-    var leaving = new ArrayList<ReplicaSlot>();
-    their.leaving().forEach(slot -> leaving.add(usable(slot, our)));
-    if (our != null) {
-      our.allSlots().stream()
-          .filter(slot -> their.slotOf(slot.node()) == null)
-          .forEach(leaving::add);
-    }
-    delta.add(
-        new Change.Placed(
-            new Placement(
-                    their.partitionId(),
-                    delta.version(),
-                    their.slots().stream().map(slot -> usable(slot, our)).toList(),
-                    List.copyOf(leaving),
-                    their.initialVoters(),
-                    their.recovery())
-                .withPinned(their.pinned())));
-  }
-
-  /**
-   * A node that took part in the recovery has only the replicas that this history gave it. If it
-   * once had another, it has forgotten that one's votes, and must be a new member. Only the node
-   * can tell whether it has kept the log of a partition that this history never had.
-   */
-  private ReplicaSlot usable(ReplicaSlot slot, @Nullable Placement our) {
-    if (our == null || !fork.present().contains(slot.node())) {
-      return slot;
-    }
-    ReplicaSlot held = our.slotOf(slot.node());
-    return held != null ? held : new ReplicaSlot(slot.node(), delta.version());
-  }
-
-  private void takeValue(String key) {
-    ByteBuffer value = theirs.value(key);
-    if (ValueFamily.AUDIT.owns(key)) {
-      if (value != null) {
-        audit.restore(value);
+    boolean haveTheyReplacedOurs = !hasChangedHere.test(History.valueFact(key));
+    switch (ValueFamily.mergeRuleOf(key)) {
+      case OF_ONE_HISTORY -> {}
+      case NOTE -> {
+        if (haveTheyReplacedOurs) {
+          takeValue(key, their);
+        }
       }
-    } else if (!isDecidedHere.test(CommandOrder.valueAt(key)) || isRevocation(key, value)) {
-      if (AccountKeys.userOf(key) != null) {
-        deletions.accountChanged();
+      case RECORD -> {
+        if (their != null) {
+          audit.restore(their);
+        }
       }
-      delta.add(value == null ? new Change.ValueDeleted(key) : new Change.ValuePut(key, value));
+      case RIGHT -> {
+        // A new password is two changes: the old one's revocation, and a new right.
+        if (our != null && (their == null || haveTheyReplacedOurs)) {
+          noteValue(key, null, true);
+        }
+        if (their != null) {
+          noteValue(key, their, false);
+        }
+      }
+      case DENIAL -> noteValue(key, their, their != null);
+      case LISTED -> noteValue(key, their, false);
     }
   }
 
-  /** A new password revokes the old one. They may still have the one that ours has replaced. */
-  private boolean isRevocation(String key, @Nullable ByteBuffer value) {
-    if (value != null && fork.hasReplaced(key, value)) {
-      return false;
+  /** Only a quota's value is shown, since another could be a secret. */
+  private void noteValue(String key, @Nullable ByteBuffer value, boolean take) {
+    if (take) {
+      takeValue(key, value);
     }
-    return AccountKeys.userOf(key) != null
-        && (ValueFamily.mergeRuleOf(key) == ValueFamily.MergeRule.DENIAL
-            ? value != null
-            : ours.value(key) != null);
+    if (ValueFamily.QUOTAS.owns(key)) {
+      Object limit = value == null ? "none" : ValueFamily.QUOTAS.decode(value);
+      note("AlterQuotas", Quota.userIn(key), Quota.in(key) + "=" + limit, take);
+    } else {
+      note(value == null ? "DeleteValue" : "PutValue", key, "", take);
+    }
+  }
+
+  private void takeValue(String key, @Nullable ByteBuffer value) {
+    if (AccountKeys.userOf(key) != null) {
+      deletions.accountChanged();
+    }
+    delta.add(value == null ? new Change.ValueDeleted(key) : new Change.ValuePut(key, value));
+  }
+
+  private void listOtherChanges() {
+    for (Topic our : ours.topics()) {
+      if (theirs.topic(our.id()) == null && fork.has(History.topicFact(our))) {
+        note(
+            "DeleteTopics",
+            requireNonNull(delta.topic(our.id())).name(),
+            "it may have saved messages since",
+            false);
+      }
+    }
+    for (Node our : ours.nodes()) {
+      Node their = theirs.node(our.id());
+      if (theirs.removedNode(our.id()) != null) {
+        note("RemoveNode", Integer.toString(our.id()), "", false);
+      } else if (their != null
+          && their.state() == Node.State.DRAINING
+          && our.state() != Node.State.DRAINING) {
+        note("DrainNode", Integer.toString(our.id()), "", false);
+      }
+    }
+    if (theirs.featureLevel().current() > ours.featureLevel().current()) {
+      note("SetFeatureLevel", Integer.toString(theirs.featureLevel().current()), "", false);
+    }
+    if (fork.hashes().isEmpty()) {
+      note("Unknown", "", "its revocations and deletions cannot be told: check the users", false);
+    }
+  }
+
+  private void put(Topic topic) {
+    delta.add(new Change.TopicPut(topic));
+  }
+
+  private void note(String action, String target, String details, boolean taken) {
+    report.add(new MergeReport.Item(action, target, details, taken));
   }
 }

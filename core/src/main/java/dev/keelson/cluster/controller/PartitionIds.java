@@ -1,9 +1,11 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.cluster.metadata.Change;
+import static dev.keelson.cluster.metadata.ValueFamily.CLAIMED_IDS;
+import static dev.keelson.cluster.metadata.ValueFamily.ONLY;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
-import java.nio.ByteBuffer;
 
 /**
  * The partition ids of one leadership of the controller. A deposed controller may have a creation
@@ -12,7 +14,6 @@ import java.nio.ByteBuffer;
  * can have used, and only then gives them out.
  */
 final class PartitionIds {
-  private static final String CLAIM = "ids/partitions";
 
   /** More partitions than the metadata has room for, and so than one delta can create. */
   private static final long GAP = 1_000_000;
@@ -46,7 +47,7 @@ final class PartitionIds {
     if (!isClaimed(metadata)) {
       boolean isFirst = claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
       proposed = Math.max(claimIn(metadata), metadata.nextPartitionId()) + (isFirst ? 0 : GAP);
-      delta.add(new Change.ValuePut(CLAIM, ByteBuffer.allocate(Long.BYTES).putLong(0, proposed)));
+      delta.add(CLAIMED_IDS.put(ONLY, proposed));
       metadata.firstMarkOfUsedNames().forEach(delta::add);
     }
   }
@@ -56,7 +57,6 @@ final class PartitionIds {
   }
 
   private static long claimIn(Metadata metadata) {
-    ByteBuffer value = metadata.value(CLAIM);
-    return value == null ? 0 : value.getLong();
+    return requireNonNullElse(CLAIMED_IDS.get(metadata, ONLY), 0L);
   }
 }

@@ -1,5 +1,7 @@
 package dev.keelson.cluster.metadata;
 
+import static dev.keelson.cluster.metadata.ValueFamily.HISTORIES;
+
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,42 +24,36 @@ import org.jspecify.annotations.Nullable;
  * <p>The metadata has one value for its own history, and one for each that it succeeds.
  */
 public final class History {
-  private static final String PREFIX = "history/";
 
-  /** A fork takes room in proportion to the metadata, so only the newest few are kept. */
+  /** Hashes take room in proportion to the metadata, so only the newest few forks keep theirs. */
   private static final int MAX_FORKS = 3;
 
   /**
-   * How much of an earlier history is in this one. A node that was absent from the recovery may
-   * return with a later version, and the fork tells which side has changed each fact since.
+   * How much of an earlier history this one has seen. A node that was absent from the recovery may
+   * return with a later version, and the fork tells which of its facts are news. Each merge moves
+   * the fork forward.
    *
-   * @param version the last version of the earlier history that this one includes
-   * @param present the nodes that took part in the recovery
-   * @param stalled the partitions in which those nodes had no majority of the voters
-   * @param hashes of each fact's name, and of the fact, as of {@code version}
+   * @param version the last version of the earlier history that this one has seen
+   * @param present the nodes that took part in the recovery. None, if it overruled that history.
+   * @param hashes of each fact's name, and of the fact, as of {@code version}. Empty if not known.
    */
-  public record Fork(
-      long version, List<Integer> present, List<Long> stalled, Map<Long, Long> hashes) {
-    public static Fork at(Metadata metadata, List<Integer> present, List<Long> stalled) {
-      var hashes = new HashMap<Long, Long>();
-      factsOf(metadata).forEach((name, hash) -> hashes.put(Hash.of(name), hash));
-      return new Fork(metadata.version(), present, stalled, hashes);
-    }
-
-    /**
-     * For a rival that was overruled. What it has changed is told by a fork in its own metadata.
-     */
-    public static Fork ofRival(long version) {
-      return new Fork(version, List.of(), List.of(), Map.of());
+  public record Fork(long version, List<Integer> present, Map<Long, Long> hashes) {
+    public static Fork at(Metadata metadata, List<Integer> present) {
+      return new Fork(metadata.version(), present, factsOf(metadata));
     }
 
     public boolean isOfRival() {
-      return hashes.isEmpty();
+      return present.isEmpty();
     }
 
-    /** The hash that the fact had, or null if there was no such fact. */
-    public @Nullable Long hashOf(String fact) {
-      return hashes.get(Hash.of(fact));
+    public boolean has(String fact) {
+      return hashes.containsKey(Hash.of(fact));
+    }
+
+    /** Tells the facts that the metadata has added, changed or removed since this fork. */
+    public Predicate<String> changesIn(Metadata metadata) {
+      Map<Long, Long> now = factsOf(metadata);
+      return fact -> !Objects.equals(now.get(Hash.of(fact)), hashes.get(Hash.of(fact)));
     }
 
     /**
@@ -66,33 +63,26 @@ public final class History {
     private boolean isBehind(Metadata earlier) {
       return version < earlier.version()
           || (version == earlier.version()
-              && !isOfRival()
-              && factsOf(earlier).entrySet().stream()
-                  .anyMatch(fact -> !fact.getValue().equals(hashOf(fact.getKey()))));
+              && !hashes.isEmpty()
+              && !hashes.equals(factsOf(earlier)));
     }
 
-    /** Leaves a fact, which {@code earlier} has, for a later merge. */
-    public void keep(String fact, Fork earlier) {
-      hashes.put(Hash.of(fact), Objects.requireNonNull(earlier.hashOf(fact)));
+    private Fork withHashes(Map<Long, Long> others) {
+      return new Fork(version, present, others);
     }
 
-    /** Whether the fork's last delta, which may never have committed, replaced this very value. */
-    public boolean hasReplaced(String key, ByteBuffer value) {
-      return Objects.equals(hashOf(replacedFact(key)), History.hashOf(value));
+    /** Leaves the hashes out if metadata of that size has no room for them. */
+    public Change storedFor(long historyId, long metadataBytes) {
+      boolean fits = metadataBytes + 16L * hashes.size() <= Room.MAX_METADATA_BYTES;
+      return (fits ? this : withHashes(Map.of())).storedFor(historyId);
     }
 
-    /** Records that a merge has seen the topic's ids. */
-    public void note(Topic topic) {
-      hashes.put(Hash.of(topicFact(topic)), History.hashOf(topic));
-    }
-
-    public Change storedFor(long historyId) {
+    private Change storedFor(long historyId) {
       var out = new Encoder().number(version);
       out.list(present, out::number);
       out.list(
           new TreeMap<>(hashes).entrySet(), fact -> out.bits(fact.getKey()).bits(fact.getValue()));
-      out.ignorable(1, stalled, List.<Long>of(), ids -> out.list(ids, out::number));
-      return new Change.ValuePut(PREFIX + historyId, ByteBuffer.wrap(out.end().toArray()));
+      return HISTORIES.put(historyId, ByteBuffer.wrap(out.end().toArray()));
     }
   }
 
@@ -108,19 +98,16 @@ public final class History {
    * and for one that an earlier release began.
    */
   public static List<Long> lineageOf(Metadata metadata) {
-    return metadata.value(PREFIX + idOf(metadata)) == null ? List.of() : storedIds(metadata);
+    return HISTORIES.has(metadata, idOf(metadata)) ? storedIds(metadata) : List.of();
   }
 
   private static List<Long> storedIds(Metadata metadata) {
-    return metadata.values(PREFIX).keySet().stream()
-        .map(key -> Long.valueOf(key.substring(PREFIX.length())))
-        .sorted()
-        .toList();
+    return HISTORIES.names(metadata).stream().map(Long::valueOf).sorted().toList();
   }
 
   /** Null if nothing more of that history is taken into this one. */
   public static @Nullable Fork forkFrom(long historyId, Metadata metadata) {
-    ByteBuffer value = metadata.value(PREFIX + historyId);
+    ByteBuffer value = HISTORIES.get(metadata, historyId);
     if (value == null || !value.hasRemaining()) {
       return null;
     }
@@ -130,8 +117,7 @@ public final class History {
     var hashes = new HashMap<Long, Long>();
     in.list(() -> Map.entry(in.bits(), in.bits()))
         .forEach(fact -> hashes.put(fact.getKey(), fact.getValue()));
-    List<Long> stalled = in.tagged(1, () -> in.list(in::number), List.of());
-    return in.end(new Fork(version, present, stalled, hashes));
+    return in.end(new Fork(version, present, hashes));
   }
 
   /** Whether the version is of an earlier history, and beyond all that has been merged of it. */
@@ -141,101 +127,66 @@ public final class History {
     return fork != null && !fork.isOfRival() && fork.version() < version;
   }
 
-  /** Where an overruled rival left the histories that it shares with ours. Null if not known. */
-  public static @Nullable Fork forkOfRival(Metadata rival, Metadata ours) {
-    for (long id : storedIds(rival).reversed()) {
-      if (hasOwnFork(id, ours)) {
-        return forkFrom(id, rival);
+  /**
+   * The fork for a merge of {@code earlier} into {@code later}. The news of an overruled rival is
+   * all that follows the last version which both have seen of a history that they share.
+   */
+  public static Fork forkBetween(Metadata earlier, Metadata later) {
+    Fork fork = Objects.requireNonNull(forkFrom(idOf(earlier), later));
+    if (fork.isOfRival() && fork.hashes.isEmpty()) {
+      for (long id : storedIds(earlier).reversed()) {
+        if (forkFrom(id, later) instanceof Fork ours
+            && !ours.isOfRival()
+            && forkFrom(id, earlier) instanceof Fork theirs) {
+          return fork.withHashes((ours.version < theirs.version ? ours : theirs).hashes);
+        }
       }
     }
-    return null;
-  }
-
-  private static boolean hasOwnFork(long historyId, Metadata metadata) {
-    Fork fork = forkFrom(historyId, metadata);
-    return fork != null && !fork.isOfRival();
+    return fork;
   }
 
   /**
    * Whether {@code earlier} has changes that {@code later}, of a later history, has yet to merge.
    */
   public static boolean isUnmerged(Metadata earlier, Metadata later) {
-    Fork fork = idOf(earlier) == idOf(later) ? null : forkFrom(idOf(earlier), later);
-    return fork != null
-        && (fork.isBehind(earlier) || !contestedIds(earlier, later, fork).isEmpty());
+    return forkFrom(idOf(earlier), later) instanceof Fork fork && fork.isBehind(earlier);
   }
 
-  /**
-   * The partition ids that the two histories have given to different topics, and that no merge has
-   * seen yet. A recovery can be misled by old copies into applying a change that never committed.
-   */
-  public static List<Long> contestedIds(Metadata earlier, Metadata later, Fork fork) {
-    if (fork.isOfRival()) {
-      return List.of(); // No layout is merged from a rival, so no merge would settle them.
-    }
-    var contested = new ArrayList<Long>();
-    for (Topic topic : earlier.topics()) {
-      for (long partitionId : topic.partitionIds()) {
-        Topic other = later.topicOf(partitionId);
-        if (other != null
-            && !other.id().equals(topic.id())
-            && !Objects.equals(fork.hashOf(topicFact(topic)), hashOf(topic))) {
-          contested.add(partitionId);
-        }
-      }
-    }
-    return contested;
-  }
-
-  /**
-   * The changes that begin the history {@code id}, after {@code parent} and overruled rivals.
-   *
-   * @param replaced the values that the parent's last delta has replaced, by key
-   */
+  /** The changes that begin the history {@code id}, after {@code parent} and overruled rivals. */
   public static List<Change> begin(
-      long id,
-      Metadata parent,
-      Map<String, ByteBuffer> replaced,
-      List<Integer> present,
-      List<Long> stalled,
-      List<Long> overruled) {
+      long id, Metadata parent, List<Integer> present, List<Long> overruled) {
     var changes = new ArrayList<Change>();
     List<Long> known = storedIds(parent);
     for (long rival : overruled) {
       if (!known.contains(rival)) {
-        changes.add(Fork.ofRival(0).storedFor(rival));
+        changes.add(new Fork(0, List.of(), Map.of()).storedFor(rival));
       }
     }
-    Fork fork = Fork.at(parent, present, stalled);
-    replaced.forEach((key, value) -> fork.hashes.put(Hash.of(replacedFact(key)), hashOf(value)));
-    boolean fits =
-        parent.sizeBytes() + 16L * fork.hashes.size() + 8L * stalled.size()
-            <= Room.MAX_METADATA_BYTES;
-    known.reversed().stream()
-        .filter(ancestor -> hasOwnFork(ancestor, parent))
-        .skip(MAX_FORKS - 1)
-        .forEach(ancestor -> changes.add(withoutFork(ancestor)));
-    changes.add(fits ? fork.storedFor(idOf(parent)) : withoutFork(idOf(parent)));
-    changes.add(withoutFork(id));
+    int withHashes = 1;
+    for (long ancestor : known.reversed()) {
+      if (forkFrom(ancestor, parent) instanceof Fork old
+          && !old.hashes.isEmpty()
+          && ++withHashes > MAX_FORKS) {
+        changes.add(old.withHashes(Map.of()).storedFor(ancestor));
+      }
+    }
+    changes.add(Fork.at(parent, present).storedFor(idOf(parent), parent.sizeBytes()));
+    changes.add(HISTORIES.put(id, ByteBuffer.allocate(0)));
     return changes;
   }
 
-  private static Change withoutFork(long historyId) {
-    return new Change.ValuePut(PREFIX + historyId, ByteBuffer.allocate(0));
-  }
-
-  /** What a merge compares: a hash of each value, topic, setting and placement, by a name. */
-  public static Map<String, Long> factsOf(Metadata metadata) {
-    var facts = new HashMap<String, Long>();
+  /** A hash of each value, topic, setting and placement, by a hash of its name as a fact. */
+  private static Map<Long, Long> factsOf(Metadata metadata) {
+    var facts = new HashMap<Long, Long>();
     for (Map.Entry<String, ByteBuffer> value : metadata.values("").entrySet()) {
-      if (!value.getKey().startsWith(PREFIX)) {
-        facts.put(valueFact(value.getKey()), hashOf(value.getValue()));
+      if (!HISTORIES.owns(value.getKey())) {
+        facts.put(Hash.of(valueFact(value.getKey())), hashOf(value.getValue()));
       }
     }
     for (Topic topic : metadata.topics()) {
-      facts.put(topicFact(topic), hashOf(topic));
+      facts.put(Hash.of(topicFact(topic)), hashOf(topic));
       for (TopicSetting setting : topic.settings().overridden()) {
-        facts.put(settingFact(topic, setting), Hash.of(topic.settings().text(setting)));
+        facts.put(Hash.of(settingFact(topic, setting)), Hash.of(topic.settings().text(setting)));
       }
     }
     for (Placement placement : metadata.placements()) {
@@ -243,7 +194,7 @@ public final class History {
       for (var slot : placement.slots()) {
         hash = Hash.of(Hash.of(hash, slot.node()), slot.generation());
       }
-      facts.put(placementFact(placement.partitionId()), hash);
+      facts.put(Hash.of(placementFact(placement.partitionId())), hash);
     }
     return facts;
   }
@@ -262,10 +213,6 @@ public final class History {
 
   public static String valueFact(String key) {
     return "value " + key;
-  }
-
-  private static String replacedFact(String key) {
-    return "replaced " + key;
   }
 
   public static String topicFact(Topic topic) {

@@ -61,6 +61,14 @@ public enum Quota {
     return user + "/" + ordinal();
   }
 
+  public static Quota in(String key) {
+    return values()[Integer.parseInt(key.substring(key.lastIndexOf('/') + 1))];
+  }
+
+  public static String userIn(String key) {
+    return QUOTAS.nameIn(key.substring(0, key.lastIndexOf('/')));
+  }
+
   public static boolean areAnySet(Metadata metadata) {
     return metadata.hasValues(QUOTAS.prefix());
   }
@@ -80,9 +88,8 @@ public enum Quota {
   /** By user. */
   public static SortedMap<String, Map<Quota, Double>> allLimits(Metadata metadata) {
     var all = new TreeMap<String, Map<Quota, Double>>();
-    for (String name : QUOTAS.names(metadata)) {
-      all.computeIfAbsent(
-          name.substring(0, name.lastIndexOf('/')), user -> limitsOf(metadata, user));
+    for (String key : metadata.values(QUOTAS.prefix()).keySet()) {
+      all.computeIfAbsent(userIn(key), user -> limitsOf(metadata, user));
     }
     return all;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,25 @@ public record Topic(String name, UUID id, List<Long> partitionIds, TopicSettings
   /** The internal topic that holds the consumer groups. */
   public static final String GROUPS = "__consumer_offsets";
 
+  /** Follows the name of a stream that has had to leave its name to another in a merge. */
+  public static final String DISPLACED = ".displaced";
+
+  /** Leaves room for {@link #DISPLACED} and a number. */
+  private static final int MAX_STEM_CHARS = 230;
+
   /** Kafka's rule, so that every topic can be reached through both the Kafka protocol and HTTP. */
   public static boolean isValidName(String name) {
     return org.apache.kafka.common.internals.Topic.isValid(name);
+  }
+
+  /** The first free one of NAME.displaced, NAME.displaced-2 and so on. */
+  public String displacedName(Predicate<String> isFree) {
+    String first = name.substring(0, Math.min(name.length(), MAX_STEM_CHARS)) + DISPLACED;
+    String next = first;
+    for (int number = 2; !isFree.test(next); number++) {
+      next = first + "-" + number;
+    }
+    return next;
   }
 
   public int partitions() {

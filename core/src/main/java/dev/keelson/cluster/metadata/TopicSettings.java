@@ -131,6 +131,36 @@ public final class TopicSettings {
     return settings;
   }
 
+  /** These settings, with their limits raised just enough to keep all that {@code other} would. */
+  public TopicSettings keepingAsMuchAs(TopicSettings other) {
+    CleanupPolicy policy = other.cleanupPolicy();
+    return keepingAtLeast(
+        policy.retentionMillis(),
+        policy.retentionBytes(),
+        policy.compacts() ? policy.deleteRetentionMillis() : Long.MAX_VALUE,
+        policy.compacts() ? policy.minCompactionLagMillis() : Long.MAX_VALUE);
+  }
+
+  /** Raises the limits that are in use to these. A retention of -1 is the highest of all. */
+  public TopicSettings keepingAtLeast(
+      long retentionMillis, long retentionBytes, long tombstoneMillis, long lagMillis) {
+    var floors = new TreeMap<TopicSetting, Long>();
+    if (deletes()) {
+      floors.put(RETENTION_MS, retentionMillis);
+      floors.put(RETENTION_BYTES, retentionBytes);
+    }
+    if (compacts()) {
+      floors.put(DELETE_RETENTION_MS, tombstoneMillis);
+      floors.put(MIN_COMPACTION_LAG_MS, lagMillis);
+      floors.put(MAX_COMPACTION_LAG_MS, lagMillis);
+    }
+    return with(
+        floors.entrySet().stream()
+            .filter(floor -> Long.compareUnsigned(number(floor.getKey()), floor.getValue()) < 0)
+            .map(floor -> SettingEdit.set(floor.getKey(), floor.getValue()))
+            .toList());
+  }
+
   public boolean keepsAsMuchAs(TopicSettings other) {
     return cleanupPolicy().keepsAsMuchAs(other.cleanupPolicy());
   }

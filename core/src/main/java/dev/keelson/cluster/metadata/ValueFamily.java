@@ -115,6 +115,10 @@ public final class ValueFamily<V> {
   public static final ValueFamily<Long> PAUSE_HISTORY =
       of("paused-cleanup-history", Codec.LONG, MergeRule.OF_ONE_HISTORY);
 
+  /** {@code ID}: a merge that the operator has yet to dismiss. */
+  public static final ValueFamily<MergeReport> MERGE_REPORTS =
+      of("merge/", Codec.of(MergeReport::write, MergeReport::read), MergeRule.NOTE);
+
   private static final int PERMISSION_FIELD = 4;
 
   private final String prefix;

@@ -52,7 +52,6 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
    * @param overruled the rival histories that the new one succeeds
    * @param aboveVersion of the highest recovery that those nodes have heard of, or that is
    *     overruled. They would take a lower version for an older recovery, and go on waiting.
-   * @param stalled the partitions in which those nodes have no majority of the voters
    * @param unknownLogs those nodes' logs of partitions that are newer than the metadata
    */
   record Start(
@@ -61,7 +60,6 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
       List<Integer> present,
       List<Long> overruled,
       long aboveVersion,
-      List<Long> stalled,
       List<Long> unknownLogs,
       boolean pausesCleanup) {}
 
@@ -82,13 +80,13 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
         replicaRecovery,
         cache.metadata(),
         new ControllerTail.Evidence(start.certainOffset, start.present, start.unknownLogs),
-        tail -> {
+        newest -> {
           boolean unchanged = cache.version() == plannedVersion;
           if (unchanged) {
-            cache.replace(audited(recovered(tail, start, order), actor, order));
+            cache.replace(audited(recovered(newest, start, order), actor, order));
             LOG.warn(
                 "Recovered the controller from version {} of the metadata, as version {}",
-                tail.metadata().version(),
+                newest.version(),
                 cache.version());
           }
           done.accept(unchanged);
@@ -104,8 +102,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     return metadata;
   }
 
-  private Metadata recovered(ControllerTail.Result tail, Start start, RecoveryOrder order) {
-    Metadata newest = tail.metadata();
+  private Metadata recovered(Metadata newest, Start start, RecoveryOrder order) {
     long jump = Math.max(MIN_JUMP, loop.wallMillis()) + loop.random().nextLong(MAX_RANDOM_JUMP);
     long version = Math.max(newest.version(), start.aboveVersion) + jump;
     var metadata =
@@ -114,15 +111,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
             Math.max(newest.nextPartitionId() + jump, version),
             newest.receiptsForgottenUpTo());
     metadata.apply(version, newest.asChanges());
-    metadata.apply(
-        version,
-        History.begin(
-            version,
-            newest,
-            tail.replacedPasswords(),
-            start.present,
-            start.stalled,
-            start.overruled));
+    metadata.apply(version, History.begin(version, newest, start.present, start.overruled));
 
     if (start.pausesCleanup || PausedCleanup.isUnrecorded(newest)) {
       metadata.apply(version, PausedCleanup.below(metadata.nextPartitionId(), metadata));

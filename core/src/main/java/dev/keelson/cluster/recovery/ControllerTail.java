@@ -19,9 +19,7 @@ import dev.keelson.record.decode.RecordReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +41,6 @@ final class ControllerTail {
    */
   record Evidence(long certainOffset, List<Integer> present, List<Long> logs) {}
 
-  /** The metadata with the log applied, and the passwords that its last delta has replaced. */
-  record Result(Metadata metadata, Map<String, ByteBuffer> replacedPasswords) {}
-
   private final Loop loop;
   private final ReplicaRecovery replicas;
   private final Evidence evidence;
@@ -66,12 +61,12 @@ final class ControllerTail {
       ReplicaRecovery replicas,
       Metadata known,
       Evidence evidence,
-      Consumer<Result> done) {
+      Consumer<Metadata> done) {
     new ControllerTail(loop, replicas, known, evidence)
         .readFrom(ControllerLog.offsetAfter(known), done);
   }
 
-  private void readFrom(long offset, Consumer<Result> done) {
+  private void readFrom(long offset, Consumer<Metadata> done) {
     replicas.read(
         CONTROLLER_PARTITION,
         offset,
@@ -112,8 +107,7 @@ final class ControllerTail {
     }
   }
 
-  private Result finish() {
-    var replaced = new TreeMap<String, ByteBuffer>();
+  private Metadata finish() {
     if (last != null) {
       List<Change> changes = last.changes();
       if (offsetAfterLast > evidence.certainOffset()
@@ -121,16 +115,11 @@ final class ControllerTail {
           && !changes.stream().allMatch(this::isHarmless)) {
         changes = settingsThatKeepMore(changes);
       }
-      for (Change change : changes) {
-        if (change instanceof Change.ValuePut(String key, _) && key.startsWith(AccountKeys.USERS)) {
-          replaced.computeIfAbsent(key, metadata::value);
-        }
-      }
       if (!changes.isEmpty() || last.changes().isEmpty()) {
         metadata.apply(last.version(), changes);
       }
     }
-    return new Result(metadata, replaced);
+    return metadata;
   }
 
   /** A node makes a replica only once its partition's creation has committed. */
@@ -169,7 +158,6 @@ final class ControllerTail {
     return !metadata.isMigrating();
   }
 
-  /** The receipts stay to tell a merge of the commands' targets, but no longer answer a retry. */
   private List<Change> settingsThatKeepMore(List<Change> changes) {
     var kept = new ArrayList<Change>();
     for (Change change : changes) {
@@ -181,11 +169,6 @@ final class ControllerTail {
               new Change.TopicPut(
                   new Topic(before.name(), before.id(), before.partitionIds(), settings)));
         }
-      }
-    }
-    for (Change change : changes) {
-      if (!kept.isEmpty() && change instanceof Change.Receipt(_, long version, _, var footprint)) {
-        kept.add(new Change.Receipt(loop.random().nextLong(), version, List.of(), footprint));
       }
     }
     return kept;

@@ -96,8 +96,7 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
           replicas,
           known,
           new ControllerTail.Evidence(0, List.of(), unknownLogs()),
-          tail -> {
-            Metadata logged = tail.metadata();
+          logged -> {
             if (cache.version() != version) {
               decline.run();
             } else {

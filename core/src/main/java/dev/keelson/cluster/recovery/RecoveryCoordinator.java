@@ -267,7 +267,6 @@ public final class RecoveryCoordinator implements Recoveries {
     request.ignorable(2, start.present(), null, nodes -> request.list(nodes, request::number));
     request.ignorable(3, start.overruled(), null, ids -> request.list(ids, request::number));
     request.ignorable(4, start.aboveVersion(), 0L, request::number);
-    request.ignorable(5, start.stalled(), null, ids -> request.list(ids, request::number));
     request.ignorable(
         6, start.unknownLogs(), List.<Long>of(), ids -> request.list(ids, request::number));
     request.ignorable(7, start.pausesCleanup(), true, request::flag);
@@ -346,7 +345,6 @@ public final class RecoveryCoordinator implements Recoveries {
             in.tagged(2, () -> in.list(in::integer), List.of()),
             in.tagged(3, () -> in.list(in::number), List.of()),
             in.tagged(4, in::number, 0L),
-            in.tagged(5, () -> in.list(in::number), List.of()),
             in.tagged(6, () -> in.list(in::number), List.of()),
             in.tagged(7, in::flag, true));
     return new RecoverController(start, order, actor);

@@ -147,34 +147,11 @@ final class RecoveryPlanner {
             Stream.concat(
                     overruled.stream(), answers.values().stream().map(NodeLogs::recoveryVersion))
                 .reduce(0L, Math::max),
-            metadata.placements().stream()
-                .filter(this::isStalled)
-                .map(Placement::partitionId)
-                .toList(),
             answers.values().stream()
                 .flatMap(answer -> answer.unknownLogs().stream())
                 .distinct()
                 .toList(),
             plan.pausesCleanup()));
-  }
-
-  /**
-   * Whether the nodes that answered can never elect a leader by themselves. One that has lost its
-   * folder is another member, and only a leader could make it a voter.
-   */
-  private boolean isStalled(Placement placement) {
-    var present = new LongHashSet();
-    for (ReplicaSlot slot : placement.allSlots()) {
-      NodeLogs answer = answers.get(slot.node());
-      if (answer != null) {
-        present.add(slot.member(answer.incarnation()));
-      }
-    }
-    return !led.contains(placement.partitionId())
-        && Stream.concat(
-                Stream.of(Membership.initial(placement.initialVoters())),
-                logsInSlots(placement).stream().map(LogSummary::membership))
-            .noneMatch(membership -> membership.isMajority(present::contains));
   }
 
   private void consider(long partitionId, @Nullable String topic, int partition) {

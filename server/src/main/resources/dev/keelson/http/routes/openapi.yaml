@@ -628,6 +628,37 @@ paths:
       x-needs: ALTER_CONFIGS on the cluster
       responses: *done
 
+  /v1/merges:
+    get:
+      operationId: listMerges
+      summary: The changes with which nodes have returned after a recovery of the controller
+      x-needs: ALTER on the cluster
+      responses:
+        "200":
+          description: The merges that have not been dismissed.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  merges:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer}
+                        omitted: {type: integer, description: How many more items did not fit.}
+                        items:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              action: {type: string, description: As in the audit log.}
+                              target: {type: string}
+                              details: {type: string}
+                              taken: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/audit:
     get:
       operationId: readAuditLog
@@ -702,6 +733,15 @@ paths:
     post:
       operationId: resumeCleanup
       summary: Let retention and compaction go by the streams' settings again, after a recovery of the controller has paused them.
+      x-needs: ALTER on the cluster
+      responses: *done
+
+  /v1/merges/{merge}:
+    parameters:
+      - {name: merge, in: path, required: true, description: The `id` in the list of merges., schema: {type: integer}}
+    delete:
+      operationId: dismissMerge
+      summary: Remove a merge from the list and from the status
       x-needs: ALTER on the cluster
       responses: *done
 
