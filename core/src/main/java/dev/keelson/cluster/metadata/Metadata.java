@@ -250,8 +250,8 @@ public final class Metadata implements Values {
   }
 
   /**
-   * The version of each open {@link Change.CleanupGranted}, by partition. From {@link
-   * Feature#MORE_SAFEGUARDS} on, no other partition has a deletion by its settings under way.
+   * The version of each open {@link Change.CleanupGranted}, by partition. No other partition has a
+   * deletion by its settings under way.
    */
   public NavigableMap<Long, Long> cleanupGrants() {
     return Collections.unmodifiableNavigableMap(cleanupGrants);
