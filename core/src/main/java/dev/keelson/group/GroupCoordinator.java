@@ -15,6 +15,7 @@ import dev.keelson.group.state.StatePacer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,8 +93,9 @@ final class GroupCoordinator {
     this.offsets = new OffsetManager(cluster, state);
   }
 
-  void startExpiry() {
-    new GroupExpiry(loop, cluster, leadership, state, id -> withGroup(id, _ -> {})).start();
+  void startExpiry(Partitions partitions) {
+    new GroupExpiry(loop, cluster, partitions, leadership, state, id -> withGroup(id, _ -> {}))
+        .start();
   }
 
   /** Stops the timers and drops the targets, which would otherwise keep the table in memory. */
@@ -106,7 +108,9 @@ final class GroupCoordinator {
     String user = envelope.caller().user();
     StatePacer pacer = envelope.request() instanceof SyncGroupRequestData ? writes : reads;
     long waitNanos = pacer.reserve(user, StatePacer.Work.COPY, bytesCopiedBy(envelope.request()));
-    if (waitNanos == StatePacer.TOO_LONG || !maySave(user, envelope)) {
+    if (waitNanos == StatePacer.TOO_LONG
+        || !maySave(user, envelope)
+        || offsets.isInDoubt(envelope, loop.nanos())) {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     } else if (waitNanos > 0) {
       loop.schedule(
@@ -365,9 +369,6 @@ final class GroupCoordinator {
       OffsetCommitRequestData request,
       Envelope envelope,
       GroupReply<ApiMessage> reply) {
-    int via = envelope.via();
-    boolean direct = via == cluster.self() && !envelope.held();
-    boolean mayMoveBack = direct || via == Envelope.VIA_OPERATOR;
     // A member of the consumer protocol that has left keeps its ID, but has no epoch.
     boolean mayHaveLeft =
         !request.memberId().isEmpty()
@@ -379,11 +380,11 @@ final class GroupCoordinator {
     if (error != Errors.NONE) {
       reply.refuse(
           unlessFencedByItself(error, group, request.memberId(), request.groupInstanceId()));
-    } else if (!mayMoveBack && offsets.mayHaveBeenOvertaken(request, via)) {
+    } else if (envelope.isUndatedAt(cluster.self()) && offsets.rewindsAnother(envelope)) {
       // A client that is still waiting looks up the coordinator, and commits there.
       reply.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
     } else {
-      reply.answer(offsets.commit(request, via));
+      reply.answer(offsets.commit(request, envelope.connection()));
     }
   }
 
@@ -436,7 +437,7 @@ final class GroupCoordinator {
     } else {
       // The summary goes last, so that a group that is half deleted can still be found.
       String id = group.members().group();
-      table.offsetKeys(id).forEach(key -> state.put(key, null));
+      offsets.deleteAll(id);
       state.put(GroupRecordKey.summary(id), null);
       var response = new DeleteGroupsResponseData();
       response.results().add(new DeletableGroupResult().setGroupId(id));
