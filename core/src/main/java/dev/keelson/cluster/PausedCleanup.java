@@ -82,10 +82,10 @@ public final class PausedCleanup {
     }
   }
 
-  /** Whether the id was given out before the recovery for which cleanup is paused. */
-  public static boolean isFromBefore(long partitionId, Metadata metadata) {
+  /** While cleanup is paused, a merge may yet bring back a partition that the recovery lacks. */
+  public static boolean isGoneForGood(long partitionId, Metadata metadata) {
     Long firstNewId = PAUSE.get(metadata, ONLY);
-    return firstNewId != null && partitionId < firstNewId;
+    return metadata.isDeleted(partitionId) && (firstNewId == null || partitionId >= firstNewId);
   }
 
   /** The changes that pause every stream whose first partition has a lower id than this. */

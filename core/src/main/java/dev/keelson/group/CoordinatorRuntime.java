@@ -4,6 +4,8 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.group.state.Compaction;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.group.state.OffsetImport;
+import dev.keelson.group.state.OffsetStore;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
@@ -48,6 +50,7 @@ final class CoordinatorRuntime {
   private final Deque<OpenRequest> unstarted = new ArrayDeque<>();
   private final GroupRequestBudget budget;
   private final LateRequests lateRequests;
+  private @Nullable OffsetImport offsetImport;
   private boolean loaded;
   private long nextWarningNanos = Long.MIN_VALUE;
 
@@ -74,9 +77,18 @@ final class CoordinatorRuntime {
     state.load(
         () -> {
           loaded = true;
-          startRequests();
+          offsetImport =
+              new OffsetImport(loop, partitions, leadership, new OffsetStore(cluster, state));
+          onMetadataChange();
           coordinator.startExpiry(partitions);
         });
+  }
+
+  void onMetadataChange() {
+    if (offsetImport != null) {
+      offsetImport.startIfDue();
+    }
+    startRequests();
   }
 
   long stateBytes() {

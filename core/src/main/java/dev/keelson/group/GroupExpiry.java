@@ -105,7 +105,8 @@ record GroupExpiry(
         yield alone && emptyMillis(key.group()) > GroupLimits.EMPTY_GROUP_MILLIS;
       }
       case Offset offset ->
-          isGoneForGood(offset.partitionId()) || hasExpired(key.group(), offset, walk);
+          PausedCleanup.isGoneForGood(offset.partitionId(), cluster.metadata())
+              || hasExpired(key.group(), offset, walk);
     };
   }
 
@@ -116,12 +117,6 @@ record GroupExpiry(
     }
     walk.idleIn().add(offset.partitionId());
     return offset.offset() < walk.starts().getOrDefault(offset.partitionId(), 0L);
-  }
-
-  /** While cleanup is paused, a merge may yet bring back a partition that a recovery lacks. */
-  private boolean isGoneForGood(long partitionId) {
-    return cluster.metadata().isDeleted(partitionId)
-        && !PausedCleanup.isFromBefore(partitionId, cluster.metadata());
   }
 
   private long emptyMillis(String group) {

@@ -113,7 +113,7 @@ public final class Groups {
                 onRequest(from, message, answer -> reply.accept(unlessBacklogged(from, answer))));
     partitions.onLeadership(this::coordinate);
     cluster.onChange(
-        () -> List.copyOf(runtimes.values()).forEach(CoordinatorRuntime::startRequests));
+        () -> List.copyOf(runtimes.values()).forEach(CoordinatorRuntime::onMetadataChange));
   }
 
   /** The clock by which offsets age. */

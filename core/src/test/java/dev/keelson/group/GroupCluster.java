@@ -45,6 +45,10 @@ final class GroupCluster {
   }
 
   GroupCluster(Simulation cluster) {
+    this(cluster, false);
+  }
+
+  private GroupCluster(Simulation cluster, boolean hasItsTopics) {
     this.cluster = cluster;
     cluster.onEachProcess(
         node -> {
@@ -52,9 +56,16 @@ final class GroupCluster {
           groupsByNode.put(
               node.id(), SimGroups.on(node, loop, HeapAccount.unlimited(), STATE_BYTES));
         });
-    createTopic();
-    findCoordinator();
+    if (!hasItsTopics) {
+      createTopic();
+      findCoordinator();
+    }
     partitionId = groupsOn(cluster.node(1)).partitionOf(GROUP);
+  }
+
+  /** For a cluster in which the test has placed both topics itself. */
+  static GroupCluster withItsTopics(Simulation cluster) {
+    return new GroupCluster(cluster, true);
   }
 
   /** Does at each node what a client does first on a new connection. */

@@ -3,25 +3,32 @@ package dev.keelson.group;
 import static dev.keelson.group.GroupCluster.PARTITIONS;
 import static dev.keelson.group.GroupCluster.TOPIC;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OffsetsAfterRecoveryTest {
   /** The partition is a new stream's, or an added one. Only the absent voters know of it. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void offsetOfAPartitionThatTheRecoveryLacksWaitsForTheMerge(boolean isAdded) {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void offsetOfAPartitionThatTheRecoveryLacksWaitsForTheMerge(
+      boolean isAdded, boolean commitsInANamesake) {
     var rig = new GroupCluster(Simulation.setup(7).start());
     Simulation cluster = rig.cluster;
     var operator = new Operator(cluster);
@@ -56,11 +63,71 @@ class OffsetsAfterRecoveryTest {
     operator.recoverWithoutResuming(cluster.node(4), Scope.ALL);
     cluster.runFor(seconds(70));
     assertThat(cluster.metadata().placement(partitionId)).isNull();
+    if (commitsInANamesake) {
+      create(cluster, TOPIC, 1, topic.settings(), List.of(4, 5, 6));
+      assertThat(rig.await(rig.consumer().commit(0, 5, ""))).isEqualTo(Errors.NONE);
+    }
 
     voters.forEach(SimNode::start);
     operator.awaitWhole();
     rig.findCoordinator();
 
     assertThat(rig.await(rig.consumer().fetch(partition))).isEqualTo(7);
+    if (commitsInANamesake) {
+      assertThat(rig.await(rig.consumer().fetch(TOPIC + ".displaced", 0))).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void offsetsComeBackOnceIfTheRecoveryLackedTheGroupsTopicAndAnotherWasMade() {
+    Simulation cluster = Simulation.setup(7).start();
+    var operator = new Operator(cluster);
+    SimNode survivor = cluster.node(7);
+    cluster.runFor(seconds(5));
+    survivor.host().isolate();
+    var internal = new TopicSettings(-1, -1, 1 << 20, true);
+    create(cluster, Topic.GROUPS, 8, internal, List.of(4, 5, 6));
+    create(cluster, TOPIC, PARTITIONS, TopicSettings.DEFAULT, List.of(4, 5, 6));
+    GroupCluster rig = GroupCluster.withItsTopics(cluster);
+    rig.await(rig.consumer().commit(0, 70, ""));
+    rig.await(rig.consumer().commit(1, 71, ""));
+    cluster.runFor(seconds(2));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().subList(0, 3).forEach(SimNode::wipe);
+    survivor.host().rejoin();
+    survivor.start();
+    cluster.runFor(seconds(5));
+    operator.recoverWithoutResuming(survivor, Scope.ALL);
+    for (SimNode seed : cluster.nodes().subList(0, 3)) {
+      seed.start();
+      cluster.runFor(seconds(5));
+    }
+    create(cluster, Topic.GROUPS, 8, internal, List.of(1, 2, 3));
+    create(cluster, TOPIC, PARTITIONS, TopicSettings.DEFAULT, List.of(1, 2, 3));
+    var consumer = new ScriptedConsumer(rig, survivor);
+    assertThat(rig.await(consumer.commit(0, 5, ""))).isEqualTo(Errors.NONE);
+
+    cluster.nodes().forEach(SimNode::start);
+    operator.awaitWhole();
+    cluster.runFor(seconds(3));
+
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(70);
+    assertThat(rig.await(consumer.fetch(1))).isEqualTo(71);
+    assertThat(rig.await(consumer.fetch(TOPIC + ".displaced", 0))).isEqualTo(5);
+
+    var deletion = new DeleteGroupsRequestData().setGroupsNames(List.of(GroupCluster.GROUP));
+    rig.await(rig.call(survivor, deletion, 2, _ -> new DeleteGroupsResponseData()));
+    cluster.nodes().forEach(SimNode::restart);
+    operator.awaitWhole();
+    cluster.runFor(seconds(3));
+    assertThat(rig.await(consumer.fetch(1))).as("after the group's deletion").isEqualTo(-1);
+  }
+
+  private static void create(
+      Simulation cluster, String name, int partitions, TopicSettings settings, List<Integer> on) {
+    var topic =
+        new Command.NewTopic(name, partitions, on.size(), settings, nCopies(partitions, on));
+    cluster.submit(new Command.CreateTopics(List.of(topic)));
+    cluster.runFor(seconds(3));
   }
 }

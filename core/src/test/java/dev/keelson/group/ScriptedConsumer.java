@@ -151,8 +151,11 @@ final class ScriptedConsumer {
   }
 
   CompletableFuture<Long> fetch(int partition) {
-    var topic =
-        new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(partition));
+    return fetch(TOPIC, partition);
+  }
+
+  CompletableFuture<Long> fetch(String name, int partition) {
+    var topic = new OffsetFetchRequestTopic().setName(name).setPartitionIndexes(List.of(partition));
     var request = new OffsetFetchRequestData().setGroupId(GROUP).setTopics(List.of(topic));
     return rig.call(via, request, 7, _ -> new OffsetFetchResponseData())
         .thenApply(

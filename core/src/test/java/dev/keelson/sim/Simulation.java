@@ -215,6 +215,11 @@ public final class Simulation {
         name, _ -> Objects.requireNonNull(metadata().topic(name), "no such topic").partitionId(0));
   }
 
+  /** Has {@link #partitionOf} look the name up again, since another stream has it now. */
+  public void forgetName(String name) {
+    streams.remove(name);
+  }
+
   /**
    * The newest metadata that any node has been seen to have. A recovery that every node has
    * forgotten does not count, however far its version jumped.

@@ -24,6 +24,7 @@ import dev.keelson.partition.RecoveryPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -145,7 +146,12 @@ final class HistoryMerge {
 
   /** Gives a stream a free name. Whoever was denied its old name is denied that one too. */
   private void displace(Topic topic, String subject) {
-    String name = topic.displacedName(free -> delta.topic(free) == null);
+    int number = 1;
+    while (delta.topic(topic.displacedName(number)) != null
+        || theirs.topic(topic.displacedName(number)) != null) {
+      number++;
+    }
+    String name = topic.displacedName(number);
     put(new Topic(name, topic.id(), topic.partitionIds(), topic.settings()));
     if (!topic.settings().internal()) {
       note(MergeReport.RENAME, topic.name(), subject + " now " + name, true);
@@ -198,7 +204,7 @@ final class HistoryMerge {
         && !hasChangedHere.test(fact)
         && our.recovery().version() == their.recovery().version()) {
       follow(our, their);
-    } else if (!our.replicas().equals(their.replicas())) {
+    } else if (!Set.copyOf(our.replicas()).equals(Set.copyOf(their.replicas()))) {
       note("Reassign", name, "replicas=" + their.replicas(), false);
     }
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,7 @@ public record Topic(String name, UUID id, List<Long> partitionIds, TopicSettings
   public static final String GROUPS = "__consumer_offsets";
 
   /** Follows the name of a stream that has had to leave its name to another in a merge. */
-  public static final String DISPLACED = ".displaced";
+  private static final String DISPLACED = ".displaced";
 
   /** Leaves room for {@link #DISPLACED} and a number. */
   private static final int MAX_STEM_CHARS = 230;
@@ -29,14 +28,15 @@ public record Topic(String name, UUID id, List<Long> partitionIds, TopicSettings
     return org.apache.kafka.common.internals.Topic.isValid(name);
   }
 
-  /** The first free one of NAME.displaced, NAME.displaced-2 and so on. */
-  public String displacedName(Predicate<String> isFree) {
+  /** NAME.displaced for number 1, then NAME.displaced-2 and so on. */
+  public String displacedName(int number) {
     String first = name.substring(0, Math.min(name.length(), MAX_STEM_CHARS)) + DISPLACED;
-    String next = first;
-    for (int number = 2; !isFree.test(next); number++) {
-      next = first + "-" + number;
-    }
-    return next;
+    return number == 1 ? first : first + "-" + number;
+  }
+
+  public static String nameBeforeDisplacement(String name) {
+    int end = name.lastIndexOf(DISPLACED);
+    return end < 0 ? name : name.substring(0, end);
   }
 
   public int partitions() {

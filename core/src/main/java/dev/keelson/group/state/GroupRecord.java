@@ -187,6 +187,11 @@ public sealed interface GroupRecord {
       int connection,
       long retentionMillis)
       implements GroupRecord {
+    Offset committedAt(long millis) {
+      return new Offset(
+          partitionId, offset, leaderEpoch, metadata, millis, connection, retentionMillis);
+    }
+
     @Override
     public int weightBytes() {
       return OVERHEAD_BYTES + 2 * metadata.length();

@@ -12,7 +12,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
@@ -26,12 +25,14 @@ import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.metadata.MergeReport;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.sim.SimNode;
@@ -192,7 +193,10 @@ class HistoryTest {
     startTheRest();
 
     assertThat(topic("first").partitionIds()).hasSize(2).endsWith(added);
-    assertThat(setAsideOn(cluster.node(4)).contains("salary")).isEqualTo(isAddedByBoth);
+    assertThat(setAsideOn(cluster.node(4))).doesNotContain("salary");
+    if (isAddedByBoth) {
+      assertThat(cluster.readAll("first.displaced")).containsExactly("salary");
+    }
   }
 
   private long saveInSecondPartition(SimNode via, String text) {
@@ -244,19 +248,18 @@ class HistoryTest {
   }
 
   @Test
-  void aPasswordThatWasChangedWithoutACommitStaysSo() {
+  void aPasswordThatWasReplacedWithoutACommitDoesNotComeBack() {
     beforeTheCut = () -> put(EVE);
     recoverWithUncommitted(new Command.PutValue(EVE, ByteBuffer.allocate(77), false));
     assertThat(cluster.metadata().value(EVE)).isEqualTo(ByteBuffer.allocate(77));
     startTheRest();
 
-    assertThat(cluster.metadata().value(EVE))
-        .as("the password after the merge")
-        .isEqualTo(ByteBuffer.allocate(77));
+    assertThat(cluster.metadata().value(EVE)).as("the password after the merge").isNull();
+    assertThat(reported()).contains("taken: DeleteValue " + EVE, "listed: PutValue " + EVE);
   }
 
   @Test
-  void butAnotherPasswordThatTookItsPlaceIsMerged() {
+  void aPasswordThatCommittedInPlaceOfAnotherRevokesThatOneAndIsListed() {
     beforeTheCut = () -> put(EVE);
     recoverFromALogWith(
         whileCutOff(() -> new Command.PutValue(EVE, ByteBuffer.allocate(77), false)),
@@ -266,7 +269,8 @@ class HistoryTest {
         true);
     startTheRest();
 
-    assertThat(cluster.metadata().value(EVE)).isEqualTo(ByteBuffer.allocate(99));
+    assertThat(cluster.metadata().value(EVE)).isNull();
+    assertThat(reported()).contains("taken: DeleteValue " + EVE, "listed: PutValue " + EVE);
   }
 
   /** Node 4 has a log of the partition because of its creation, which says nothing of the move. */
@@ -356,7 +360,7 @@ class HistoryTest {
   }
 
   @Test
-  void itsMessagesAreSetAsideOnceTheOperatorStopsWaiting() {
+  void aNewStreamThatNoNodeBringsBackIsSetAsideOnceTheOperatorStopsWaiting() {
     recoverWithoutTheVotersOfANewStream(false);
     operator.resumeCleanup(cluster.node(7));
     cluster.runFor(seconds(5));
@@ -430,7 +434,7 @@ class HistoryTest {
 
   /** Compaction and a retention each keep something that the other does not. */
   @Test
-  void norDoesOneThatHadJustGivenWayToCompaction() {
+  void aRetentionThatHadJustGivenWayToCompactionDeletesNothing() {
     resumesAtOnce = false;
     ofNodes(3);
     create("scans", List.of(1, 2, 3));
@@ -459,7 +463,7 @@ class HistoryTest {
 
   /** Some nodes are absent, but the logs of others show that the creation committed. */
   @Test
-  void soIsOneWhoseReplicasAreOnOtherNodes() {
+  void aStreamThatWasJustCreatedOnOtherNodesIsKept() {
     ofNodes(6);
     SimNode survivor =
         crashAllRightAfter(
@@ -480,7 +484,7 @@ class HistoryTest {
   /** The survivor missed the delta that follows. Other nodes' logs vouch, or none is absent. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soIsOneThatIsTheLastInTheSurvivorsLog(boolean isVouchedFor) {
+  void aStreamWhoseCreationIsTheLastInTheSurvivorsLogIsKept(boolean isVouchedFor) {
     ofNodes(isVouchedFor ? 6 : 3);
     SimNode controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     SimNode survivor = cluster.node(controller.id() % 3 + 1);
@@ -617,7 +621,7 @@ class HistoryTest {
 
   /** The leader has long been waiting for a grant, and gets it before it has saved the recovery. */
   @Test
-  void norDoesItIfTheStreamsDisksAreFrozenDuringTheRecovery() {
+  void anOutdatedRetentionDeletesNothingIfTheStreamsDisksAreFrozenDuringTheRecovery() {
     ofNodes(9);
     create("scans", List.of(7, 8, 9));
     alter(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 1_000));
@@ -664,7 +668,7 @@ class HistoryTest {
   }
 
   @Test
-  void aRecoveredCompactionWaitsToo() {
+  void aRecoveredCompactionWaitsUntilCleanupIsResumed() {
     resumesAtOnce = false;
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
@@ -685,7 +689,7 @@ class HistoryTest {
 
   /** Node 4 has the stream, but only node 5 knows that its retention was lifted. */
   @Test
-  void soDoesTheRetentionOfAStreamThatAMergeBringsBack() {
+  void theRetentionOfAStreamThatAMergeBringsBackIsPaused() {
     resumesAtOnce = false;
     ofNodes(7);
     loseTheController(
@@ -749,7 +753,7 @@ class HistoryTest {
             () -> true);
     if (!isFromBeforeTheRecovery) {
       start(4, 5, 6);
-      cluster.await("the merge", () -> topic("scans").settings().retentionMillis() == 30_000);
+      cluster.await("the merge", () -> !reported().isEmpty());
     }
     cluster.runFor(seconds(2));
 
@@ -823,7 +827,7 @@ class HistoryTest {
   }
 
   @Test
-  void soItDoesIfTheStreamThatNeverCommittedHasSavedMessagesSince() {
+  void aStreamComesBackBesideOneThatNeverCommittedAndHasSavedMessagesSince() {
     recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
     recover(1);
     save("public", "notice", 3);
@@ -910,7 +914,7 @@ class HistoryTest {
   }
 
   @Test
-  void soDoesAStreamIfMostNodesOfTheOtherWerePresent() {
+  void aStreamComesBackBesideOneThatNeverCommittedAndWhoseNodesWereMostlyPresent() {
     recoverFromALogThatCreatesPublicOn(List.of(1, 2, 4), this::savePayroll, true);
     startTheRestAndRecover();
 
@@ -925,9 +929,8 @@ class HistoryTest {
     operator.awaitWhole();
   }
 
-  /** Nodes 1 and 2 take part in the recovery with empty folders, and so have saved nothing. */
   @Test
-  void aStreamThatWasDeletedStaysSoIfMostOfItsNodesWereEmptied() {
+  void aLostDeletionIsListedEvenIfMostOfTheStreamsNodesWereEmptied() {
     ofNodes(7);
     create("scans", List.of(7, 4, 5));
     create("other", List.of(1, 2, 4));
@@ -943,7 +946,7 @@ class HistoryTest {
     start(3, 4, 5, 6);
     cluster.runFor(seconds(40));
 
-    assertThat(cluster.metadata().topic("other")).as("the deleted stream").isNull();
+    assertThat(reported()).containsExactly("listed: DeleteTopics other");
   }
 
   @Test
@@ -1053,7 +1056,7 @@ class HistoryTest {
   }
 
   @Test
-  void norDoesAProducerTakeItsNameMeanwhile() {
+  void aProducersFirstUseDoesNotTakeTheNameOfAStreamThatMayComeBack() {
     resumesAtOnce = false;
     ofNodes(7);
     loseTheController(
@@ -1073,23 +1076,76 @@ class HistoryTest {
   }
 
   @Test
-  @KnownBug(id = "N51", failsWith = "the stream that has the messages")
-  void norDoesAnApplicationThatCreatesItByName() {
+  void aStreamThatReturnsDuringThePauseGetsItsNameBackAndItsNamesakeIsKept() {
     resumesAtOnce = false;
+    makeALostStreamAgain();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(cluster.readAll("scans.displaced")).isEqualTo(texts("since", 2));
+    assertThat(reported()).contains("taken: RenameTopic scans");
+
+    cluster.nodes().forEach(SimNode::restart);
+    operator.awaitWhole();
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(cluster.readAll("scans.displaced")).isEqualTo(texts("since", 2));
+  }
+
+  @Test
+  void aStreamThatReturnsAfterThePauseIsAdoptedUnderAnotherName() {
+    makeALostStreamAgain();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("since", 2));
+    assertThat(cluster.readAll("scans.displaced")).isEqualTo(texts("parcel", 3));
+    assertThat(reported()).contains("taken: RenameTopic scans");
+  }
+
+  @Test
+  void whoeverIsDeniedAStreamIsDeniedItsDisplacedNamesake() {
+    makeALostStreamAgain();
+
+    assertThat(cluster.metadata().values("a/"))
+        .containsOnlyKeys("a/eve/2/3/3/2/scans", "a/eve/2/3/3/2/scans.displaced");
+  }
+
+  private void makeALostStreamAgain() {
     ofNodes(7);
-    var lacking = new ArrayList<UUID>();
     loseTheController(
         () -> {
           create("scans", List.of(4, 5, 6));
+          put("a/eve/2/3/3/2/scans");
           save("scans", "parcel", 3);
-          lacking.add(topic("scans").id());
         });
-
     askToCreate(NewTopic.named("scans"));
-    start(4, 5, 6);
-    cluster.runFor(seconds(20));
+    cluster.forgetName("scans");
+    save("scans", "since", 2);
+    startTheRest();
+    cluster.forgetName("scans");
+  }
 
-    assertThat(topic("scans").id()).as("the stream that has the messages").isIn(lacking);
+  @Test
+  void anAdoptedStreamThatIsDeletedDoesNotComeBackWithTheNextNode() {
+    ofNodes(7);
+    loseTheController(
+        () -> {
+          create("scans", List.of(4));
+          cluster.runFor(seconds(2));
+          crash(4);
+          put(EVE);
+        });
+    start(4);
+    cluster.await("the merge", () -> cluster.metadata().topic("scans") != null);
+    cluster.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
+    startTheRest();
+
+    assertThat(reported()).contains("listed: PutValue " + EVE);
+    assertThat(cluster.metadata().topic("scans")).isNull();
+  }
+
+  private List<String> reported() {
+    return MergeReport.allIn(cluster.metadata()).stream()
+        .flatMap(report -> report.items().stream())
+        .map(item -> (item.taken() ? "taken: " : "listed: ") + item.action() + " " + item.target())
+        .toList();
   }
 
   private void askToCreate(NewTopic topic) {
@@ -1145,7 +1201,7 @@ class HistoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aLostChangeToCompactionLiftsOnlyARetentionThatWasNotSetSince(boolean isSetSince) {
+  void aLostChangeToCompactionLiftsTheRetentionAndIsListed(boolean isSetSince) {
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
     loseTheController(() -> alter(set(CLEANUP_POLICY, "compact")));
@@ -1153,12 +1209,14 @@ class HistoryTest {
     start(4, 5, 6);
     operator.awaitWhole();
 
-    assertThat(policyInForce().retentionMillis()).isEqualTo(isSetSince ? 600_000 : -1);
+    assertThat(policyInForce().retentionMillis()).isEqualTo(-1);
+    assertThat(reported())
+        .containsExactly("listed: AlterSettings scans", "taken: AlterSettings scans");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void norDoesAnotherLimitThatWasSetSinceLetTheOldRetentionDelete(boolean resumes) {
+  void noLimitDeletesWhatALostChangeToCompactionWouldKeep(boolean resumes) {
     resumesAtOnce = resumes;
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
@@ -1170,7 +1228,7 @@ class HistoryTest {
     cluster.runFor(seconds(60));
 
     assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
-    assertThat(policyInForce().retentionBytes()).isEqualTo(1 << 30);
+    assertThat(policyInForce().retentionBytes()).isEqualTo(-1);
   }
 
   private CleanupPolicy policyInForce() {
@@ -1194,9 +1252,10 @@ class HistoryTest {
 
   @ParameterizedTest
   @ValueSource(longs = {2_000_000, 500_000})
-  void ofNodesThatReturnOneByOneTheNewestChangeWins(long newest) {
+  void ofNodesThatReturnOneByOneTheLongestRetentionWins(long newest) {
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
+    alter(set(RETENTION_MS, 400_000));
     loseTheController(
         () -> {
           alter(set(RETENTION_MS, 1_000_000));
@@ -1209,17 +1268,26 @@ class HistoryTest {
       cluster.runFor(seconds(5));
     }
 
-    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(newest);
+    assertThat(topic("scans").settings().retentionMillis()).isEqualTo(Math.max(1_000_000, newest));
+    assertThat(reported().contains("listed: AlterSettings scans")).isEqualTo(newest < 1_000_000);
   }
 
   /** The simulator fails a run in which a node with a sound disk gives up its incarnation. */
   @Test
-  void aStreamThatWasDeletedStaysSoAndTakesNoOtherDown() {
+  void aLostDeletionIsListedAndTakesNoOtherStreamDown() {
     ofNodes(7);
     create("scans", List.of(4, 5, 6));
     create("other", List.of(4, 5, 6));
     save("scans", "parcel", 3);
-    recoverWithout(() -> cluster.submit(new Command.DeleteTopics(List.of(topic("other").id()))));
+    var deletion = new Command.DeleteTopics(List.of(topic("other").id()));
+    loseTheController(() -> cluster.submit(deletion));
+    start(4, 5, 6);
+    cluster.runFor(seconds(10));
+    assertThat(reported()).containsExactly("listed: DeleteTopics other");
+    assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+
+    cluster.submit(deletion);
+    operator.awaitWhole();
 
     assertThat(cluster.metadata().topic("other")).isNull();
     assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
@@ -1228,18 +1296,18 @@ class HistoryTest {
   @Test
   void aUserWhoWasDeletedStaysSoAndTheAuditLogSaysSo() {
     ofNodes(7);
-    cluster.submit(new Command.PutValue("user/eve", ByteBuffer.allocate(8), false));
+    cluster.submit(new Command.PutValue(EVE, ByteBuffer.allocate(8), false));
     var records = new ArrayList<AuditRecord>();
     recoverWithout(
         () -> {
           var results = new ArrayList<CommandResult>();
           Cluster via = cluster.node(4).core().cluster();
-          via.submit(Operator.ACTOR, new Command.DeleteValue("user/eve"), results::add);
+          via.submit(Operator.ACTOR, new Command.DeleteValue(EVE), results::add);
           cluster.await("the deletion", () -> !results.isEmpty());
           records.addAll(via.audit().newest(1));
         });
 
-    assertThat(cluster.nodes()).allMatch(node -> node.metadata().value("user/eve") == null);
+    assertThat(cluster.nodes()).allMatch(node -> node.metadata().value(EVE) == null);
     assertThat(records).extracting(AuditRecord::action).containsExactly("DeleteValue");
     assertThat(cluster.node(7).core().cluster().audit().newest(100)).containsAll(records);
     assertThat(cluster.node(7).core().cluster().audit().newest(100))
@@ -1261,12 +1329,13 @@ class HistoryTest {
     start(4, 5, 6);
     operator.awaitWhole();
 
-    assertThat(cluster.metadata().values("u/")).containsOnlyKeys("u/bob/1");
+    assertThat(cluster.metadata().values("u/")).isEmpty();
+    assertThat(reported()).contains("listed: PutValue u/bob/1", "taken: PutValue " + EVE_MAY_NOT);
     assertThat(cluster.metadata().values("a/")).containsOnlyKeys(EVE_MAY_NOT);
   }
 
   @Test
-  void norDoesARightThatIsRevokedFromEveryone() {
+  void aRightThatIsRevokedFromEveryoneDoesNotReturnWithTheAbsentNodes() {
     ofNodes(7);
     loseTheController(() -> put(EVE_MAY));
     String ofEveryone = EVE_MAY.replace("eve", AccountKeys.EVERYONE);
@@ -1279,8 +1348,7 @@ class HistoryTest {
   }
 
   @Test
-  @KnownBug(id = "N54", failsWith = "the users")
-  void butAUserWhomThatDidNotConcernComesBack() {
+  void aUserWhomTheRecoveryLacksIsListedUntilTheOperatorDismissesTheMerge() {
     ofNodes(7);
     loseTheController(() -> put(EVE));
     String ofEveryone = EVE_MAY.replace("eve", AccountKeys.EVERYONE);
@@ -1289,7 +1357,28 @@ class HistoryTest {
     start(4, 5, 6);
     operator.awaitWhole();
 
-    assertThat(cluster.metadata().values("u/")).as("the users").containsKey(EVE);
+    assertThat(cluster.metadata().values("u/")).isEmpty();
+    assertThat(reported()).containsExactly("listed: PutValue " + EVE);
+
+    long id = MergeReport.allIn(cluster.metadata()).getFirst().id();
+    cluster.submit(new Command.DeleteValue(ValueFamily.MERGE_REPORTS.key(id)));
+    nodes(4, 5, 6).forEach(SimNode::restart);
+    operator.awaitWhole();
+    assertThat(reported()).isEmpty();
+  }
+
+  @Test
+  void accountsThatAreSetAfterTheRecoveryOutlastAMerge() {
+    ofNodes(7);
+    put(EVE);
+    loseTheController(
+        () -> cluster.submit(new Command.PutValue(EVE, ByteBuffer.allocate(77), false)));
+    cluster.submit(new Command.PutValue(EVE, ByteBuffer.allocate(99), false));
+    put("u/bob/1");
+    startTheRest();
+
+    assertThat(cluster.metadata().value(EVE)).isEqualTo(ByteBuffer.allocate(99));
+    assertThat(cluster.metadata().value("u/bob/1")).isNotNull();
   }
 
   @Test
@@ -1309,14 +1398,18 @@ class HistoryTest {
   }
 
   @Test
-  void andAnotherQuotaOfThatUserIsMergedBesideIt() {
+  void aLostQuotaIsListed() {
     ofNodes(7);
     loseTheController(() -> limitEve(Quota.CONSUMER_BYTE_RATE));
     limitEve(Quota.PRODUCER_BYTE_RATE);
     start(4, 5, 6);
     operator.awaitWhole();
 
-    assertThat(Quota.limitsOf(cluster.metadata(), "eve")).hasSize(2);
+    assertThat(Quota.limitsOf(cluster.metadata(), "eve"))
+        .containsOnlyKeys(Quota.PRODUCER_BYTE_RATE);
+    assertThat(MergeReport.allIn(cluster.metadata()).getFirst().items())
+        .containsExactly(
+            new MergeReport.Item("AlterQuotas", "eve", "consumer_byte_rate=1000000.0", false));
   }
 
   private void limitEve(Quota quota) {
@@ -1372,7 +1465,7 @@ class HistoryTest {
   }
 
   @Test
-  void aRivalThatIsOverruledKeepsItsLongerRetentionAndItsRevocations() {
+  void aRivalThatIsOverruledKeepsItsStreamsItsLongerRetentionAndItsRevocations() {
     ofNodes(7);
     cluster.history.mayHaveRivals = true;
     create("scans", List.of(4, 5, 6));
@@ -1384,6 +1477,8 @@ class HistoryTest {
     alter(set(RETENTION_MS, -1));
     cluster.submit(new Command.DeleteValue(EVE));
     put("u/mallory/1");
+    create("notes", List.of(4, 5, 6));
+    save("notes", "note", 2);
     save("scans", "parcel", 3);
     crash(4, 5, 6);
     start(1, 7);
@@ -1398,6 +1493,7 @@ class HistoryTest {
     cluster.runFor(seconds(20));
 
     assertThat(cluster.readAll("scans")).isEqualTo(texts("parcel", 3));
+    assertThat(cluster.readAll("notes")).isEqualTo(texts("note", 2));
     assertThat(cluster.metadata().values("u/")).containsOnlyKeys("u/bob/1");
   }
 

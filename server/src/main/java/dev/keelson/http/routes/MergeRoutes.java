@@ -9,6 +9,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.MergeReport;
 import dev.keelson.cluster.metadata.MergeReport.Item;
 import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
