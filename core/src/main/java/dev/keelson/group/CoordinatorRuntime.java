@@ -4,8 +4,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.group.state.Compaction;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
-import dev.keelson.group.state.OffsetImport;
-import dev.keelson.group.state.OffsetStore;
+import dev.keelson.group.state.MergedOffsets;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
@@ -50,7 +49,7 @@ final class CoordinatorRuntime {
   private final Deque<OpenRequest> unstarted = new ArrayDeque<>();
   private final GroupRequestBudget budget;
   private final LateRequests lateRequests;
-  private @Nullable OffsetImport offsetImport;
+  private @Nullable MergedOffsets mergedOffsets;
   private boolean loaded;
   private long nextWarningNanos = Long.MIN_VALUE;
 
@@ -77,16 +76,17 @@ final class CoordinatorRuntime {
     state.load(
         () -> {
           loaded = true;
-          offsetImport =
-              new OffsetImport(loop, partitions, leadership, new OffsetStore(cluster, state));
+          mergedOffsets =
+              new MergedOffsets(
+                  loop, cluster, partitions, leadership, state, coordinator::removeMembers);
           onMetadataChange();
           coordinator.startExpiry(partitions);
         });
   }
 
   void onMetadataChange() {
-    if (offsetImport != null) {
-      offsetImport.startIfDue();
+    if (mergedOffsets != null) {
+      mergedOffsets.followMerges();
     }
     startRequests();
   }

@@ -98,6 +98,10 @@ final class GroupCoordinator {
         .start();
   }
 
+  void removeMembers(String id) {
+    withGroup(id, group -> List.copyOf(group.members().all()).forEach(group::remove));
+  }
+
   /** Stops the timers and drops the targets, which would otherwise keep the table in memory. */
   void close() {
     activeGroups.values().forEach(GroupCoordinator::retire);

@@ -4,10 +4,11 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.group.state.GroupRecord.Offset;
+import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
-import dev.keelson.group.state.OffsetStore;
+import dev.keelson.group.state.MergedOffsets;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.loop.Nanos;
 import java.util.Collection;
@@ -42,7 +43,6 @@ final class OffsetManager {
   private final Cluster cluster;
   private final GroupStateLog state;
   private final GroupRecordTable table;
-  private final OffsetStore offsets;
 
   /** When a client last deleted an offset of any group here. */
   private long deletedAtMillis = Long.MIN_VALUE;
@@ -51,7 +51,6 @@ final class OffsetManager {
     this.cluster = cluster;
     this.state = state;
     this.table = state.table();
-    this.offsets = new OffsetStore(cluster, state);
   }
 
   /** What a request would do to one offset. A deletion takes it to -1. */
@@ -118,10 +117,7 @@ final class OffsetManager {
   }
 
   void deleteAll(String group) {
-    for (GroupRecordKey key : table.offsetKeys(group)) {
-      state.put(key, null);
-      deletedAtMillis = state.nowMillis();
-    }
+    table.offsetKeys(group).forEach(this::delete);
   }
 
   OffsetCommitResponseData commit(OffsetCommitRequestData request, int connection) {
@@ -178,7 +174,11 @@ final class OffsetManager {
     if (!table.hasRoom(group, table.growthBytes(key, offset))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }
-    offsets.put(key, offset);
+    if (!table.summaries().containsKey(group)) {
+      state.put(GroupRecordKey.summary(group), Summary.ofNewGroup(state.nowMillis()));
+    }
+    MergedOffsets.spareNamesakes(key, partitionId, state, cluster.metadata());
+    state.put(key, offset);
     return Errors.NONE;
   }
 
@@ -186,7 +186,7 @@ final class OffsetManager {
     Map<String, OffsetFetchResponseTopic> topics = new LinkedHashMap<>();
     for (GroupRecordKey key : keysOf(request)) {
       var result = new OffsetFetchResponsePartition().setPartitionIndex(key.partition());
-      Offset offset = offsets.get(key);
+      Offset offset = committed(key);
       if (offset == null) {
         result.setCommittedOffset(-1);
       } else {
@@ -204,7 +204,7 @@ final class OffsetManager {
   /** The heap that the metadata of the offsets asked for takes. */
   long metadataBytes(OffsetFetchRequestData request) {
     return keysOf(request).stream()
-        .map(offsets::get)
+        .map(table::offset)
         .mapToLong(offset -> offset == null ? 0 : 2L * offset.metadata().length())
         .sum();
   }
@@ -216,7 +216,7 @@ final class OffsetManager {
   private Collection<GroupRecordKey> keysOf(OffsetFetchRequestData request) {
     String group = request.groupId();
     if (request.topics() == null) {
-      return table.offsetKeys(group).stream().filter(key -> offsets.get(key) != null).toList();
+      return table.offsetKeys(group).stream().filter(key -> committed(key) != null).toList();
     }
     Set<GroupRecordKey> keys = new LinkedHashSet<>();
     for (var topic : request.topics()) {
@@ -225,6 +225,16 @@ final class OffsetManager {
           .forEach(index -> keys.add(GroupRecordKey.offset(group, topic.name(), index)));
     }
     return keys;
+  }
+
+  /** Null also if the offset is of a topic that has been deleted, or no longer has that name. */
+  private @Nullable Offset committed(GroupRecordKey key) {
+    Offset offset = table.offset(key);
+    if (offset == null || cluster.metadata().isDeleted(offset.partitionId())) {
+      return null;
+    }
+    Topic topic = cluster.metadata().topicOf(offset.partitionId());
+    return topic == null || topic.name().equals(key.name()) ? offset : null;
   }
 
   OffsetDeleteResponseData delete(OffsetDeleteRequestData request, Set<String> subscribedTopics) {
@@ -251,7 +261,8 @@ final class OffsetManager {
   }
 
   private Errors delete(GroupRecordKey key) {
-    if (offsets.delete(key)) {
+    if (table.offset(key) != null) {
+      state.put(key, null);
       deletedAtMillis = state.nowMillis();
     }
     return partitionOf(key.name(), key.partition()) < 0 ? unknownPartition() : Errors.NONE;

@@ -105,9 +105,14 @@ class OffsetsAfterRecoveryTest {
     create(cluster, Topic.GROUPS, 8, internal, List.of(1, 2, 3));
     create(cluster, TOPIC, PARTITIONS, TopicSettings.DEFAULT, List.of(1, 2, 3));
     var consumer = new ScriptedConsumer(rig, survivor);
+    rig.form(consumer);
     assertThat(rig.await(consumer.commit(0, 5, ""))).isEqualTo(Errors.NONE);
 
     cluster.nodes().forEach(SimNode::start);
+    cluster.await("the merge", () -> survivor.metadata().topic(TOPIC + ".displaced") != null);
+    assertThat(rig.await(consumer.commit(0, 6, "")))
+        .as("a commit of its position in the other stream")
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
     operator.awaitWhole();
     cluster.runFor(seconds(3));
 

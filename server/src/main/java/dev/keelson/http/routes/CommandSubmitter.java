@@ -33,7 +33,7 @@ public record CommandSubmitter(Cluster cluster) {
   }
 
   /** Submits the command, and answers 204 once it has been carried out. */
-  void carryOut(Exchange exchange, Command command, Problem missing) {
+  public void carryOut(Exchange exchange, Command command, Problem missing) {
     submit(
         exchange,
         command,

@@ -1,4 +1,4 @@
-package dev.keelson.http.routes;
+package dev.keelson.http.merges;
 
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 
@@ -15,6 +15,7 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
+import dev.keelson.http.routes.CommandSubmitter;
 import dev.keelson.security.StoredAccounts;
 import java.util.List;
 

@@ -1,0 +1,202 @@
+package dev.keelson.group.state;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.group.state.GroupRecord.Offset;
+import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.RecordReader;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one coordinator's offsets with their partitions when a returning node's metadata is merged.
+ *
+ * <p>An offset is stored under its stream's name, but belongs to one partition, and a merge can
+ * move a name from one stream to another. And if the recovery lacked the groups' own topic and
+ * another was made, the merge adopts the first under a {@linkplain Topic#displacedName displaced
+ * name}. The coordinator then reads its part of that topic, once, for the offsets that it lacks.
+ */
+public final class MergedOffsets {
+  private static final long RETRY_NANOS = Nanos.seconds(1);
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final Partitions partitions;
+  private final LeaderHandle leadership;
+  private final GroupStateLog state;
+  private final Consumer<String> removeMembers;
+  private final Set<Long> begun = new HashSet<>();
+  private @Nullable List<String> knownMerges;
+
+  /**
+   * {@code removeMembers} is called for each group whose offsets have moved. Its members' positions
+   * may be of another stream, so they must join again and ask, and not commit those.
+   */
+  public MergedOffsets(
+      Loop loop,
+      Cluster cluster,
+      Partitions partitions,
+      LeaderHandle leadership,
+      GroupStateLog state,
+      Consumer<String> removeMembers) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.partitions = partitions;
+    this.leadership = leadership;
+    this.state = state;
+    this.removeMembers = removeMembers;
+  }
+
+  /** Call this before a commit, which could overwrite the offset in a stream that may come back. */
+  public static void spareNamesakes(
+      GroupRecordKey key, long partitionId, GroupStateLog state, Metadata metadata) {
+    if (state.table().offset(key) instanceof Offset before
+        && before.partitionId() != partitionId
+        && !PausedCleanup.isGoneForGood(before.partitionId(), metadata)) {
+      state.put(spareKey(key.group(), before.partitionId()), before);
+    }
+  }
+
+  /** Call this once the coordinator's state is loaded, and after each change of the metadata. */
+  public void followMerges() {
+    Metadata metadata = cluster.metadata();
+    List<String> merges = ValueFamily.MERGE_REPORTS.names(metadata);
+    if (History.idOf(metadata) == 0
+        || merges.equals(knownMerges)
+        || !(metadata.topicOf(leadership.partitionId()) instanceof Topic own)) {
+      return;
+    }
+    knownMerges = merges;
+    moveToTheirNames();
+    for (int n = 1; metadata.topic(own.displacedName(n)) instanceof Topic displaced; n++) {
+      long source = displaced.partitionId(own.partitionIds().indexOf(leadership.partitionId()));
+      if (displaced.settings().internal()
+          && begun.add(source)
+          && state.table().offset(doneKey(source)) == null) {
+        read(source, 0, new GroupRecordTable(GroupLimits.MAX_PARTITION_BYTES));
+      }
+    }
+  }
+
+  private void read(long source, long from, GroupRecordTable found) {
+    partitions.read(
+        source,
+        from,
+        GroupStateLog.PIECE_BYTES,
+        0,
+        result -> {
+          if (leadership.isOver()) {
+            return;
+          }
+          switch (result) {
+            case ReadResult.Batches read when !read.batches().isEmpty() -> {
+              for (ByteBuffer batch : read.batches()) {
+                RecordReader.forEachValue(batch, value -> GroupRecordFormat.decode(value, found));
+              }
+              long next = RecordBatches.offsetAfter(read.batches().getLast());
+              loop.schedule(0, () -> read(source, next, found));
+            }
+            case ReadResult.Batches read when from >= read.endOffset() -> take(source, from, found);
+            case ReadResult.OutOfRange range ->
+                loop.schedule(0, () -> read(source, range.startOffset(), found));
+            case ReadResult.Batches _, ReadResult.Unavailable _ ->
+                loop.schedule(RETRY_NANOS, () -> read(source, from, found));
+          }
+        });
+  }
+
+  /** The other topic's times are by another clock, so the offsets count as committed now. */
+  private void take(long source, long endOffset, GroupRecordTable found) {
+    long nowMillis = state.nowMillis();
+    forEachOffset(
+        found,
+        (key, offset) -> {
+          if (!key.equals(doneKey(offset.partitionId()))) {
+            state.put(spareKey(key.group(), offset.partitionId()), offset.committedAt(nowMillis));
+          }
+        });
+    state.put(doneKey(source), new Offset(source, endOffset, -1, "", nowMillis, 0, Long.MAX_VALUE));
+    moveToTheirNames();
+  }
+
+  private void moveToTheirNames() {
+    var misplaced = new TreeMap<GroupRecordKey, Offset>();
+    forEachOffset(
+        state.table(),
+        (key, offset) -> {
+          if (!key.equals(rightKey(key, offset))) {
+            misplaced.put(key, offset);
+          }
+        });
+    // A successor may find any prefix of these changes, so an offset is always under some key.
+    misplaced.keySet().stream().map(GroupRecordKey::group).distinct().forEach(removeMembers);
+    var spares = new TreeMap<GroupRecordKey, Offset>();
+    misplaced.forEach(
+        (key, offset) -> {
+          GroupRecordKey spare = spareKey(key.group(), offset.partitionId());
+          spares.put(spare, offset);
+          if (!key.equals(spare)) {
+            state.put(spare, offset);
+            state.put(key, null);
+          }
+        });
+    spares.forEach(
+        (spare, offset) -> {
+          if (!state.table().summaries().containsKey(spare.group())) {
+            state.put(GroupRecordKey.summary(spare.group()), Summary.ofNewGroup(state.nowMillis()));
+          }
+          GroupRecordKey key = rightKey(spare, offset);
+          Offset later = state.table().offset(key);
+          if (later == null || later.partitionId() != offset.partitionId()) {
+            state.put(key, offset);
+          }
+          state.put(spare, null);
+        });
+  }
+
+  /** The offset in a partition that is not known stays where it is. */
+  private GroupRecordKey rightKey(GroupRecordKey key, Offset offset) {
+    long partitionId = offset.partitionId();
+    return cluster.metadata().topicOf(partitionId) instanceof Topic topic
+            && !topic.name().equals(key.name())
+            && !key.equals(doneKey(partitionId))
+        ? GroupRecordKey.offset(
+            key.group(), topic.name(), topic.partitionIds().indexOf(partitionId))
+        : key;
+  }
+
+  private static void forEachOffset(
+      GroupRecordTable table, BiConsumer<GroupRecordKey, Offset> action) {
+    for (var next = table.after(null); next != null; next = table.after(next.getKey())) {
+      if (next.getValue() instanceof Offset offset) {
+        action.accept(next.getKey(), offset);
+      }
+    }
+  }
+
+  /** No stream has such a name, and it sorts before theirs. */
+  private static GroupRecordKey spareKey(String group, long partitionId) {
+    return GroupRecordKey.offset(group, "#" + partitionId, 0);
+  }
+
+  /** A second import would bring back offsets that have been deleted. No group has this name. */
+  private static GroupRecordKey doneKey(long source) {
+    return spareKey("", source);
+  }
+}
