@@ -1,5 +1,7 @@
 # L11: A recovery of the controller destroys streams that lost no disk
 
+**Closed.** The three-way merge below has been replaced: see [one rule for a merge](one-rule-for-a-merge.md).
+
 **Found by** the outside audit.
 
 **How it showed.** The controller was recovered from a node that had missed the last changes, while three nodes with those changes were merely stopped. When they returned, a retention that had been lifted

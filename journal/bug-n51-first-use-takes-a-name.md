@@ -1,5 +1,7 @@
 # N51: After a recovery, a producer takes the name of a stream that is about to come back
 
+**Closed.** Both streams are now kept: see [one rule for a merge](one-rule-for-a-merge.md).
+
 **Found by** a tester of the operator's tools, on real processes.
 
 **How it showed.** The controller was recovered from nodes that had missed a stream's creation. One `kcat -P` made the stream again, with the default settings. When the other nodes returned, the real stream was set aside, with its 200 saved messages.

@@ -1,5 +1,7 @@
 # N54: A merge gives back a right that was revoked from everyone, or lifts a quota
 
+**Closed.** Lost users and rights are now listed, and never brought back: see [one rule for a merge](one-rule-for-a-merge.md).
+
 **Found by** a tester of the operator's tools, on real processes.
 
 **How it showed.** After a recovery the operator removed every rule on a stream, and set a quota again. When the other nodes returned, a user could read that stream, and the quota was gone.

@@ -11,14 +11,14 @@ import static dev.keelson.cluster.metadata.ValueFamily.PAUSED_SETTINGS;
 import static dev.keelson.cluster.metadata.ValueFamily.PAUSE_HISTORY;
 
 import dev.keelson.cluster.metadata.Change;
-import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.cluster.metadata.Values;
+import dev.keelson.cluster.metadata.ValueFamily.Values;
 import dev.keelson.partition.CleanupPolicy;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.keelson.partition;
 
-import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
+import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
@@ -13,7 +13,7 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.RecordedStart;
+import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.raft.Raft;

@@ -20,7 +20,7 @@ import dev.keelson.http.routes.FaultRoutes;
 import dev.keelson.http.routes.FeatureRoutes;
 import dev.keelson.http.routes.FileRoutes;
 import dev.keelson.http.routes.FoundingRoutes;
-import dev.keelson.http.routes.MergeRoutes;
+import dev.keelson.http.merges.MergeRoutes;
 import dev.keelson.http.routes.NodeRoutes;
 import dev.keelson.http.routes.PublishRoutes;
 import dev.keelson.http.routes.QuotaRoutes;

@@ -1,6 +1,6 @@
 package dev.keelson.status;
 
-import dev.keelson.cluster.metadata.MergeReport;
+import dev.keelson.cluster.MergeReport;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;

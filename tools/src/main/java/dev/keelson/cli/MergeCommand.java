@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.cli.common.TextTable;
-import dev.keelson.cluster.metadata.MergeReport;
+import dev.keelson.cluster.MergeReport;
 import dev.keelson.http.client.ApiClient;
 import java.io.IOException;
 import java.util.StringJoiner;

@@ -1,6 +1,6 @@
 package dev.keelson.cluster.controller;
 
-import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
+import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
@@ -13,13 +13,13 @@ import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
-import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.RecordedStart;
+import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;

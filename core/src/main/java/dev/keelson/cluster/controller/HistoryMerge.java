@@ -1,6 +1,6 @@
 package dev.keelson.cluster.controller;
 
-import static dev.keelson.cluster.metadata.ValueFamily.MERGE_REPORTS;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.AccountKeys;
@@ -8,8 +8,8 @@ import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
-import dev.keelson.cluster.metadata.History;
-import dev.keelson.cluster.metadata.MergeReport;
+import dev.keelson.cluster.History;
+import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
@@ -66,7 +66,7 @@ final class HistoryMerge {
     mergeValues();
     listOtherChanges();
     if (!report.isEmpty()) {
-      delta.add(MERGE_REPORTS.put(delta.version(), MergeReport.of(delta.version(), report)));
+      delta.add(MergeReport.FAMILY.put(delta.version(), MergeReport.of(delta.version(), report)));
     }
     long otherBytes = delta.sizeBytes() - 16L * fork.hashes().size();
     delta.add(History.Fork.at(theirs, fork.present()).storedFor(History.idOf(theirs), otherBytes));

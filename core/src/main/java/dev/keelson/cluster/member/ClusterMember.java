@@ -20,7 +20,7 @@ import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.gossip.Rings;
 import dev.keelson.cluster.metadata.Change;
-import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;

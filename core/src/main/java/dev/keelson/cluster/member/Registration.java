@@ -10,7 +10,7 @@ import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.RecordedStart;
+import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;

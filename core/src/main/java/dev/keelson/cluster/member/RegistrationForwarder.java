@@ -7,7 +7,7 @@ import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.ChangeFormat;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
-import dev.keelson.cluster.metadata.RecordedStart;
+import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;

@@ -1,13 +1,13 @@
 package dev.keelson.cluster.member;
 
-import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
+import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.metadata.MetadataCache;
-import dev.keelson.cluster.metadata.RecordedStart;
+import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.Peers;
 import org.jspecify.annotations.Nullable;

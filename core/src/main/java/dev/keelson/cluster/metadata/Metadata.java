@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The shards may look up one node, topic or placement, read values, and ask what has been
  * deleted.
  */
-public final class Metadata implements Values {
+public final class Metadata implements ValueFamily.Values {
   private static final int MAX_RECEIPT_BYTES = 128 << 10;
 
   /**

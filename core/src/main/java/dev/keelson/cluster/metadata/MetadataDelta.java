@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The changes that the controller is collecting for its next update. Lookups show the committed
  * metadata with these changes applied, so each request sees the effect of those before it.
  */
-public final class MetadataDelta implements Values {
+public final class MetadataDelta implements ValueFamily.Values {
   /** Keeps a delta well within one record batch, and quick for each node to apply. */
   private static final int LARGE_BYTES = 32 << 10;
 

@@ -32,6 +32,12 @@ public final class ValueFamily<V> {
     LISTED
   }
 
+  /** Whatever a family can be read from: the metadata, or a delta over it. */
+  public interface Values {
+    /** A read-only view of the value, or null. */
+    @Nullable ByteBuffer value(String key);
+  }
+
   private record Codec<V>(Function<V, ByteBuffer> encode, Function<ByteBuffer, V> decode) {
     /** The key says it all. */
     static final Codec<Boolean> MARK = new Codec<>(_ -> ByteBuffer.allocate(0), _ -> true);
@@ -65,7 +71,7 @@ public final class ValueFamily<V> {
 
   /** {@code USER/TYPE/PATTERN/OPERATION/PERMISSION/RESOURCE}. The numbers are Kafka's codes. */
   public static final ValueFamily<Boolean> ACCESS_RULES =
-      new ValueFamily<>("a/", Codec.MARK, ValueFamily::mergeRuleOfAccessRule);
+      add(new ValueFamily<>("a/", Codec.MARK, ValueFamily::mergeRuleOfAccessRule));
 
   /** {@code USER/ORDINAL}: the limit of a {@link Quota}. */
   public static final ValueFamily<Double> QUOTAS = of("q/", Codec.REAL, MergeRule.LISTED);
@@ -76,9 +82,9 @@ public final class ValueFamily<V> {
   /** {@code NODE}: the operator has said that it is dead, so deletions need not wait for it. */
   public static final ValueFamily<Boolean> DEAD_NODES = of("dead/", Codec.MARK, MergeRule.RIGHT);
 
-  /** {@code NODE}: its last start that was not clean. */
-  public static final ValueFamily<RecordedStart> STARTS =
-      of("started/", Codec.of(RecordedStart::write, RecordedStart::read), MergeRule.NOTE);
+  /** {@code NODE}: its last start that was not clean, as a {@code RecordedStart}. */
+  public static final ValueFamily<ByteBuffer> STARTS =
+      of("started/", Codec.BYTES, MergeRule.NOTE);
 
   /** A hash of a name that a deleted stream had: see {@link Metadata#mayHaveUsed}. */
   static final ValueFamily<Boolean> USED_NAMES = of("used/", Codec.MARK, MergeRule.NOTE);
@@ -99,8 +105,8 @@ public final class ValueFamily<V> {
   static final ValueFamily<Long> SKIPPED_IDS =
       of("ids/skipped", Codec.LONG, MergeRule.OF_ONE_HISTORY);
 
-  /** {@code ID}: a history that this one succeeds, with its {@link History.Fork} or empty. */
-  static final ValueFamily<ByteBuffer> HISTORIES =
+  /** {@code ID}: a history that this one succeeds, with its {@code History.Fork} or empty. */
+public static final ValueFamily<ByteBuffer> HISTORIES =
       of("history/", Codec.BYTES, MergeRule.OF_ONE_HISTORY);
 
   /** While cleanup is paused: the first partition id that was given out after the recovery. */
@@ -115,9 +121,9 @@ public final class ValueFamily<V> {
   public static final ValueFamily<Long> PAUSE_HISTORY =
       of("paused-cleanup-history", Codec.LONG, MergeRule.OF_ONE_HISTORY);
 
-  /** {@code ID}: a merge that the operator has yet to dismiss. */
-  public static final ValueFamily<MergeReport> MERGE_REPORTS =
-      of("merge/", Codec.of(MergeReport::write, MergeReport::read), MergeRule.NOTE);
+  /** {@code ID}: a {@code MergeReport} that the operator has yet to dismiss. */
+  public static final ValueFamily<ByteBuffer> MERGE_REPORTS =
+      of("merge/", Codec.BYTES, MergeRule.NOTE);
 
   private static final int PERMISSION_FIELD = 4;
 
@@ -129,11 +135,21 @@ public final class ValueFamily<V> {
     this.prefix = prefix;
     this.codec = codec;
     this.mergeRuleByName = mergeRuleByName;
-    ALL.add(this);
+    
   }
 
   private static <V> ValueFamily<V> of(String prefix, Codec<V> codec, MergeRule mergeRule) {
-    return new ValueFamily<>(prefix, codec, _ -> mergeRule);
+    return add(new ValueFamily<>(prefix, codec, _ -> mergeRule));
+  }
+
+  private static <V> ValueFamily<V> add(ValueFamily<V> family) {
+    ALL.add(family);
+    return family;
+  }
+
+  /** This family with the type of its values, for the higher package that owns that type. */
+  public <T> ValueFamily<T> as(BiConsumer<T, Encoder> write, Function<Decoder, T> read) {
+    return new ValueFamily<>(prefix, Codec.of(write, read), mergeRuleByName);
   }
 
   /** A key of no family is never taken from a returning node. */

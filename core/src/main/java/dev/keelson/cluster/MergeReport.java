@@ -1,6 +1,8 @@
-package dev.keelson.cluster.metadata;
+package dev.keelson.cluster;
 
-import static dev.keelson.cluster.metadata.ValueFamily.MERGE_REPORTS;
+import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.cluster.metadata.Metadata;
+
 import static java.util.Comparator.comparing;
 
 import dev.keelson.schema.Decoder;
@@ -15,7 +17,9 @@ import java.util.List;
  * @param omitted how many more items there were than the report has room for
  */
 public record MergeReport(long id, List<Item> items, int omitted) {
-  /** The action of an item that says that a stream has been given another name. */
+  public static final ValueFamily<MergeReport> FAMILY = ValueFamily.MERGE_REPORTS.as(MergeReport::write, MergeReport::read);
+
+/** The action of an item that says that a stream has been given another name. */
   public static final String RENAME = "RenameTopic";
 
   private static final int MAX_CHARS = 128 << 10;
@@ -46,8 +50,8 @@ public record MergeReport(long id, List<Item> items, int omitted) {
   }
 
   public static List<MergeReport> allIn(Metadata metadata) {
-    return metadata.values(MERGE_REPORTS.prefix()).values().stream()
-        .map(MERGE_REPORTS::decode)
+    return metadata.values(FAMILY.prefix()).values().stream()
+        .map(FAMILY::decode)
         .toList();
   }
 
