@@ -1,14 +1,14 @@
 package dev.keelson.cluster;
 
-import dev.keelson.cluster.metadata.TopicSetting;
-import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.cluster.metadata.Room;
-import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.Hash;
-import dev.keelson.cluster.metadata.Change;
 import static dev.keelson.cluster.metadata.ValueFamily.HISTORIES;
 
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Room;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;

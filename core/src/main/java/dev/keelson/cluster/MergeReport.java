@@ -1,10 +1,9 @@
 package dev.keelson.cluster;
 
-import dev.keelson.cluster.metadata.ValueFamily;
-import dev.keelson.cluster.metadata.Metadata;
-
 import static java.util.Comparator.comparing;
 
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.List;
@@ -17,9 +16,10 @@ import java.util.List;
  * @param omitted how many more items there were than the report has room for
  */
 public record MergeReport(long id, List<Item> items, int omitted) {
-  public static final ValueFamily<MergeReport> FAMILY = ValueFamily.MERGE_REPORTS.as(MergeReport::write, MergeReport::read);
+  public static final ValueFamily<MergeReport> FAMILY =
+      ValueFamily.MERGE_REPORTS.as(MergeReport::write, MergeReport::read);
 
-/** The action of an item that says that a stream has been given another name. */
+  /** The action of an item that says that a stream has been given another name. */
   public static final String RENAME = "RenameTopic";
 
   private static final int MAX_CHARS = 128 << 10;
@@ -50,9 +50,7 @@ public record MergeReport(long id, List<Item> items, int omitted) {
   }
 
   public static List<MergeReport> allIn(Metadata metadata) {
-    return metadata.values(FAMILY.prefix()).values().stream()
-        .map(FAMILY::decode)
-        .toList();
+    return metadata.values(FAMILY.prefix()).values().stream().map(FAMILY::decode).toList();
   }
 
   void write(Encoder out) {

@@ -11,7 +11,6 @@ import static dev.keelson.cluster.metadata.ValueFamily.PAUSED_SETTINGS;
 import static dev.keelson.cluster.metadata.ValueFamily.PAUSE_HISTORY;
 
 import dev.keelson.cluster.metadata.Change;
-import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.SettingEdit;

@@ -1,9 +1,9 @@
 package dev.keelson.status;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Unheard;
-import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Room;

@@ -12,7 +12,6 @@ import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;

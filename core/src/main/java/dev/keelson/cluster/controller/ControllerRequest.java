@@ -9,7 +9,6 @@ import dev.keelson.cluster.metadata.ChangeFormat;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Quota;
-import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;

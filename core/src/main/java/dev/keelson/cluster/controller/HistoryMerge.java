@@ -1,15 +1,14 @@
 package dev.keelson.cluster.controller;
 
-
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditLog;
+import dev.keelson.cluster.History;
+import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
-import dev.keelson.cluster.History;
-import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;

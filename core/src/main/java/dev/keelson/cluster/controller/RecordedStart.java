@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param afterVersion has all that the controller had committed before that start
  */
 public record RecordedStart(int incarnation, long continuity, long afterVersion) {
-  public static final ValueFamily<RecordedStart> STARTS = ValueFamily.STARTS.as(RecordedStart::write, RecordedStart::read);
+  public static final ValueFamily<RecordedStart> STARTS =
+      ValueFamily.STARTS.as(RecordedStart::write, RecordedStart::read);
 
-/**
- * For a request to record this start, whose {@code afterVersion} is that of the node's own
+  /**
+   * For a request to record this start, whose {@code afterVersion} is that of the node's own
    * metadata. A request can outlive its process, and would then pass for a clone's, or hide one.
    * But that process never saw a version from after its successor's start.
    */

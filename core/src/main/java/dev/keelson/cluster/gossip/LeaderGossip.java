@@ -1,8 +1,8 @@
 package dev.keelson.cluster.gossip;
 
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.gossip.GossipPeers.Kind;
 import dev.keelson.cluster.metadata.Hash;
-import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.loop.CoalescedTask;

@@ -1,7 +1,7 @@
 package dev.keelson.cluster.gossip;
 
-import dev.keelson.cluster.gossip.GossipPeers.Kind;
 import dev.keelson.cluster.History;
+import dev.keelson.cluster.gossip.GossipPeers.Kind;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataUpdate;

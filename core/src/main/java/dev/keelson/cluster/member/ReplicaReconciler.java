@@ -1,10 +1,10 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.ControllerRequest.ForgottenSlot;
-import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Placement;

@@ -83,8 +83,7 @@ public final class ValueFamily<V> {
   public static final ValueFamily<Boolean> DEAD_NODES = of("dead/", Codec.MARK, MergeRule.RIGHT);
 
   /** {@code NODE}: its last start that was not clean, as a {@code RecordedStart}. */
-  public static final ValueFamily<ByteBuffer> STARTS =
-      of("started/", Codec.BYTES, MergeRule.NOTE);
+  public static final ValueFamily<ByteBuffer> STARTS = of("started/", Codec.BYTES, MergeRule.NOTE);
 
   /** A hash of a name that a deleted stream had: see {@link Metadata#mayHaveUsed}. */
   static final ValueFamily<Boolean> USED_NAMES = of("used/", Codec.MARK, MergeRule.NOTE);
@@ -106,7 +105,7 @@ public final class ValueFamily<V> {
       of("ids/skipped", Codec.LONG, MergeRule.OF_ONE_HISTORY);
 
   /** {@code ID}: a history that this one succeeds, with its {@code History.Fork} or empty. */
-public static final ValueFamily<ByteBuffer> HISTORIES =
+  public static final ValueFamily<ByteBuffer> HISTORIES =
       of("history/", Codec.BYTES, MergeRule.OF_ONE_HISTORY);
 
   /** While cleanup is paused: the first partition id that was given out after the recovery. */
@@ -135,7 +134,6 @@ public static final ValueFamily<ByteBuffer> HISTORIES =
     this.prefix = prefix;
     this.codec = codec;
     this.mergeRuleByName = mergeRuleByName;
-    
   }
 
   private static <V> ValueFamily<V> of(String prefix, Codec<V> codec, MergeRule mergeRule) {

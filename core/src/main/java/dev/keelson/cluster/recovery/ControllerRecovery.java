@@ -4,10 +4,10 @@ import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
-import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;

@@ -4,10 +4,10 @@ import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest.Merge;
 import dev.keelson.cluster.gossip.Gossip;
-import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataUpdate;

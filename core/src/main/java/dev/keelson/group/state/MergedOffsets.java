@@ -1,8 +1,8 @@
 package dev.keelson.group.state;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.History;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
