@@ -18,19 +18,21 @@ import org.jspecify.annotations.Nullable;
 public record StreamTag(String streamId, long version) {
   private static final Pattern FORM = Pattern.compile("\"([0-9a-f-]{36})\\.(\\d{1,18})\"");
 
+  private static final StreamTag OF_NO_STREAM = new StreamTag("", 0);
+
   /** The newest tag in the request's If-Match, or null if that sets no condition. */
   public static @Nullable StreamTag requiredBy(Request request) {
     List<String> tags = EntityTag.requiredBy(request);
-    return tags == null ? null : newest(tags, request.name());
+    return tags == null ? null : newest(tags);
   }
 
-  private static StreamTag newest(List<String> tags, String stream) {
+  private static StreamTag newest(List<String> tags) {
     return tags.stream()
         .map(FORM::matcher)
         .filter(Matcher::matches)
         .map(tag -> new StreamTag(tag.group(1), Long.parseLong(tag.group(2))))
         .max(Comparator.comparingLong(StreamTag::version))
-        .orElseThrow(() -> Problem.changedSinceRead(stream));
+        .orElse(OF_NO_STREAM);
   }
 
   /** Refuses a request whose If-Match names another stream, such as an earlier one of that name. */

@@ -19,7 +19,6 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.http.etag.EntityTag;
 import dev.keelson.http.etag.StreamTag;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
@@ -141,29 +140,28 @@ public final class StreamRoutes {
         Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), ifMatch(this::delete)));
   }
 
-  /** Has the controller refuse a change if the stream has had another since its If-Match. */
-  private Consumer<Exchange> ifMatch(Consumer<Exchange> change) {
+  /** A tag may come from a node whose metadata is newer. */
+  private static Consumer<Exchange> ifMatch(Consumer<Exchange> change) {
     return exchange -> {
-      StreamTag tag = StreamTag.requiredBy(exchange.request());
-      if (tag == null) {
+      if (StreamTag.requiredBy(exchange.request()) == null) {
         change.accept(exchange);
-        return;
+      } else {
+        exchange.requireConfirmation(() -> change.accept(exchange));
       }
-      Runnable start =
-          () -> {
-            if (!tag.isOfHistory(cluster.metadata())) {
-              throw Problem.changedSinceRead(exchange.request().name());
-            }
-            exchange.onlyIfUnchangedSince(tag.version());
-            change.accept(exchange);
-          };
-      ConfirmedMetadata.require(cluster, exchange, start);
     };
   }
 
-  private static void requireChangeable(Exchange exchange, Topic topic) {
+  /** Also has the controller refuse the change if the stream has had another since its If-Match. */
+  private void requireChangeable(Exchange exchange, Topic topic) {
     TopicLookup.refuseInternal(topic);
     StreamTag.requireSameStream(exchange.request(), topic);
+    StreamTag tag = StreamTag.requiredBy(exchange.request());
+    if (tag != null) {
+      if (!tag.isOfHistory(cluster.metadata())) {
+        throw Problem.changedSinceRead(topic.name());
+      }
+      exchange.onlyIfUnchangedSince(tag.version());
+    }
   }
 
   /** Whoever may list all streams has seen the same there. */
@@ -219,6 +217,9 @@ public final class StreamRoutes {
       throw new Problem(Problem.Kind.CONFLICT, "Somebody deleted " + name + " meanwhile.");
     }
     boolean isNew = verdict == Verdict.DONE;
+    if (!isNew && "*".equals(exchange.request().header("If-None-Match"))) {
+      throw new Problem(Problem.Kind.PRECONDITION_FAILED, name + " exists already.");
+    }
     if (!isNew && !wanted.isMetBy(topic, first)) {
       throw new Problem(Problem.Kind.CONFLICT, name + " exists already, with other settings.");
     }
@@ -285,7 +286,7 @@ public final class StreamRoutes {
     if (cluster.metadata().topic(name) != null) {
       deleteIfFound(exchange, name);
     } else {
-      ConfirmedMetadata.require(cluster, exchange, () -> deleteIfFound(exchange, name));
+      exchange.requireConfirmation(() -> deleteIfFound(exchange, name));
     }
   }
 
@@ -332,8 +333,7 @@ public final class StreamRoutes {
     Runnable unconfirmed = () -> describe(exchange, StreamView::asPossiblyStale);
     LeaderAndEpoch controller = cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     if (controller != null && cluster.isUp(controller.node())) {
-      ConfirmedMetadata.await(
-          cluster, exchange, () -> describe(exchange, view -> view), unconfirmed);
+      exchange.awaitConfirmation(() -> describe(exchange, view -> view), unconfirmed);
     } else {
       unconfirmed.run();
     }
@@ -354,7 +354,7 @@ public final class StreamRoutes {
   }
 
   private void list(Exchange exchange) {
-    ConfirmedMetadata.require(cluster, exchange, () -> listConfirmed(exchange));
+    exchange.requireConfirmation(() -> listConfirmed(exchange));
   }
 
   private void listConfirmed(Exchange exchange) {

@@ -8,6 +8,7 @@ import dev.keelson.cluster.Requester;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import java.util.Collection;
@@ -164,8 +165,8 @@ record CoordinatorRelay(Groups groups, Cluster cluster) {
    */
   private static boolean wouldBeRetried(Call call, ApiMessage request) {
     return request instanceof OffsetCommitRequestData commit
-        ? !commit.memberId().isEmpty() || !call.client().isLibrdkafka()
-        : call.client().isJava();
+        ? !commit.memberId().isEmpty() || !call.client().has(Quirk.RESETS_OFFSETS_ONCE)
+        : call.client().has(Quirk.RETRIES_GROUP_DELETIONS);
   }
 
   private static Stream<String> topicsChangedBy(ApiMessage request) {
