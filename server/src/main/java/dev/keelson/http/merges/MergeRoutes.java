@@ -2,6 +2,7 @@ package dev.keelson.http.merges;
 
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
@@ -9,14 +10,12 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.MergeReport.Item;
 import dev.keelson.cluster.metadata.ValueFamily;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.http.routes.CommandSubmitter;
-import dev.keelson.security.StoredAccounts;
 import java.util.List;
 
 /** Lists and dismisses the {@link MergeReport}s. */
@@ -28,7 +27,7 @@ public record MergeRoutes(Cluster cluster) {
         Route.of(
             "GET /v1/merges",
             Route.onCluster(ALTER),
-            exchange -> ConfirmedMetadata.require(cluster, exchange, () -> list(exchange))),
+            exchange -> exchange.requireConfirmation(() -> list(exchange))),
         Route.of("DELETE /v1/merges/*", Route.onCluster(ALTER), this::dismiss));
   }
 
