@@ -29,7 +29,7 @@ class ArchitectureTest {
 
   private static final String TOOLS =
       """
-      cli cli.bench cli.init cli.train cli.common
+      cli cli.bench cli.init cli.merge cli.train cli.common
       demo
       bench bench.flood bench.load bench.socket bench.audit bench.job bench.plot bench.result
       local

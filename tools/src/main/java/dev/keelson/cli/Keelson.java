@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import dev.keelson.cli.bench.BenchCommand;
 import dev.keelson.cli.init.InitCommand;
+import dev.keelson.cli.merge.MergeCommand;
 import dev.keelson.cli.train.TrainCommand;
 import dev.keelson.command.RootCommand;
 import dev.keelson.command.ServerCommand;

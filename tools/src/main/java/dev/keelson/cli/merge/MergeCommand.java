@@ -1,4 +1,4 @@
-package dev.keelson.cli;
+package dev.keelson.cli.merge;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "merge",
     description = "See the changes with which nodes have returned after a recovery.")
-final class MergeCommand {
+public final class MergeCommand {
   @Command(name = "list", description = "Show each change, and whether it was taken.")
   void list(@Mixin ApiOptions api) throws IOException {
     JsonNode answer = api.client().get("/v1/merges");
