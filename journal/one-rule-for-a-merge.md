@@ -31,7 +31,7 @@ A swap of names needs no new kind of change, and so no feature level: two `Topic
 
 The first version only kept a group's two offsets apart. On real processes, with librdkafka 2.0.2 running across the swap, the producer lost and doubled none of 175 messages, but the group's consumer read 60 of 275, with no error.
 Its fetches went on in the displaced partition. Had they moved, it would have taken its position along, skipped the returning stream's first 60 messages, and committed that.
-So a fetch by name now checks that the name still leads to its partition, and the coordinator removes the members of a group whose offsets have moved (`MergedOffsets`). They join again, and ask for their offsets.
+So a fetch by name now checks that the name still leads to its partition, and the coordinator removes the members of a group whose offsets have moved (`MergedOffsets`). They join again, and ask for their offsets. The consumer then read all 257 messages of that run, in 301 reads: until its next heartbeat it goes on from its old position.
 
 **A wrong guess** was that this would remove many hundreds of lines. What was deleted is outweighed by what the old merge never did: keeping both streams and their offsets, and the report with its routes and command.
 

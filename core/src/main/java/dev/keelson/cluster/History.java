@@ -142,9 +142,9 @@ public final class History {
     Fork fork = Objects.requireNonNull(forkFrom(idOf(earlier), later));
     if (fork.isOfRival() && fork.hashes.isEmpty()) {
       for (long id : storedIds(earlier).reversed()) {
-        if (forkFrom(id, later) instanceof Fork ours
-            && !ours.isOfRival()
-            && forkFrom(id, earlier) instanceof Fork theirs) {
+        Fork ours = forkFrom(id, later);
+        Fork theirs = forkFrom(id, earlier);
+        if (ours != null && !ours.isOfRival() && theirs != null) {
           return fork.withHashes((ours.version < theirs.version ? ours : theirs).hashes);
         }
       }
@@ -156,7 +156,8 @@ public final class History {
    * Whether {@code earlier} has changes that {@code later}, of a later history, has yet to merge.
    */
   public static boolean isUnmerged(Metadata earlier, Metadata later) {
-    return forkFrom(idOf(earlier), later) instanceof Fork fork && fork.isBehind(earlier);
+    Fork fork = forkFrom(idOf(earlier), later);
+    return fork != null && fork.isBehind(earlier);
   }
 
   /** The changes that begin the history {@code id}, after {@code parent} and overruled rivals. */
@@ -171,9 +172,8 @@ public final class History {
     }
     int withHashes = 1;
     for (long ancestor : known.reversed()) {
-      if (forkFrom(ancestor, parent) instanceof Fork old
-          && !old.hashes.isEmpty()
-          && ++withHashes > MAX_FORKS) {
+      Fork old = forkFrom(ancestor, parent);
+      if (old != null && !old.hashes.isEmpty() && ++withHashes > MAX_FORKS) {
         changes.add(old.withHashes(Map.of()).storedFor(ancestor));
       }
     }

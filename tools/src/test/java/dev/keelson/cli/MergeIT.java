@@ -44,10 +44,13 @@ class MergeIT {
 
     absent.forEach(LocalNode::start);
 
-    assertThat(onceItSays("status", "is now scans.displaced")).contains("degraded");
+    absent.forEach(LocalNode::awaitReady);
+    onceItSays("status", "is now scans.displaced");
     publish("after");
     assertThat(messagesIn("scans")).isEqualTo("before\nafter\n");
     assertThat(messagesIn("scans.displaced")).isEqualTo("since\n");
+    succeed("stream delete scans.displaced --yes");
+    onceItSays("status", "degraded: nodes have returned");
     String list = onceItSays("merge list", "RenameTopic");
     assertThat(keelson("merge dismiss 1").err()).contains("no merge 1");
     Pattern.compile("merge dismiss \\d+").matcher(list).results().forEach(m -> succeed(m.group()));

@@ -66,7 +66,8 @@ public final class MergedOffsets {
   /** Call this before a commit, which could overwrite the offset in a stream that may come back. */
   public static void spareNamesakes(
       GroupRecordKey key, long partitionId, GroupStateLog state, Metadata metadata) {
-    if (state.table().offset(key) instanceof Offset before
+    Offset before = state.table().offset(key);
+    if (before != null
         && before.partitionId() != partitionId
         && !PausedCleanup.isGoneForGood(before.partitionId(), metadata)) {
       state.put(spareKey(key.group(), before.partitionId()), before);
@@ -77,14 +78,17 @@ public final class MergedOffsets {
   public void followMerges() {
     Metadata metadata = cluster.metadata();
     List<String> merges = ValueFamily.MERGE_REPORTS.names(metadata);
-    if (History.idOf(metadata) == 0
-        || merges.equals(knownMerges)
-        || !(metadata.topicOf(leadership.partitionId()) instanceof Topic own)) {
+    Topic own = metadata.topicOf(leadership.partitionId());
+    if (History.idOf(metadata) == 0 || merges.equals(knownMerges) || own == null) {
       return;
     }
     knownMerges = merges;
     moveToTheirNames();
-    for (int n = 1; metadata.topic(own.displacedName(n)) instanceof Topic displaced; n++) {
+    for (int number = 1; ; number++) {
+      Topic displaced = metadata.topic(own.displacedName(number));
+      if (displaced == null) {
+        return;
+      }
       long source = displaced.partitionId(own.partitionIds().indexOf(leadership.partitionId()));
       if (displaced.settings().internal()
           && begun.add(source)
@@ -173,9 +177,8 @@ public final class MergedOffsets {
   /** The offset in a partition that is not known stays where it is. */
   private GroupRecordKey rightKey(GroupRecordKey key, Offset offset) {
     long partitionId = offset.partitionId();
-    return cluster.metadata().topicOf(partitionId) instanceof Topic topic
-            && !topic.name().equals(key.name())
-            && !key.equals(doneKey(partitionId))
+    Topic topic = cluster.metadata().topicOf(partitionId);
+    return topic != null && !topic.name().equals(key.name()) && !key.equals(doneKey(partitionId))
         ? GroupRecordKey.offset(
             key.group(), topic.name(), topic.partitionIds().indexOf(partitionId))
         : key;
