@@ -19,6 +19,7 @@ import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.partition.fetch.ColdReadThrottle;
 import dev.keelson.partition.fetch.FetchRouter;
+import dev.keelson.partition.leadership.LeaderBalancer;
 import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProducerRoom;
 import dev.keelson.partition.replica.Replica;
@@ -36,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -68,7 +68,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final List<Runnable> cutOffListeners = new ArrayList<>();
   private LongConsumer onSetAside = _ -> {};
 
-  private final Map<Integer, Long> unsteadyUntilNanos = new ConcurrentHashMap<>();
+  private final LeaderBalancer.Shared balancing = new LeaderBalancer.Shared();
   private volatile boolean inMinority;
 
   /** Brings back the replicas that the store has recovered. They need no controller to work. */
@@ -102,7 +102,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
             coldReads,
             new CopyMemory(control),
             producerRoom,
-            unsteadyUntilNanos,
+            balancing,
             this::isCutOff,
             (before, after) -> control.execute(() -> wantedLinks.replace(before, after)),
             event -> control.execute(() -> eventListeners.forEach(each -> each.accept(event))),
@@ -260,8 +260,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   @Override
   public List<Integer> unsteadyPeers() {
-    unsteadyUntilNanos.values().removeIf(untilNanos -> untilNanos <= control.nanos());
-    return unsteadyUntilNanos.keySet().stream().sorted().toList();
+    return balancing.unsteadyPeers(control.nanos());
   }
 
   @Override
