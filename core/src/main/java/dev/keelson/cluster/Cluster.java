@@ -103,4 +103,7 @@ public interface Cluster {
 
   /** The nodes that this one keeps apart from, because they were recovered apart from it. */
   List<Integer> rivals();
+
+  /** Whether this node has ever led alone after a rollback, while the cluster went on elsewhere. */
+  boolean hasStrayed();
 }

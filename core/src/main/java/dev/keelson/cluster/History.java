@@ -182,6 +182,14 @@ public final class History {
     return changes;
   }
 
+  /** The changes that begin a history which succeeds none, and so is a rival of every other. */
+  public static List<Change> beginApart(long id, Metadata parent) {
+    var changes = new ArrayList<Change>();
+    storedIds(parent).forEach(ancestor -> changes.add(HISTORIES.delete(ancestor)));
+    changes.add(HISTORIES.put(id, ByteBuffer.allocate(0)));
+    return changes;
+  }
+
   /** A hash of each value, topic, setting and placement, by a hash of its name as a fact. */
   private static Map<Long, Long> factsOf(Metadata metadata) {
     var facts = new HashMap<Long, Long>();

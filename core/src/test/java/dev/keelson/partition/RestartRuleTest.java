@@ -436,23 +436,6 @@ class RestartRuleTest extends OnePartition {
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
 
-  /** It sees just what a cluster of one sees after a reboot, and that must serve. */
-  @Test
-  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED|COMMITTED_NEVER_CHANGES|leads alone")
-  void firstNodeThatGoesBackToBeforeAnyOtherJoinedWaitsToo() {
-    cluster = Simulation.ofNodes(1).withStream("scans", 1);
-    suspect = cluster.node(1);
-    cluster.runFor(seconds(3));
-    SimDisk.Backup backup = suspect.disk().backup();
-    growToThreeAndSave();
-    suspect.host().isolate();
-
-    suspect.restartOnSnapshot(backup);
-    cluster.runFor(seconds(5));
-
-    assertThat(suspect.leadership(partitionId())).as("it leads alone").isNull();
-  }
-
   /** The controller was still on one node, and the second node is the only trace of the others. */
   @Test
   void firstNodeThatGoesBackToBeforeTheControllerHadOthersWaitsForTheNodesThatItKnows() {

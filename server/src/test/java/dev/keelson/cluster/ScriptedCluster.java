@@ -199,6 +199,11 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
+  public boolean hasStrayed() {
+    return false;
+  }
+
+  @Override
   public List<Integer> rivals() {
     return List.of();
   }

@@ -184,7 +184,7 @@ public final class Controller {
           if (mayCreate) {
             logic.create(topic, false);
           } else {
-            partitionIds.claim(delta);
+            partitionIds.claim(delta, loop.random());
           }
         });
     var answers = new ArrayList<Answer>();
@@ -222,7 +222,7 @@ public final class Controller {
     partitionIds.end(delta);
     creations.creating(firstNewId, delta.nextPartitionId());
     if (!delta.changes().isEmpty() || !waiting.isEmpty()) {
-      partitionIds.claim(delta);
+      partitionIds.claim(delta, loop.random());
     }
     // A retry may find its receipt in the last delta of an earlier controller.
     boolean isAwaited = !awaitingNextDelta.isEmpty() || (!toCommands.isEmpty() && endsInCommand());

@@ -4,8 +4,11 @@ import static dev.keelson.cluster.metadata.ValueFamily.CLAIMED_IDS;
 import static dev.keelson.cluster.metadata.ValueFamily.ONLY;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Placement;
+import java.util.random.RandomGenerator;
 
 /**
  * The partition ids of one leadership of the controller. A deposed controller may have a creation
@@ -42,14 +45,23 @@ final class PartitionIds {
   }
 
   /** Adds a claim, unless this controller has one that it can use. */
-  void claim(MetadataDelta delta) {
+  void claim(MetadataDelta delta, RandomGenerator random) {
     Metadata metadata = delta.committed();
     if (!isClaimed(metadata)) {
       boolean isFirst = claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
-      proposed = Math.max(claimIn(metadata), metadata.nextPartitionId()) + (isFirst ? 0 : GAP);
+      proposed =
+          Math.max(claimIn(metadata), metadata.nextPartitionId())
+              + (isFirst ? 0 : gapIn(metadata, random));
       delta.add(CLAIMED_IDS.put(ONLY, proposed));
       metadata.firstMarkOfUsedNames().forEach(delta::add);
     }
+  }
+
+  /** A controller with one replica may have been rolled back, and have forgotten any claim. */
+  private static long gapIn(Metadata metadata, RandomGenerator random) {
+    Placement controller = metadata.placement(Cluster.CONTROLLER_PARTITION);
+    return GAP
+        + (controller != null && controller.slots().size() == 1 ? random.nextLong(1L << 36) : 0);
   }
 
   private boolean isClaimed(Metadata metadata) {

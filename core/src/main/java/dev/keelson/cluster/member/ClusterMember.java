@@ -1,6 +1,5 @@
 package dev.keelson.cluster.member;
 
-import dev.keelson.cluster.recovery.StrayHistory;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -33,6 +32,7 @@ import dev.keelson.cluster.recovery.ControllerRecovery;
 import dev.keelson.cluster.recovery.HistoryKeeper;
 import dev.keelson.cluster.recovery.LogSurvey;
 import dev.keelson.cluster.recovery.RecoveryCoordinator;
+import dev.keelson.cluster.recovery.StrayHistory;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -274,6 +274,11 @@ public final class ClusterMember implements Cluster {
   @Override
   public Recoveries recoveries() {
     return recoveries;
+  }
+
+  @Override
+  public boolean hasStrayed() {
+    return peers.loneRuns().hasStrayed();
   }
 
   @Override

@@ -76,6 +76,9 @@ final class ReplicaReconciler {
   /** Whether {@link #wanted} reflects a pause of cleanup, whose end names no partition. */
   private boolean isCleanupPaused;
 
+  /** Whether {@link #wanted} reflects a history in which this node had strayed from the others. */
+  private boolean isStray;
+
   private long savedVersion;
 
   /** The saved version whose deletions every shard has carried out. */
@@ -121,6 +124,9 @@ final class ReplicaReconciler {
           }
           isCleanupPaused = PausedCleanup.isOn(cache.metadata());
           wantedVersion = cache.version();
+          if (changed.delta() == null) {
+            isStray = History.lineageOf(cache.metadata()).size() == 1;
+          }
           checkpoint.save();
         });
   }
@@ -160,12 +166,16 @@ final class ReplicaReconciler {
   /**
    * Whether this node is given back a slot that it had lost. That happens when a recovery of the
    * controller undoes a move. The replica may have been deleted meanwhile, and an empty replica
-   * must not vote under the old one's member id.
+   * must not vote under the old one's member id. Nor must a node that has strayed keep a log that
+   * the others have continued otherwise.
    */
   private boolean returnsOldSlot(long partitionId) {
     Placement placement = cache.metadata().placement(partitionId);
     ReplicaSlot slot = placement == null ? null : placement.slotOf(self);
     WantedReplica before = wanted.get(partitionId);
+    if (isStray && placement != null && placement.allSlots().size() > 1) {
+      return slot != null && slot.generation() <= wantedVersion;
+    }
     return slot != null
         && slot.generation() <= wantedVersion
         && slot.generation() != unknownLogs.getOrDefault(partitionId, -1L)
@@ -192,7 +202,12 @@ final class ReplicaReconciler {
         Math.max(recoveryOf(partitionId).version(), wantedVersion < historyId() ? historyId() : 0);
     replicaManager
         .recovery()
-        .fence(partitionId, recovered, replica == null ? -1 : replica.generation());
+        .fence(
+            partitionId,
+            recovered,
+            replica == null || forgotten.contains(partitionId, replica.generation())
+                ? -1
+                : replica.generation());
     WantedReplica before = wanted.get(partitionId);
     if (Objects.equals(replica, before)) {
       return;

@@ -61,7 +61,12 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
       List<Long> overruled,
       long aboveVersion,
       List<Long> unknownLogs,
-      boolean pausesCleanup) {}
+      boolean pausesCleanup) {
+    /** See {@link StrayHistory}. No node was asked, and the new history succeeds none. */
+    static Start ofStray(long version) {
+      return new Start(version, 0, List.of(), List.of(), 0, List.of(), true);
+    }
+  }
 
   /**
    * Does nothing, and answers false, unless this node's metadata is at the planned version and
@@ -111,7 +116,11 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
             Math.max(newest.nextPartitionId() + jump, version),
             newest.receiptsForgottenUpTo());
     metadata.apply(version, newest.asChanges());
-    metadata.apply(version, History.begin(version, newest, start.present, start.overruled));
+    metadata.apply(
+        version,
+        start.present.isEmpty()
+            ? History.beginApart(version, newest)
+            : History.begin(version, newest, start.present, start.overruled));
 
     if (start.pausesCleanup || PausedCleanup.isUnrecorded(newest)) {
       metadata.apply(version, PausedCleanup.below(metadata.nextPartitionId(), metadata));

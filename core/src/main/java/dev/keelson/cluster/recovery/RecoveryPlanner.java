@@ -43,7 +43,7 @@ final class RecoveryPlanner {
    * As much again is added at random, so that rival recoveries do not give one term to different
    * entries.
    */
-  private static final long TERM_GAP = 1 << 24;
+  static final long TERM_GAP = 1 << 24;
 
   /**
    * The offsets jump too, by one to two thousand of these steps. Readers may have got beyond the

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a node that has {@linkplain LoneRuns strayed} a history of its own. It is then a rival of
- * the other nodes, as after two recoveries: each side keeps what it has, the status of each says so,
- * and the side that the operator overrules returns its streams and messages to the other.
+ * the other nodes, as after two recoveries: each side keeps what it has, the status of each says
+ * so, and the side that the operator overrules returns its streams and messages to the other.
  */
 public final class StrayHistory implements LoneRuns.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(StrayHistory.class);
@@ -57,6 +57,7 @@ public final class StrayHistory implements LoneRuns.Listener {
         "This node's disk has gone back to when it ran the controller alone, and it has served"
             + " apart from the cluster since. To rejoin with all that it has saved, run 'keelson"
             + " recover --overrule' at one of the other nodes.");
+    long term = controller.recovery().term() + RecoveryPlanner.TERM_GAP;
     int epoch = controller.recovery().epoch() + RecoveryPoint.EPOCH_GAP;
     var order =
         new RecoveryOrder(
@@ -64,9 +65,12 @@ public final class StrayHistory implements LoneRuns.Listener {
             controller.allSlots(),
             List.of(peers.self()),
             List.of(new ReplicaSlot(peers.self(), 0).member(peers.incarnation())),
-            new RecoveryPoint(0, 0, 0, 0, 0, 0, epoch, 1, 0, List.of(), 0, List.of()));
+            new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, 1, 0, List.of(), 0, List.of()));
     underWay = true;
     recovery.carryOut(
-        Actor.KEELSON, ControllerRecovery.Start.ofStray(cache.version()), order, _ -> underWay = false);
+        Actor.KEELSON,
+        ControllerRecovery.Start.ofStray(cache.version()),
+        order,
+        _ -> underWay = false);
   }
 }

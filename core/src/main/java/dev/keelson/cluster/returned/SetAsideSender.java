@@ -173,7 +173,8 @@ final class SetAsideSender {
             attempt.fail(file.name() + " cannot be read.");
             return;
           }
-          new StreamComparison(attempt, file, recoveryOf(file), leader.epoch())
+          new StreamComparison(
+                  attempt, file, recoveryOf(file), leader.epoch(), cluster.hasStrayed())
               .findLost(
                   itemsOf(file, part.get().entries()),
                   lost -> send(attempt, file, lost, () -> goOnAfter.accept(part.get())));

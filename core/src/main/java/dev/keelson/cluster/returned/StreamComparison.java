@@ -17,9 +17,14 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
  *
  * @param recovery the partition's last
  * @param leaderEpoch the partition's present one
+ * @param mayBeStray whether the file may have other messages under the partition's own epochs
  */
 record StreamComparison(
-    Attempt attempt, SetAsideFiles.Name file, RecoveryPoint recovery, int leaderEpoch) {
+    Attempt attempt,
+    SetAsideFiles.Name file,
+    RecoveryPoint recovery,
+    int leaderEpoch,
+    boolean mayBeStray) {
 
   /** The items are in the order of their offsets. */
   void findLost(List<Parcel.Item> items, Consumer<List<Parcel.Item>> done) {
@@ -87,7 +92,7 @@ record StreamComparison(
   private boolean wasKept(DefaultRecordBatch batch, long endOffset) {
     int epoch = batch.partitionLeaderEpoch();
     List<RecoveryPoint.Cut> cuts = recovery.cuts();
-    if (file.recoveryVersion() == 0 || batch.lastOffset() >= endOffset) {
+    if (mayBeStray || file.recoveryVersion() == 0 || batch.lastOffset() >= endOffset) {
       return false;
     } else if (cuts.isEmpty()) {
       return recovery.version() == 0 && epoch <= leaderEpoch;

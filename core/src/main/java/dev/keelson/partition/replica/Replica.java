@@ -350,7 +350,19 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public boolean accepts(RaftCodec.Envelope envelope) {
     return !isFenced()
         && envelope.to() == (int) raft.self()
-        && (takesPart() || envelope.message() instanceof Message.RequestPreVote);
+        && (takesPart() || envelope.message() instanceof Message.RequestPreVote)
+        && !isAboutToBeOverruled(envelope.message());
+  }
+
+  /**
+   * An only voter that hears from another leader has strayed. The recovery that its node has been
+   * told of will set this log aside, and no snapshot may replace it before that.
+   */
+  private boolean isAboutToBeOverruled(Message message) {
+    return !links.recoveryFence().tellers().isEmpty()
+        && (message instanceof Message.AppendEntries || message instanceof Message.InstallSnapshot)
+        && raft.membership().voters().size() == 1
+        && nodeOf(raft.membership().voters().getFirst()) == links.self();
   }
 
   /**

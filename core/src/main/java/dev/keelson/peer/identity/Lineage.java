@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
  * at the same offsets, so only an operator can say which goes on.
  *
  * <p>A lineage is the ids of the histories that a history succeeds, and last its own. It is empty
- * for a cluster's first history. A node that has {@linkplain LoneRuns strayed} begins a history that succeeds none, and only such a one is a rival of the first.
+ * for a cluster's first history. A node that has {@linkplain LoneRuns strayed} begins a history
+ * that succeeds none, and only such a one is a rival of the first.
  */
 public final class Lineage {
   private static final Logger LOG = LoggerFactory.getLogger(Lineage.class);
@@ -59,7 +60,9 @@ public final class Lineage {
     return false;
   }
 
-  /** Whether a lineage that is no rival has overruled this stray one, or is succeeded by this one. */
+  /**
+   * Whether a lineage that is no rival has overruled this stray one, or is succeeded by this one.
+   */
   boolean hasSettledWith(List<Long> theirs) {
     return own.size() == 1 || own.size() > theirs.size();
   }
@@ -68,7 +71,6 @@ public final class Lineage {
     if (own.isEmpty() || theirs.isEmpty()) {
       return own.size() == 1 || theirs.size() == 1;
     }
-    return !own.contains(theirs.getLast())
-        && !theirs.contains(own.getLast());
+    return !own.contains(theirs.getLast()) && !theirs.contains(own.getLast());
   }
 }

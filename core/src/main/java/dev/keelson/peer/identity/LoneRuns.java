@@ -33,6 +33,7 @@ public final class LoneRuns {
   private static final int WIRE_VERSION = 5;
 
   private static final String NOTE = "lone-runs/";
+  private static final String STRAYED_NOTE = "strayed";
   private static final int RUNS_KEPT = 32;
 
   /** The ids of a node's {@link dev.keelson.peer.Boot}s, oldest first. */
@@ -58,8 +59,16 @@ public final class LoneRuns {
     var ids = new ArrayList<>(own());
     if (!ids.contains(rollbacks.boot().id())) {
       ids.add(rollbacks.boot().id());
-      save(self, new Runs(store.incarnation(), ids.subList(Math.max(0, ids.size() - RUNS_KEPT), ids.size())));
+      save(
+          self,
+          new Runs(
+              store.incarnation(), ids.subList(Math.max(0, ids.size() - RUNS_KEPT), ids.size())));
     }
+  }
+
+  /** Stays true once the node has rejoined. */
+  public boolean hasStrayed() {
+    return store.note(STRAYED_NOTE) != null;
   }
 
   /** A new incarnation has no vote, and so has led nothing. */
@@ -96,6 +105,9 @@ public final class LoneRuns {
     if (isKnown && !(last == rollbacks.boot().id() && listener.isControllersOnlyReplica())) {
       return true;
     }
+    if (!hasStrayed()) {
+      store.putNote(STRAYED_NOTE, new byte[0], () -> {});
+    }
     listener.onStrayed();
     return false;
   }
@@ -104,7 +116,9 @@ public final class LoneRuns {
   private boolean provesRollback(List<DurableMark> marks) {
     return marks.stream().anyMatch(rollbacks::provesLoss)
         || (marks.size() == RollbackDetector.MARKS_KEPT_PER_NODE
-            && marks.stream().allMatch(mark -> mark.node() == self && mark.incarnation() != store.incarnation()));
+            && marks.stream()
+                .allMatch(
+                    mark -> mark.node() == self && mark.incarnation() != store.incarnation()));
   }
 
   private Runs read(int node) {

@@ -233,7 +233,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         rollbackDetector.marksOf(to),
         settings.release(),
         Math.max(compatibility.featureLevel(), founding == null ? 0 : founding.featureLevel()),
-        lineage.own(), loneRuns.own(), loneRuns.heardOf(to));
+        lineage.own(),
+        loneRuns.own(),
+        loneRuns.heardOf(to));
   }
 
   @Override
@@ -264,7 +266,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         || withdrawn
         || !compatibility.admits(hello)
         || !lineage.admits(hello.node(), hello.lineage())
- || !(lineage.hasSettledWith(hello.lineage()) || loneRuns.admits(hello))) {
+        || !(lineage.hasSettledWith(hello.lineage()) || loneRuns.admits(hello))) {
       return false;
     }
     if (hello.marks().stream().noneMatch(rollbackDetector::provesLoss)) {

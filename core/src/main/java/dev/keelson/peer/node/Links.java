@@ -1,6 +1,5 @@
 package dev.keelson.peer.node;
 
-import dev.keelson.peer.identity.LoneRuns;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
@@ -17,6 +16,7 @@ import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.Lineage;
+import dev.keelson.peer.identity.LoneRuns;
 import dev.keelson.peer.identity.NodeIdentity;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
@@ -220,10 +220,10 @@ public final class Links implements Peers {
 
   @Override
   public LoneRuns loneRuns() {
- return identity.loneRuns();
-}
+    return identity.loneRuns();
+  }
 
-@Override
+  @Override
   public Lineage lineage() {
     return identity.lineage();
   }

@@ -1,6 +1,5 @@
 package dev.keelson.peer.node;
 
-import dev.keelson.peer.identity.LoneRuns;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Founding;
@@ -10,6 +9,7 @@ import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.Lineage;
+import dev.keelson.peer.identity.LoneRuns;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.transport.BootstrapRpc;

@@ -62,7 +62,9 @@ public sealed interface HandshakeMessage {
       List<DurableMark> marks,
       Release release,
       int featureLevel,
-      List<Long> lineage, List<Long> loneRuns, List<Long> heardLoneRuns)
+      List<Long> lineage,
+      List<Long> loneRuns,
+      List<Long> heardLoneRuns)
       implements HandshakeMessage {}
 
   /**
@@ -157,8 +159,8 @@ public sealed interface HandshakeMessage {
         Release.read(in),
         in.integer(),
         in.tagged(7, () -> in.list(in::number), List.of()),
- in.tagged(8, () -> in.list(in::bits), List.of()),
- in.tagged(9, () -> in.list(in::bits), List.of()));
+        in.tagged(8, () -> in.list(in::bits), List.of()),
+        in.tagged(9, () -> in.list(in::bits), List.of()));
   }
 
   private static void write(Encoder out, DurableMark mark) {

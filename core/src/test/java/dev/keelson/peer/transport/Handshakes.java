@@ -26,7 +26,9 @@ public final class Handshakes {
             List.of(),
             Release.ofThisBuild("test"),
             1,
-            List.of(), List.of(), List.of())
+            List.of(),
+            List.of(),
+            List.of())
         .encode();
   }
 }

@@ -203,6 +203,9 @@ public final class PartitionHistory {
     }
     if (opensTerm) {
       noteRecovery(written, node);
+      if (node.id() == history.strayNode && written.recoveryVersion == 0) {
+        written.recoveryVersion = 1;
+      }
       leaveRivalsOf(written);
       while (mayLoseCommits && !written.includes(lastCommitted())) {
         giveUpLastCommitted();

@@ -27,6 +27,9 @@ public final class RunHistory {
    */
   public boolean mayHaveRivals;
 
+  /** A node that has gone back to when it was alone, or -1. What it leads is a rival branch too. */
+  public int strayNode = -1;
+
   /** Whether an operator has asked for a recovery to be carried out. */
   public boolean hasBegunARecovery;
 
