@@ -118,7 +118,7 @@ class ArchitectureTest {
    * map's keys must not hash by identity.
    */
   private static final String SHARED_COLLECTIONS =
-      "Concurrent(LinkedQueue|LinkedDeque|SkipListMap|HashMap)$";
+      "Concurrent(LinkedQueue|LinkedDeque|SkipListMap|SkipListSet|HashMap)$";
 
   private static final String THREADS_AND_IO =
       "java\\.lang\\.Thread(\\$.*)?|java\\.util\\.(Timer|Random)|java\\.security\\.SecureRandom"

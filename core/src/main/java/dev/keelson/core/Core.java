@@ -3,8 +3,8 @@ package dev.keelson.core;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.member.ClusterMember;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerLimits;
 import dev.keelson.partition.ReplicaManager;
@@ -39,7 +39,7 @@ public final class Core {
       int node,
       List<Address> seeds,
       ClusterSettings cluster,
-      HeapAccount account,
+      MemoryAccount account,
       long unansweredBytes,
       ProducerLimits producers,
       long restartWaitNanos,

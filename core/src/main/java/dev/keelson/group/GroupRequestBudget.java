@@ -1,6 +1,6 @@
 package dev.keelson.group;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 
 /**
  * Bounds the bytes of the requests in progress for one partition of groups. They also count against
@@ -8,15 +8,15 @@ import dev.keelson.loop.HeapAccount;
  * stuck leaves room for the rest.
  */
 final class GroupRequestBudget {
-  private final HeapAccount.Share node;
+  private final MemoryAccount.Share node;
   private long heldBytes;
 
-  GroupRequestBudget(HeapAccount.Share node) {
+  GroupRequestBudget(MemoryAccount.Share node) {
     this.node = node;
   }
 
   /** The share of all partitions on a node, each of which may hold {@code partitionBytes}. */
-  static HeapAccount.Share ofNode(HeapAccount account, long partitionBytes) {
+  static MemoryAccount.Share ofNode(MemoryAccount account, long partitionBytes) {
     return account.share(2 * partitionBytes);
   }
 

@@ -13,8 +13,8 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.group.state.GroupSurvey;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
@@ -72,8 +72,8 @@ public final class Groups {
   private final Cluster cluster;
   private final ConsumerSettings consumers;
   private final long partitionBytes;
-  private final HeapAccount.Share forwarded;
-  private final HeapAccount.Share coordinated;
+  private final MemoryAccount.Share forwarded;
+  private final MemoryAccount.Share coordinated;
   private final Map<Long, CoordinatorRuntime> runtimes = new TreeMap<>();
   private final Map<Long, CoordinatorForwarder> forwarders = new HashMap<>();
   private final List<Runnable> awaitingTopic = new ArrayList<>();
@@ -90,7 +90,7 @@ public final class Groups {
       Peers peers,
       Partitions partitions,
       Cluster cluster,
-      HeapAccount account,
+      MemoryAccount account,
       long stateBytes,
       ConsumerSettings consumers) {
     this.consumers = consumers;

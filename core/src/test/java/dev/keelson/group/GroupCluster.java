@@ -5,7 +5,7 @@ import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.PartitionKey;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.time.Duration;
@@ -50,7 +50,7 @@ final class GroupCluster {
         node -> {
           var loop = new TimeSkippingLoop(node.loop(), () -> skippedNanos);
           groupsByNode.put(
-              node.id(), SimGroups.on(node, loop, HeapAccount.unlimited(), STATE_BYTES));
+              node.id(), SimGroups.on(node, loop, MemoryAccount.unlimited(), STATE_BYTES));
         });
     createTopic();
     findCoordinator();

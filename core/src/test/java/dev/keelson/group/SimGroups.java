@@ -1,8 +1,8 @@
 package dev.keelson.group;
 
 import dev.keelson.group.assignor.TargetAssignor;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import java.util.concurrent.Executor;
@@ -16,11 +16,11 @@ public final class SimGroups {
 
   private SimGroups() {}
 
-  public static Groups on(SimNode node, HeapAccount heap) {
+  public static Groups on(SimNode node, MemoryAccount heap) {
     return on(node, node.loop(), heap, 64 << 20);
   }
 
-  static Groups on(SimNode node, Loop loop, HeapAccount heap, long stateBytes) {
+  static Groups on(SimNode node, Loop loop, MemoryAccount heap, long stateBytes) {
     var core = node.core();
     return new Groups(
         loop, core.peers(), core.partitions(), core.cluster(), heap, stateBytes, settings(loop));

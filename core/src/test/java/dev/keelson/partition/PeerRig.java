@@ -14,8 +14,8 @@ import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
 import dev.keelson.group.state.Caller;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import dev.keelson.schema.Release;
@@ -104,14 +104,21 @@ final class PeerRig {
               this,
               store,
               new Core.Settings(
-                  id, ADDRESSES, cluster, HeapAccount.unlimited(), 1 << 20, () -> 100, 0, _ -> {}));
+                  id,
+                  ADDRESSES,
+                  cluster,
+                  MemoryAccount.unlimited(),
+                  1 << 20,
+                  () -> 100,
+                  0,
+                  _ -> {}));
       groups =
           new Groups(
               loop,
               core.peers(),
               core.partitions(),
               core.cluster(),
-              HeapAccount.unlimited(),
+              MemoryAccount.unlimited(),
               64 << 20,
               SimGroups.settings(loop));
     }

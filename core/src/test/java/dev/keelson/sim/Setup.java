@@ -2,7 +2,7 @@ package dev.keelson.sim;
 
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.core.Core;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.ProducerLimits;
 import dev.keelson.peer.Address;
@@ -205,7 +205,7 @@ public final class Setup {
         id,
         seeds,
         cluster,
-        HeapAccount.unlimited(),
+        MemoryAccount.unlimited(),
         unansweredBytes,
         producerLimits(),
         restartWaitNanos,

@@ -29,8 +29,8 @@ import dev.keelson.http.routes.RecoveryRoutes;
 import dev.keelson.http.routes.StatusRoutes;
 import dev.keelson.http.routes.StreamRoutes;
 import dev.keelson.http.routes.TopicLookup;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.partition.Partitions;
@@ -96,6 +96,7 @@ public final class HttpListener {
    *     Other answers get a quarter of it, and so do the batches shared by readers at a partition's
    *     end.
    * @param account the heap account that all those budgets borrow from
+   * @param direct what pages and other answers also borrow from, since they are direct once written
    * @param faults the fault layer, or null if the node was not started with one
    * @param background where long request bodies are parsed and long answers rendered
    * @param pollers one for each shard, or none
@@ -104,7 +105,8 @@ public final class HttpListener {
       Parts node,
       HostNames hosts,
       long bufferBytes,
-      HeapAccount account,
+      MemoryAccount account,
+      MemoryAccount direct,
       @Nullable FaultLayer faults,
       Executor background,
       List<Poller> pollers) {
@@ -116,10 +118,10 @@ public final class HttpListener {
         new StatusCollector(
             loop, node.peers(), node.partitions(), cluster, monitor, faults != null);
     var topics = new TopicLookup(node.door(), cluster);
-    var bodies = new HttpBudget(loop, account, bufferBytes, true);
-    var pages = new HttpBudget(loop, account, bufferBytes, true);
-    var tails = new HttpBudget(loop, account, bufferBytes / 4, true);
-    var answers = new HttpBudget(loop, account, bufferBytes / 4, false);
+    var bodies = new HttpBudget(loop, List.of(account), bufferBytes, true);
+    var pages = new HttpBudget(loop, List.of(account, direct), bufferBytes, true);
+    var tails = new HttpBudget(loop, List.of(account), bufferBytes / 4, true);
+    var answers = new HttpBudget(loop, List.of(account, direct), bufferBytes / 4, false);
 
     routes.addAll(new PublishRoutes().routes());
     routes.addAll(new ReadRoutes(loop, node.partitions(), topics, pages, tails).routes());

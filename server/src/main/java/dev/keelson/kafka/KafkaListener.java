@@ -41,8 +41,8 @@ import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.security.AlterClientQuotasApi;
 import dev.keelson.kafka.security.DescribeClientQuotasApi;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.BatchValidator;
@@ -75,7 +75,8 @@ public final class KafkaListener implements ApiRegistry {
    * @param limitBytes the size of each of four budgets: for requests that have not fully arrived or
    *     cannot start yet, for requests in progress, for fetch sessions, and for answers that
    *     clients have not read. Connections are bounded by the caller.
-   * @param account what requests in progress and fetch sessions borrow from
+   * @param account the heap, which requests in progress and fetch sessions borrow from
+   * @param direct what the other two budgets borrow from
    * @param background for large batches and answers. It gets at most one task a connection.
    * @param pollers with which the shards read their sockets, if they can
    */
@@ -87,7 +88,8 @@ public final class KafkaListener implements ApiRegistry {
       BrokerSettings settings,
       DataFolder folder,
       long limitBytes,
-      HeapAccount account,
+      MemoryAccount account,
+      MemoryAccount direct,
       Executor background,
       List<Poller> pollers) {
     if (ImplicitLinkedHashMultiCollection.class.getSuperclass() != AbstractCollection.class) {
@@ -103,7 +105,7 @@ public final class KafkaListener implements ApiRegistry {
     var versions = new ApiVersionsApi(dispatcher::signatures, routing::isThisNode);
     dispatcher.register(versions);
     this.connections =
-        new Connections(loop, pollers, partitions, dispatcher, door, limitBytes, account);
+        new Connections(loop, pollers, partitions, dispatcher, door, limitBytes, account, direct);
     var validator = new BatchValidator(loop, background, loop);
     var slowResponses = new SlowResponses(loop, background);
     this.produce = new ProduceApi(loop, partitions, routing);

@@ -16,13 +16,14 @@ import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.security.DescribeNoUsersApi;
 import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.logging.LogQueue;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.metrics.QuotaMetrics;
-import dev.keelson.node.memory.HeapDivision;
 import dev.keelson.node.memory.Memory;
+import dev.keelson.node.memory.MemoryDivision;
 import dev.keelson.node.net.ClientPorts;
 import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
@@ -33,6 +34,8 @@ import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.store.Store;
 import dev.keelson.store.engine.DiskStore;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -54,7 +57,7 @@ final class Listeners {
       DiskStore store,
       Core core,
       NodeSettings settings,
-      HeapDivision heap,
+      MemoryDivision division,
       int consumerSessionMillis,
       @Nullable Accounts accounts,
       @Nullable FaultLayer faults) {
@@ -80,7 +83,8 @@ final class Listeners {
                 store::freeBytes,
                 done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             kafkaBytes,
-            heap.account(),
+            division.heap(),
+            division.direct(),
             workers,
             loop.pollers());
     var assignor =
@@ -94,16 +98,20 @@ final class Listeners {
             core.peers(),
             core.partitions(),
             core.cluster(),
-            heap.account(),
+            division.heap(),
             memory.groupBytes(),
             new ConsumerSettings(consumerSessionMillis, assignor));
+    // Links and the shards' read buffers use this pool, and clients do not.
+    var linkBuffers = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
     loop.every(
         RECOUNT_NANOS,
-        () ->
-            heap.update(
-                core.replicaCount(),
-                core.replicaManager().producerWeight(),
-                groups.stateBytes() + store.heapBytes()));
+        () -> {
+          division.update(
+              core.replicaCount(),
+              core.replicaManager().producerWeight(),
+              groups.stateBytes() + store.heapBytes());
+          division.updateDirect(linkBuffers.usedDirectMemory());
+        });
     GroupApis.register(kafka, loop, groups, core.cluster(), kafka.metadataWaiters());
 
     if (accounts == null) {
@@ -140,7 +148,8 @@ final class Listeners {
             parts,
             settings.hosts(),
             memory.httpListenerBytes(),
-            heap.account(),
+            division.heap(),
+            division.direct(),
             faults,
             threads("keelson-http-", 2),
             loop.pollers());
@@ -150,11 +159,12 @@ final class Listeners {
     NodeMetrics.registerRelease(metrics, Version.current(), core.cluster());
     QuotaMetrics.register(metrics, door.quotas());
     GroupMetrics.register(metrics, monitor, core.cluster(), groups);
-    measure(loop, store, core, memory, heap);
+    measure(loop, store, core, memory, division);
     http.warmUp();
   }
 
-  private void measure(EventLoop loop, Store store, Core core, Memory memory, HeapDivision heap) {
+  private void measure(
+      EventLoop loop, Store store, Core core, Memory memory, MemoryDivision division) {
     var cycles = new LongestCycle(loop);
     metrics.gauge(
         "loop_longest_cycle_seconds",
@@ -177,23 +187,28 @@ final class Listeners {
     metrics.buffer(
         "unanswered_publishes", core.replicaManager()::unansweredBytes, memory.unansweredBytes());
     metrics.buffer("store", () -> store.capacityBytes() - store.roomBytes(), store.capacityBytes());
-    metrics.gauge(
-        "heap_lendable_bytes",
-        "The heap that the node's state leaves for clients' budgets, beyond their floors.",
-        heap.account()::lendableBytes);
-    metrics.gauge(
-        "heap_borrowed_bytes",
-        "How much of that the budgets hold. When they hold it all, each counts as full.",
-        heap.account()::borrowedBytes);
+    measure("heap", division.heap());
+    measure("direct", division.direct());
     metrics.buffer("fullest_peer_link", core.peers()::longestQueueBytes, Peers.MAX_QUEUED_BYTES);
     metrics.gauge(
         "producer_memory_used_ratio",
         "How much of the memory for recognizing producers' retries is in use. From 0.67, new producers may be refused.",
-        () -> (double) core.replicaManager().producers() / heap.maxProducers());
+        () -> (double) core.replicaManager().producers() / division.maxProducers());
     metrics.gauge(
         "log_queue_used_ratio",
         "How full the queue of lines for the log is. At 1, lines are dropped.",
         LogQueue.STANDARD_ERROR::fullness);
+  }
+
+  private void measure(String kind, MemoryAccount account) {
+    metrics.gauge(
+        kind + "_lendable_bytes",
+        "The memory of this kind that the node leaves for clients' budgets, beyond their floors.",
+        account::lendableBytes);
+    metrics.gauge(
+        kind + "_borrowed_bytes",
+        "How much of that the budgets hold. When they hold it all, each counts as full.",
+        account::borrowedBytes);
   }
 
   void open(ClientPorts ports, NodeSettings.Listen listen) {

@@ -6,8 +6,8 @@ import dev.keelson.fault.FaultLayer;
 import dev.keelson.fault.FaultyCpu;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
-import dev.keelson.node.memory.HeapDivision;
 import dev.keelson.node.memory.MemoryAdvice;
+import dev.keelson.node.memory.MemoryDivision;
 import dev.keelson.node.net.ClientPorts;
 import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
@@ -78,10 +78,10 @@ public final class Server {
     disk.waitForRoomFromNowOn();
     Preload.await(preloaded);
 
-    var heap = new HeapDivision(settings.memory());
+    var division = new MemoryDivision(settings.memory());
     var callers =
         ConnectionBudget.forUnauthenticated(
-            heap.account(), settings.memory().unauthenticatedPeerBytes());
+            division.heap(), settings.memory().unauthenticatedPeerBytes());
     var network = new TcpNetwork(loop, settings.listen().peer(), wire, callers);
     FaultLayer faults =
         faultyDisk == null
@@ -92,9 +92,9 @@ public final class Server {
             settings.id(),
             settings.seeds(),
             settings.cluster(),
-            heap.account(),
+            division.heap(),
             settings.memory().unansweredBytes(),
-            heap,
+            division,
             settings.restartWaitNanos(),
             Server::quit);
     core = new Core(loop, faults == null ? network : faults.network(), store, coreSettings);
@@ -106,8 +106,15 @@ public final class Server {
     var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
     var listeners =
         new Listeners(
-            loop, store, core, settings, heap, settings.consumerSessionMillis(), accounts, faults);
-    var ports = new ClientPorts(loop, wire, settings.memory(), heap.account());
+            loop,
+            store,
+            core,
+            settings,
+            division,
+            settings.consumerSessionMillis(),
+            accounts,
+            faults);
+    var ports = new ClientPorts(loop, wire, settings.memory(), division.heap());
     listeners.measureConnections(ports, callers);
     listeners.open(ports, settings.listen());
     controlledShutdown =

@@ -16,7 +16,7 @@ import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import io.netty.buffer.ByteBuf;
@@ -110,7 +110,8 @@ class GroupApisTest {
                 () -> 0,
                 done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             48 << 20,
-            HeapAccount.unlimited(),
+            MemoryAccount.unlimited(),
+            MemoryAccount.unlimited(),
             Runnable::run,
             List.of());
     GroupApis.register(

@@ -20,7 +20,7 @@ import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -91,7 +91,8 @@ class StaleNodeOffsetsTest {
               BrokerSettings.DEFAULT,
               new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
               48 << 20,
-              HeapAccount.unlimited(),
+              MemoryAccount.unlimited(),
+              MemoryAccount.unlimited(),
               Runnable::run,
               List.of());
       GroupApis.register(

@@ -5,8 +5,8 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.door.ReservationPool;
 import dev.keelson.http.network.HttpAuthorizer;
-import dev.keelson.http.network.HttpBudget;
 import dev.keelson.http.network.HttpConnection;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Partitions;
@@ -181,7 +181,7 @@ class ConnectionTest {
     long beganNanos = cluster.nanos();
     assertThat(http.connect(node).call(PUBLISH, large).status()).isEqualTo(200);
 
-    assertThat(cluster.nanos() - beganNanos).isLessThan(HttpBudget.GRACE_NANOS + millis(200));
+    assertThat(cluster.nanos() - beganNanos).isLessThan(ReservationPool.GRACE_NANOS + millis(200));
     assertThat(client.isOpen()).isFalse();
     assertThat(http.metric(node, BODIES)).isZero();
   }
@@ -199,7 +199,7 @@ class ConnectionTest {
     long beganNanos = cluster.nanos();
 
     assertThat(client.get("/v1/streams/scans/messages").values()).hasSize(1);
-    assertThat(cluster.nanos() - beganNanos).isLessThan(2 * HttpBudget.GRACE_NANOS);
+    assertThat(cluster.nanos() - beganNanos).isLessThan(2 * ReservationPool.GRACE_NANOS);
   }
 
   @Test

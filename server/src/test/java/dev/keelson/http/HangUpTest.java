@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.Route;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
@@ -84,7 +84,7 @@ class HangUpTest {
         yield entrances.getLast()::resume;
       }
       case MEMORY -> {
-        HeapAccount.Share other = http.heap.share(0);
+        MemoryAccount.Share other = http.heap.share(0);
         http.heap.setLendableBytes(0);
         other.charge(1);
         yield () -> http.heap.setLendableBytes(Integer.MAX_VALUE);

@@ -5,9 +5,10 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.door.ReservationPool;
 import dev.keelson.http.network.HttpAuthorizer;
-import dev.keelson.http.network.HttpBudget;
 import dev.keelson.http.routes.ReadRoutes;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -98,6 +99,23 @@ class MemoryTest {
   }
 
   @Test
+  void largePageWaitsWhileDirectMemoryIsOverdrawnAndAPublishDoesNot() {
+    client.call(PUBLISH, "x".repeat(100_000));
+    http.direct.setLendableBytes(0);
+    MemoryAccount.Share other = http.direct.share(1 << 20);
+    other.charge(1 << 20);
+    SimHttpClient reader =
+        http.connect(node).send(READ + "?from=0 HTTP/1.1\r\nHost: keelson\r\n\r\n");
+    cluster.runFor(seconds(1));
+    assertThat(reader.received()).isEmpty();
+    assertThat(client.call(PUBLISH, "y").status()).isEqualTo(200);
+
+    other.charge(-other.usedBytes());
+
+    assertThat(reader.answer().status()).isEqualTo(200);
+  }
+
+  @Test
   void moreUploadsThanFitWaitTheirTurn() {
     List<SimHttpClient> crowd = Stream.generate(() -> http.connect(node)).limit(20).toList();
     crowd.forEach(each -> each.send(PUBLISH + " HTTP/1.1\r\nContent-Length: 100001\r\n\r\n"));
@@ -121,7 +139,8 @@ class MemoryTest {
     long beganNanos = cluster.nanos();
 
     assertThat(client.call(PUBLISH, "x".repeat(100_000)).status()).isEqualTo(200);
-    assertThat(cluster.nanos() - beganNanos).isLessThan(2 * HttpBudget.GRACE_NANOS + millis(200));
+    assertThat(cluster.nanos() - beganNanos)
+        .isLessThan(2 * ReservationPool.GRACE_NANOS + millis(200));
   }
 
   @Test
@@ -149,7 +168,7 @@ class MemoryTest {
     assertThat(cluster.nanos() - beganNanos).isLessThan(millis(100));
 
     assertThat(client.call(READ, "").values()).isNotEmpty();
-    assertThat(cluster.nanos() - beganNanos).isLessThan(HttpBudget.GRACE_NANOS + millis(200));
+    assertThat(cluster.nanos() - beganNanos).isLessThan(ReservationPool.GRACE_NANOS + millis(200));
 
     stalled.forEach(SimHttpClient::hangUp);
     cluster.runFor(millis(100));

@@ -7,7 +7,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
@@ -27,7 +27,9 @@ public final class SimHttp {
   static final int BUFFER_BYTES = 256 << 10;
 
   /** One heap account for the listeners of all nodes. */
-  final HeapAccount heap = HeapAccount.unlimited();
+  final MemoryAccount heap = MemoryAccount.unlimited();
+
+  final MemoryAccount direct = MemoryAccount.unlimited();
 
   /** While this is set, what is handed to the workers is never done. */
   boolean workersAreStuck;
@@ -109,6 +111,7 @@ public final class SimHttp {
             new HostNames.Own(List.of("keelson")),
             BUFFER_BYTES,
             heap,
+            direct,
             faults.apply(node),
             task -> {
               if (!workersAreStuck) {

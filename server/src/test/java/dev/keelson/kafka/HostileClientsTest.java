@@ -9,7 +9,7 @@ import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.kafka.network.KafkaConnection;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -108,7 +108,7 @@ class HostileClientsTest {
 
   @Test
   void heavyRequestWaitsWhileOtherBudgetsHoldTheHeapAndLightOnesDoNot() {
-    HeapAccount.Share other = node.heap.share(1L << 30);
+    MemoryAccount.Share other = node.heap.share(1L << 30);
     node.heap.setLendableBytes(LIMIT_BYTES);
     other.charge(other.limitBytes());
     TestKafkaListener.Wire heavy = node.connect();
@@ -121,6 +121,24 @@ class HostileClientsTest {
     other.charge(-other.usedBytes());
     node.runMillis(1_000);
     assertThat(heavy.hasAnswer()).isTrue();
+  }
+
+  @Test
+  void largeRequestsAndLargeAnswersShareTheDirectMemory() {
+    node.direct.setLendableBytes(LIMIT_BYTES);
+    films.save(batch("x".repeat(1_200_000)));
+    scans.save(batch("parcel 7 left the depot"));
+    byte[] unfinished = ByteBuffer.allocate(1_000_000).putInt(1_000_100).array();
+    crowd(4).forEach(sender -> sender.sendBytes(unfinished));
+    for (TestKafkaListener.Wire reader : crowd(20)) {
+      reader.stopReading();
+      reader.send(12, fetch("films", 0));
+    }
+
+    assertThat(node.listener.stats().responseBytes())
+        .as("one batch")
+        .isBetween(1_200_000L, 1_300_000L);
+    assertOthersAreServed();
   }
 
   @Test

@@ -11,7 +11,7 @@ import dev.keelson.group.SimGroups;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.replicas.DataFolder;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.Unpooled;
@@ -100,7 +100,7 @@ class KafkaHangUpTest {
   private void open(SimNode node) {
     Core core = node.core();
     var loop = node.loop();
-    var heap = HeapAccount.unlimited();
+    var heap = MemoryAccount.unlimited();
     var listener =
         new KafkaListener(
             loop,
@@ -115,6 +115,7 @@ class KafkaHangUpTest {
                 done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             48 << 20,
             heap,
+            MemoryAccount.unlimited(),
             loop,
             List.of());
     GroupApis.register(

@@ -17,7 +17,7 @@ import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.security.SaslAuthorizer;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
@@ -151,7 +151,8 @@ class LateGrantTest {
             BrokerSettings.DEFAULT,
             new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
             48 << 20,
-            HeapAccount.unlimited(),
+            MemoryAccount.unlimited(),
+            MemoryAccount.unlimited(),
             Runnable::run,
             List.of());
     var accounts = new Accounts(core.cluster(), new Administrator("", List.of()));

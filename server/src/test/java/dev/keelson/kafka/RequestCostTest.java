@@ -17,7 +17,7 @@ import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.security.SaslAuthorizer;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
@@ -151,7 +151,7 @@ class RequestCostTest {
 
     Node() {
       Core core = cluster.node(1).core();
-      var heap = HeapAccount.unlimited();
+      var heap = MemoryAccount.unlimited();
       listener =
           new KafkaListener(
               loop,
@@ -167,6 +167,7 @@ class RequestCostTest {
                       core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
               48 << 20,
               heap,
+              MemoryAccount.unlimited(),
               loop,
               List.of());
       GroupApis.register(

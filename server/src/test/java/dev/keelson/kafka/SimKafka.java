@@ -3,7 +3,7 @@ package dev.keelson.kafka;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.replicas.DataFolder;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.sim.SimNode;
 import java.util.List;
 
@@ -25,7 +25,8 @@ public final class SimKafka {
         BrokerSettings.DEFAULT,
         new DataFolder("/data", 0, () -> 0, done -> done.accept(List.of())),
         48 << 20,
-        HeapAccount.unlimited(),
+        MemoryAccount.unlimited(),
+        MemoryAccount.unlimited(),
         Runnable::run,
         List.of());
   }

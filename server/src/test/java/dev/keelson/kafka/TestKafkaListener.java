@@ -8,7 +8,7 @@ import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.Scheduler;
@@ -43,7 +43,8 @@ final class TestKafkaListener {
   final ScriptedCluster cluster = new ScriptedCluster(loop);
   final Queue<Runnable> background = new ArrayDeque<>();
   final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
-  final HeapAccount heap = HeapAccount.unlimited();
+  final MemoryAccount heap = MemoryAccount.unlimited();
+  final MemoryAccount direct = MemoryAccount.unlimited();
   final List<ReplicaStatus> replicas = new ArrayList<>();
   final FrontDoor door =
       new FrontDoor(loop, memoryPartitions, cluster, background::add, background::add);
@@ -68,6 +69,7 @@ final class TestKafkaListener {
             new DataFolder("/data", 1_000, () -> 400, done -> done.accept(replicas)),
             limitBytes,
             heap,
+            direct,
             background::add,
             List.of());
   }

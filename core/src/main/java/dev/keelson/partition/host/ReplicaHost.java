@@ -1,8 +1,8 @@
 package dev.keelson.partition.host;
 
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.partition.Assignment;
@@ -76,7 +76,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       Loop control,
       Store store,
       Links links,
-      HeapAccount account,
+      MemoryAccount account,
       long unansweredBudgetBytes,
       ProducerLimits producerLimits) {
     this.control = control;

@@ -2,8 +2,8 @@ package dev.keelson.partition.produce;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.Tally;
 import dev.keelson.partition.Partitions.ForwardedListener;
@@ -36,14 +36,14 @@ public final class ProduceBudget {
 
   /** What the loops have in common. Any loop may call. */
   public static final class Totals {
-    private final HeapAccount.Share unanswered;
+    private final MemoryAccount.Share unanswered;
     private final AtomicLong stalledBytes = new AtomicLong();
     private final AtomicLong forwardedBytes = new AtomicLong();
     private final AtomicLong savedAtNanos = new AtomicLong();
     private final AtomicLong newestSavedArrivedNanos = new AtomicLong();
     private volatile ForwardedListener forwardedListener = (_, _) -> {};
 
-    public Totals(HeapAccount account, long budgetBytes) {
+    public Totals(MemoryAccount account, long budgetBytes) {
       unanswered = account.share(budgetBytes + budgetBytes / 2);
     }
 
@@ -59,7 +59,7 @@ public final class ProduceBudget {
   private final LoopLinks links;
   private final QuorumHealth quorum;
   private final Totals totals;
-  private final HeapAccount.Share unanswered;
+  private final MemoryAccount.Share unanswered;
   private final AtomicLong stalledBytes;
   private final Tally tally;
   private long patienceNanos = STUCK_AFTER_NANOS;

@@ -11,7 +11,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.peer.Address;
@@ -53,7 +53,7 @@ class ReplicaReconcilerTest {
           new PeerSettings(1, SEEDS.getFirst(), SEEDS, Release.ofThisBuild("test"), 0, _ -> {});
       var links = new Links(loop, network, store, identity);
       var replicas =
-          new ReplicaHost(loop, store, links, HeapAccount.unlimited(), 1 << 20, () -> 100);
+          new ReplicaHost(loop, store, links, MemoryAccount.unlimited(), 1 << 20, () -> 100);
       var client =
           new ControllerClient(loop, links, cache, new Gossip(loop, links, cache).leaders());
       new ReplicaReconciler(1, () -> 0, loop, store, replicas, cache, client, () -> {})

@@ -1,5 +1,6 @@
 package dev.keelson.http.network;
 
+import dev.keelson.door.ReservationPool.Reservation;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Body {
   private static final byte[] EMPTY = new byte[0];
 
-  private HttpBudget.@Nullable Reservation reservation;
+  private @Nullable Reservation reservation;
 
   /** Any loop may take this away from a body that is spare. */
   private volatile byte[] bytes = EMPTY;
@@ -32,7 +33,7 @@ public final class Body {
   }
 
   /** {@code covering} replaces any earlier reservation, which must have been released. */
-  void growTo(int capacity, HttpBudget.@Nullable Reservation covering) {
+  void growTo(int capacity, @Nullable Reservation covering) {
     reservation = covering;
     bytes = capacity == 0 ? EMPTY : Arrays.copyOf(bytes, capacity);
   }

@@ -8,6 +8,7 @@ import dev.keelson.cluster.AuditRecord.Result;
 import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.door.ClientSession;
+import dev.keelson.door.ReservationPool.Reservation;
 import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
@@ -292,7 +293,7 @@ public final class Exchange {
    * Answers with a response whose memory {@code room} covers, and releases {@code room} once the
    * response has been written.
    */
-  public void reply(Response response, HttpBudget.Reservation room) {
+  public void reply(Response response, Reservation room) {
     if (end() && connection != null) {
       connection.reply(response, room);
     } else {
@@ -401,7 +402,7 @@ public final class Exchange {
    * Sends server-sent events. Once they have been written, {@code room} is released and {@code
    * next} runs.
    */
-  public void sendEvents(ByteBuf events, HttpBudget.Reservation room, Runnable next) {
+  public void sendEvents(ByteBuf events, Reservation room, Runnable next) {
     if (!streaming && connection != null) {
       streaming = true;
       connection.beginEvents();

@@ -4,6 +4,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.door.PublishLine;
+import dev.keelson.door.ReservationPool.Reservation;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
@@ -90,7 +91,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   private record Closing() implements State {}
 
   /** An answer that the socket has yet to take, and what is to follow it. */
-  private record Unsent(HttpBudget.@Nullable Reservation room, Runnable next) {}
+  private record Unsent(@Nullable Reservation room, Runnable next) {}
 
   /** A connection that has to wait keeps its last read, so reads are kept small. */
   public static final int MAX_READ_BYTES = 16 << 10;
@@ -351,7 +352,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   }
 
   private void reserveBody(Request request, HttpAuthorizer.Admitted user) {
-    HttpBudget.Reservation room = shared.bodies().tryReserve(declaredBytes);
+    Reservation room = shared.bodies().tryReserve(declaredBytes);
     if (room != null) {
       awaitBody(request, user, room);
     } else {
@@ -400,7 +401,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   }
 
   private void awaitBody(
-      Request request, HttpAuthorizer.Admitted user, HttpBudget.@Nullable Reservation room) {
+      Request request, HttpAuthorizer.Admitted user, @Nullable Reservation room) {
     var body = new Body();
     body.growTo((int) declaredBytes, room);
     unreservedBodyBytes = body.unreservedBytes();
@@ -439,7 +440,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   private void growChunkedBody(Request request, Body body, int neededBytes) {
     checkSize(request, neededBytes);
     int capacity = Math.clamp(2L * body.capacity(), neededBytes, request.route().maxBodyBytes());
-    HttpBudget.Reservation room = null;
+    Reservation room = null;
     if (request.route().carriesMessages()) {
       body.releaseReservation();
       room = shared.bodies().tryReserve(capacity);
@@ -473,7 +474,7 @@ public final class HttpConnection implements LoopSocket.Handler {
       socket.execute(() -> reply(response, null));
       return;
     }
-    HttpBudget.Reservation room = shared.answers().tryReserve(bytes);
+    Reservation room = shared.answers().tryReserve(bytes);
     if (room == null) {
       socket.execute(() -> refuse(Problem.unavailable("This node has too many answers unread.")));
     } else {
@@ -482,7 +483,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   }
 
   /** Releases {@code room} when the answer has been written. */
-  void reply(Response response, HttpBudget.@Nullable Reservation room) {
+  void reply(Response response, @Nullable Reservation room) {
     releaseUnstarted();
     // An EventSource comes back when its events end, but gives up at any status other than 200.
     boolean isEvent = isEventSource && response.saysTryAgain();
@@ -503,7 +504,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     writeHead(head);
   }
 
-  void sendEvents(ByteBuf events, HttpBudget.Reservation room, Runnable whenSent) {
+  void sendEvents(ByteBuf events, Reservation room, Runnable whenSent) {
     Runnable next =
         () -> {
           if (headOnly) {
@@ -552,8 +553,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   }
 
   /** {@code next} runs when the message has been written, or the write has failed. */
-  private void send(
-      ByteBuf head, ByteBuf content, HttpBudget.@Nullable Reservation room, Runnable next) {
+  private void send(ByteBuf head, ByteBuf content, @Nullable Reservation room, Runnable next) {
     int bytes = content.readableBytes();
     quota.sent(bytes);
     enter(new Busy(), TRANSFER_NANOS);

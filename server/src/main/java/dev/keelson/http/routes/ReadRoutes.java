@@ -2,6 +2,7 @@ package dev.keelson.http.routes;
 
 import static org.apache.kafka.common.acl.AclOperation.READ;
 
+import dev.keelson.door.ReservationPool.Reservation;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.HttpBudget;
 import dev.keelson.http.network.Problem;
@@ -99,7 +100,7 @@ public final class ReadRoutes {
     private final TailWaiters.Waiter waiter = this::woken;
 
     // The state of the page that is being prepared.
-    private HttpBudget.@Nullable Reservation room;
+    private @Nullable Reservation room;
     private Loop.@Nullable Timer queuedWait;
     private Runnable releaseTail = () -> {};
     private int maxReadBytes = TailWaiters.READ_BYTES;
@@ -330,7 +331,7 @@ public final class ReadRoutes {
     }
 
     private void send(MessagePage page, long endOffset) {
-      HttpBudget.Reservation pageRoom = Objects.requireNonNull(room);
+      Reservation pageRoom = Objects.requireNonNull(room);
       room = null;
       if (!events) {
         exchange.reply(new Response(HttpResponseStatus.OK, Response.JSON, page.text()), pageRoom);

@@ -1,5 +1,6 @@
 package dev.keelson.http.routes;
 
+import dev.keelson.door.ReservationPool.Reservation;
 import dev.keelson.http.network.AdmissionQueue;
 import dev.keelson.http.network.HttpBudget;
 import dev.keelson.loop.Loop;
@@ -85,7 +86,7 @@ final class TailWaiters {
       return;
     }
     ReadResult.Batches found = result instanceof ReadResult.Batches batches ? batches : null;
-    HttpBudget.Reservation room = found == null ? null : copies.tryReserve(sizeOf(found));
+    Reservation room = found == null ? null : copies.tryReserve(sizeOf(found));
     ReadResult shared =
         found == null || room == null ? new ReadResult.Unavailable() : copyOf(found);
     var users = new MutableInteger(waiters.size());

@@ -3,6 +3,7 @@ package dev.keelson.kafka.budget;
 import static dev.keelson.kafka.budget.BudgetedConnection.NEVER;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,8 +45,8 @@ public final class RequestBudget {
   private static final long RETRY_NANOS = Nanos.millis(1);
 
   private final Loop control;
-  private final long limitBytes;
-  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final MemoryAccount.Share buffered;
+  private final long ceilingBytes;
   private final AtomicLong keptBytes = new AtomicLong();
 
   // The rest is for the control loop.
@@ -60,14 +61,15 @@ public final class RequestBudget {
    */
   private final Map<BudgetedConnection, Integer> finishers = new HashMap<>();
 
-  public RequestBudget(Loop control, long limitBytes) {
+  public RequestBudget(Loop control, MemoryAccount.Share buffered) {
     this.control = control;
-    this.limitBytes = limitBytes;
+    this.buffered = buffered;
+    ceilingBytes = buffered.ceilingBytes();
     retry = new Alarm(control, this::retry);
   }
 
   public long heldBytes() {
-    return bufferedBytes.get() + keptBytes.get();
+    return buffered.usedBytes() + keptBytes.get();
   }
 
   /** Only for the control loop. */
@@ -77,9 +79,7 @@ public final class RequestBudget {
 
   /** Accounts for requests that have not started. */
   public void chargeBuffered(long bytes) {
-    if (bytes != 0) {
-      bufferedBytes.addAndGet(bytes);
-    }
+    buffered.charge(bytes);
   }
 
   /** Accounts for requests that have started, and are kept while they wait for something. */
@@ -90,7 +90,12 @@ public final class RequestBudget {
   }
 
   public boolean isFull() {
-    return heldBytes() > limitBytes;
+    return excessBytes() > 0;
+  }
+
+  /** Kept requests are on the heap, and so borrow no direct memory. */
+  private long excessBytes() {
+    return Math.max(heldBytes() - ceilingBytes, buffered.usedBytes() - buffered.limitBytes());
   }
 
   /** Whether the connection may read as much as has come. If not, it reads in small pieces. */
@@ -155,7 +160,7 @@ public final class RequestBudget {
               each -> each.readingSinceNanos,
               control.nanos() - ARRIVAL_NANOS),
           BudgetedConnection::bufferedBytes,
-          heldBytes() - limitBytes,
+          excessBytes(),
           "its request stalled while memory was short");
     }
     if (bytesOverCeiling() > 0) {
@@ -180,7 +185,7 @@ public final class RequestBudget {
   }
 
   private long bytesOverCeiling() {
-    return bufferedBytes.get() - limitBytes - limitBytes / 2;
+    return buffered.usedBytes() - ceilingBytes - ceilingBytes / 2;
   }
 
   private void retry() {
@@ -189,10 +194,10 @@ public final class RequestBudget {
       waitingToRead.clear();
       due.forEach(BudgetedConnection::resume);
     }
-    if (keptBytes.get() <= limitBytes) {
+    if (keptBytes.get() <= ceilingBytes) {
       chooseFinishers(length -> length < MEDIUM_REQUEST_BYTES);
     }
-    if (keptBytes.get() <= limitBytes / 4) {
+    if (keptBytes.get() <= ceilingBytes / 4) {
       chooseFinishers(length -> length >= MEDIUM_REQUEST_BYTES && length < HUGE_REQUEST_BYTES);
       chooseFinishers(length -> length >= HUGE_REQUEST_BYTES);
     }
@@ -218,8 +223,8 @@ public final class RequestBudget {
       int length = waiter.getValue();
       String user = waiter.getKey().user();
       long ownBytes = user.isEmpty() ? 0 : bytesByUser.getOrDefault(user, 0L);
-      if (ofThisSize.test(length) && (ownBytes == 0 || ownBytes + length <= limitBytes / 8)) {
-        if (reservedBytes > 0 && reservedBytes + length > limitBytes / 4) {
+      if (ofThisSize.test(length) && (ownBytes == 0 || ownBytes + length <= ceilingBytes / 8)) {
+        if (reservedBytes > 0 && reservedBytes + length > ceilingBytes / 4) {
           break;
         }
         reservedBytes += length;

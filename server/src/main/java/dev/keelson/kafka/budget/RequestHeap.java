@@ -1,7 +1,7 @@
 package dev.keelson.kafka.budget;
 
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -28,7 +28,7 @@ public final class RequestHeap {
   private static final long RETRY_NANOS = Nanos.millis(1);
 
   private final Loop control;
-  private final HeapAccount.Share share;
+  private final MemoryAccount.Share share;
   private final Alarm retry;
   private final AtomicBoolean retryAsked = new AtomicBoolean();
 
@@ -37,7 +37,7 @@ public final class RequestHeap {
 
   private final AtomicInteger waitingCount = new AtomicInteger();
 
-  public RequestHeap(Loop control, HeapAccount.Share share) {
+  public RequestHeap(Loop control, MemoryAccount.Share share) {
     this.control = control;
     this.share = share;
     this.retry = new Alarm(control, this::resumeThoseThatFit);

@@ -6,8 +6,8 @@ import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
 import io.netty.util.AttributeKey;
@@ -37,7 +37,7 @@ public final class FetchApi implements Api<FetchRequest> {
       Routing routing,
       MetadataWaiters metadataWaiters,
       ResponseBudget responseBudget,
-      HeapAccount.Share sessions) {
+      MemoryAccount.Share sessions) {
     this.partitions = partitions;
     var pace = new ResponsePace(loop);
     contexts =

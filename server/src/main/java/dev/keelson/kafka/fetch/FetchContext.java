@@ -3,8 +3,8 @@ package dev.keelson.kafka.fetch;
 import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
 
 /**
  * The collaborators that all fetch sessions on one loop have in common. They are bundled so that
@@ -17,6 +17,6 @@ record FetchContext(
     Routing routing,
     MetadataWaiters metadataWaiters,
     ResponseBudget responseBudget,
-    HeapAccount.Share heap,
+    MemoryAccount.Share heap,
     BorrowedBatches borrowed,
     ResponsePace pace) {}

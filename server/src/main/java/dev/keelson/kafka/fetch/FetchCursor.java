@@ -2,9 +2,10 @@ package dev.keelson.kafka.fetch;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.kafka.budget.ResponseBudget;
+import dev.keelson.door.ReservationPool.Reservation;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.Routing;
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
@@ -116,7 +117,7 @@ final class FetchCursor {
   private boolean reading;
 
   /** Its place in the line for room for a large batch, if any. */
-  private ResponseBudget.@Nullable Reservation reservation;
+  private Loop.@Nullable Timer reservation;
 
   private boolean cold;
   private Errors error = Errors.NONE;
@@ -496,11 +497,15 @@ final class FetchCursor {
   private void found(LeaderHandle serving, long offset, ReadResult result) {
     int bytes = result instanceof ReadResult.Batches read ? sizeOf(read.batches()) : 0;
     boolean large = bytes > LongPoll.ANSWER_BYTES;
-    if (large && !closed && offset == nextOffset && !context.responseBudget().mayTakeLarge(bytes)) {
+    if (large
+        && !closed
+        && offset == nextOffset
+        && !context.responseBudget().largeBatches().wouldGrant(bytes)) {
       reservation =
           context
               .responseBudget()
-              .reserve(poll.user(), bytes, () -> readReserved(serving, offset, bytes));
+              .largeBatches()
+              .await(poll.user(), bytes, room -> readReserved(serving, offset, room));
     } else if (bytes > 0 && context.responseBudget().isFull()) {
       endRead(offset, null);
     } else {
@@ -508,13 +513,13 @@ final class FetchCursor {
     }
   }
 
-  private void readReserved(LeaderHandle serving, long offset, int bytes) {
+  private void readReserved(LeaderHandle serving, long offset, Reservation room) {
     reservation = null;
     serving.read(
         offset,
         1,
         result -> {
-          context.responseBudget().charge(-bytes);
+          room.release();
           endRead(offset, serving.equals(leadership) ? result : null);
         });
   }

@@ -8,9 +8,9 @@ import dev.keelson.kafka.budget.RequestHeap;
 import dev.keelson.kafka.budget.RequestThrottle;
 import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.budget.ShardSeats;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
@@ -56,15 +56,16 @@ public final class Connections {
       Dispatcher dispatcher,
       FrontDoor door,
       long limitBytes,
-      HeapAccount account) {
+      MemoryAccount account,
+      MemoryAccount direct) {
     this.control = control;
     this.pollers = pollers;
     this.partitions = partitions;
     this.dispatcher = dispatcher;
     this.door = door;
     Loops loops = control.loops();
-    requestBudget = new RequestBudget(control, limitBytes);
-    responseBudget = new ResponseBudget(control, limitBytes, open);
+    requestBudget = new RequestBudget(control, direct.share(limitBytes));
+    responseBudget = new ResponseBudget(control, direct.share(limitBytes), open);
     heap = new RequestHeap(control, account.share(limitBytes));
     throttles =
         loops.each(

@@ -1,10 +1,12 @@
 package dev.keelson.node.memory;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
+import dev.keelson.partition.Partitions;
+import dev.keelson.store.StoreSettings;
 
 /**
- * The shares of a node's one memory budget. bin/keelson gives half of it to the heap. The shares on
- * the heap are ceilings that add up to more than that, so they borrow from a {@link HeapAccount}.
+ * The shares of a node's one memory budget. bin/keelson gives half of it to the heap. The shares
+ * are ceilings that add up to more than either half, so they borrow from its {@link MemoryAccount}.
  * docs/operations.md lists every share, and MemorySharesTest checks the sums.
  */
 public record Memory(long totalBytes) {
@@ -51,18 +53,24 @@ public record Memory(long totalBytes) {
     return Math.max(MIN_LENDABLE_BYTES, leftBytes - stateBytes);
   }
 
-  /** The sum of the floors of all budgets that borrow from the heap's account. */
+  /** What is set aside for the floors of the heap's budgets. {@link MemoryDivision} checks it. */
   long floorBytes() {
-    long ceilingBytes =
-        unansweredBytes() * 3 / 2
-            + kafkaListenerBytes() * 9 / 4
-            + httpListenerBytes() * 5 / 2
-            + groupBytes() / 2
-            + connectionBytes()
-            + connectionBufferBytes()
-            + unauthenticatedClientBytes()
-            + unauthenticatedPeerBytes();
-    return ceilingBytes / HeapAccount.CEILING_PER_FLOOR;
+    return totalBytes / 27;
+  }
+
+  /** The direct memory that is left for clients' budgets, floors included, beside the links'. */
+  long clientsDirectBytes(long linkBytes) {
+    long keptBytes = storeBytes() + StoreSettings.of(0, storeBytes()).cleanerMapBytes();
+    // When budgets are full, some requests are still read to their end (see RequestBudget), and one
+    // Kafka answer and one HTTP page still go.
+    long finishersBytes = kafkaListenerBytes() / 2 + Math.max(kafkaListenerBytes() / 4, 16 << 20);
+    long overdraftBytes = finishersBytes + 2L * Partitions.MAX_BATCH_BYTES;
+    return totalBytes
+        - heapBytes()
+        - keptBytes
+        - connectionBufferBytes()
+        - overdraftBytes
+        - linkBytes;
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.keelson.node.net;
 
 import dev.keelson.kafka.network.KafkaConnection;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
@@ -52,7 +52,7 @@ public final class ClientPorts {
   private final RareWarning crowded;
   private final Set<Channel> clients = new HashSet<>();
 
-  public ClientPorts(EventLoop loop, Wire wire, Memory memory, HeapAccount heap) {
+  public ClientPorts(EventLoop loop, Wire wire, Memory memory, MemoryAccount heap) {
     this.loop = loop;
     this.wire = wire;
     this.crowded =
@@ -83,7 +83,7 @@ public final class ClientPorts {
    * Closes connections if the node's state has grown into heap that was lent to them and their
    * fetch sessions.
    */
-  private void giveBack(HeapAccount heap) {
+  private void giveBack(MemoryAccount heap) {
     for (int i = 0; i < MAX_CLOSED_AT_ONCE && heap.isOvercommitted(); i++) {
       crowded.give(served.connections());
       served.displaceOne();

@@ -1,6 +1,6 @@
 package dev.keelson.node.net;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -19,25 +19,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectionBudget {
 
-  private final HeapAccount.Share share;
+  private final MemoryAccount.Share share;
   private final long ordinaryBytes;
   private final SequencedSet<Account> holders = new LinkedHashSet<>();
   private final SequencedSet<Account> largeHolders = new LinkedHashSet<>();
   private final DecodeTurns turns = new DecodeTurns();
   private long evictions;
 
-  ConnectionBudget(HeapAccount.Share share, long ordinaryBytes) {
+  ConnectionBudget(MemoryAccount.Share share, long ordinaryBytes) {
     this.share = share;
     this.ordinaryBytes = ordinaryBytes;
   }
 
   /** The ordinary size is enough for a handshake with post-quantum keys. */
-  public static ConnectionBudget forUnauthenticated(HeapAccount account, long capacityBytes) {
+  public static ConnectionBudget forUnauthenticated(MemoryAccount account, long capacityBytes) {
     return new ConnectionBudget(account.share(capacityBytes), 40 << 10);
   }
 
   /** The ordinary size is enough for the headers that a browser sends. */
-  static ConnectionBudget forAuthenticated(HeapAccount account, long capacityBytes) {
+  static ConnectionBudget forAuthenticated(MemoryAccount account, long capacityBytes) {
     return new ConnectionBudget(account.share(capacityBytes), 4 << 10);
   }
 

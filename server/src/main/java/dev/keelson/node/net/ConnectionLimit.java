@@ -1,6 +1,6 @@
 package dev.keelson.node.net;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import io.netty.channel.Channel;
 import java.util.Comparator;
@@ -37,7 +37,7 @@ public final class ConnectionLimit {
   private record Admission(Object address, Source source, long bytes) {}
 
   private final long maxConnections;
-  private final HeapAccount.Share share;
+  private final MemoryAccount.Share share;
   private final ToLongFunction<Channel> idleNanos;
 
   /** In the order in which they are next tried for idleness. */
@@ -53,7 +53,8 @@ public final class ConnectionLimit {
    */
   private long open;
 
-  ConnectionLimit(long maxConnections, HeapAccount.Share share, ToLongFunction<Channel> idleNanos) {
+  ConnectionLimit(
+      long maxConnections, MemoryAccount.Share share, ToLongFunction<Channel> idleNanos) {
     this.idleNanos = idleNanos;
     this.maxConnections = maxConnections;
     this.share = share;

@@ -3,7 +3,7 @@ package dev.keelson.node.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.store.StoreSettings;
@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,16 +24,16 @@ class MemorySharesTest {
     var memory = new Memory(mib << 20);
     for (int replicas : new int[] {0, memory.maxReplicas() / 2, memory.maxReplicas()}) {
       for (long groupBytes : new long[] {0, memory.groupBytes()}) {
-        var heap = new HeapDivision(memory);
-        heap.update(replicas, 0, groupBytes);
-        long producers = heap.maxProducersForRepairs();
-        assertThat(producers).isGreaterThanOrEqualTo(heap.maxProducers());
-        heap.update(replicas, producers, groupBytes);
+        var division = new MemoryDivision(memory);
+        division.update(replicas, 0, groupBytes);
+        long producers = division.maxProducersForRepairs();
+        assertThat(producers).isGreaterThanOrEqualTo(division.maxProducers());
+        division.update(replicas, producers, groupBytes);
 
         long stateBytes =
             replicas * Memory.REPLICA_BYTES + groupBytes + producers * Memory.PRODUCER_BYTES;
         long clientBytes = 0;
-        for (HeapAccount.Share share : shares(memory, heap.account())) {
+        for (MemoryAccount.Share share : shares(memory, division.heap())) {
           share.charge(share.limitBytes());
           assertThat(share.usedBytes()).isPositive();
           clientBytes += share.usedBytes();
@@ -47,10 +48,10 @@ class MemorySharesTest {
   @ValueSource(longs = {640, 2048})
   void onANodeWithLittleStateAnyOneBudgetReachesItsCeiling(long mib) {
     var memory = new Memory(mib << 20);
-    var heap = new HeapDivision(memory);
-    heap.update(1_000, 30_000, 1 << 20);
+    var division = new MemoryDivision(memory);
+    division.update(1_000, 30_000, 1 << 20);
 
-    assertThat(shares(memory, heap.account()))
+    assertThat(shares(memory, division.heap()))
         .allMatch(share -> share.limitBytes() == share.ceilingBytes());
   }
 
@@ -62,13 +63,13 @@ class MemorySharesTest {
   @Test
   void connectionsMustGiveBackWhatStateGrowsInto() {
     var memory = new Memory(640L << 20);
-    var heap = new HeapDivision(memory);
-    heap.account().lastingShare(memory.connectionBytes()).charge(memory.connectionBytes());
-    assertThat(heap.account().isOvercommitted()).isFalse();
+    var division = new MemoryDivision(memory);
+    division.heap().lastingShare(memory.connectionBytes()).charge(memory.connectionBytes());
+    assertThat(division.heap().isOvercommitted()).isFalse();
 
-    heap.update(memory.maxReplicas(), 0, 0);
+    division.update(memory.maxReplicas(), 0, 0);
 
-    assertThat(heap.account().isOvercommitted()).isTrue();
+    assertThat(division.heap().isOvercommitted()).isTrue();
   }
 
   @ParameterizedTest
@@ -82,14 +83,43 @@ class MemorySharesTest {
   }
 
   /** The JVM itself takes all of the 250 MB that promise 11 allows beyond {@code --memory}. */
+  @ParameterizedTest
+  @ValueSource(longs = {512, 640, 2048, 16_384})
+  void floodsOfLargeMessagesStayWithinTheDirectHalfOfTheMemory(long mib) {
+    var memory = new Memory(mib << 20);
+
+    assertThat(directBytesInAFlood(memory, 4 << 20)).isLessThanOrEqualTo(memory.totalBytes() / 2);
+  }
+
   @Test
-  @KnownBug(id = "N30", failsWith = "direct buffers at their most")
-  void directBuffersStayWithinTheirHalfOfTheMemory() {
+  @KnownBug(id = "N30", failsWith = "with two links backed up")
+  void linksThatAreBackedUpStayWithinTheDirectHalfOfTheMemory() {
     var memory = new Memory(384L << 20);
 
-    assertThat(mostDirectBytes(memory))
-        .as("direct buffers at their most")
-        .isLessThanOrEqualTo(memory.totalBytes() - memory.heapBytes());
+    assertThat(directBytesInAFlood(memory, 2 * Peers.MAX_QUEUED_BYTES))
+        .as("with two links backed up")
+        .isLessThanOrEqualTo(memory.totalBytes() / 2);
+  }
+
+  /** Every budget takes what it may, and is then overdrawn as far as it can be. */
+  private static long directBytesInAFlood(Memory memory, long linkBytes) {
+    var division = new MemoryDivision(memory);
+    long kafkaBytes = memory.kafkaListenerBytes();
+    var shares =
+        Stream.of(kafkaBytes, kafkaBytes, memory.httpListenerBytes() * 5 / 4)
+            .map(division.direct()::share)
+            .toList();
+    division.updateDirect(linkBytes);
+    shares.forEach(share -> share.charge(share.limitBytes()));
+    long finishersBytes = kafkaBytes / 2 + Math.max(kafkaBytes / 4, 16 << 20);
+
+    return memory.storeBytes()
+        + StoreSettings.of(1, memory.storeBytes()).cleanerMapBytes()
+        + shares.stream().mapToLong(MemoryAccount.Share::usedBytes).sum()
+        + finishersBytes
+        + 2L * Partitions.MAX_BATCH_BYTES
+        + memory.connectionBufferBytes()
+        + linkBytes;
   }
 
   private static long mostDirectBytes(Memory memory) {
@@ -113,7 +143,7 @@ class MemorySharesTest {
   }
 
   /** As the node's parts open them. */
-  private static List<HeapAccount.Share> shares(Memory memory, HeapAccount account) {
+  private static List<MemoryAccount.Share> shares(Memory memory, MemoryAccount account) {
     return List.of(
         account.lastingShare(memory.connectionBytes()),
         account.lastingShare(memory.kafkaListenerBytes() * 5 / 4),

@@ -2,7 +2,7 @@ package dev.keelson.node.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
 import io.netty.buffer.ByteBuf;
@@ -28,7 +28,10 @@ class ClientPortsTest {
     RealLoops loops = RealLoops.fixed(1);
     var ports =
         new ClientPorts(
-            loops.control, new Wire.Plain(), new Memory(Memory.MIN_BYTES), HeapAccount.unlimited());
+            loops.control,
+            new Wire.Plain(),
+            new Memory(Memory.MIN_BYTES),
+            MemoryAccount.unlimited());
     var accepted = new ArrayList<Channel>();
     int port;
     try (var free = new ServerSocket(0)) {

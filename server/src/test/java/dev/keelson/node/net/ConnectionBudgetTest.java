@@ -2,7 +2,7 @@ package dev.keelson.node.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class ConnectionBudgetTest {
   private final ConnectionBudget budget =
-      new ConnectionBudget(HeapAccount.unlimited().share(1000), 100);
+      new ConnectionBudget(MemoryAccount.unlimited().share(1000), 100);
 
   @Test
   void theOldestOfACrowdMakesRoomForANewcomer() {
@@ -60,7 +60,7 @@ class ConnectionBudgetTest {
 
   @Test
   void unauthenticatedConnectionsCannotEvictOneThatHasSignedIn() {
-    var signedIn = new ConnectionBudget(HeapAccount.unlimited().share(1000), 100);
+    var signedIn = new ConnectionBudget(MemoryAccount.unlimited().share(1000), 100);
     var client = new EmbeddedChannel();
     ConnectionBudget.Account account = budget.open(client);
     account.newMeter().accept(500);

@@ -2,7 +2,7 @@ package dev.keelson.node.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.Memory;
 import io.netty.channel.Channel;
@@ -22,7 +22,7 @@ class ConnectionLimitTest {
   private final ConnectionLimit limit =
       new ConnectionLimit(
           100,
-          HeapAccount.unlimited().lastingShare(1000),
+          MemoryAccount.unlimited().lastingShare(1000),
           channel -> idle.contains(channel) ? Nanos.seconds(7) : 0);
 
   @Test
@@ -80,7 +80,7 @@ class ConnectionLimitTest {
 
   @Test
   void anotherBudgetsOverdraftCostsOneConnectionForEachNewcomerAndNoMore() {
-    var heap = new HeapAccount(1000);
+    var heap = new MemoryAccount(1000);
     var shared = new ConnectionLimit(100, heap.lastingShare(1000), _ -> 0);
     for (int i = 0; i < 50; i++) {
       shared.admit(new EmbeddedChannel(), "fleet", 10);

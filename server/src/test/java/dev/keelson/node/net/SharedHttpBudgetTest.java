@@ -2,9 +2,11 @@ package dev.keelson.node.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.door.ReservationPool.Reservation;
 import dev.keelson.http.network.HttpBudget;
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.ShardLoop;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -16,7 +18,7 @@ class SharedHttpBudgetTest {
 
   private final RealLoops real = RealLoops.fixed(SHARDS);
   private final HttpBudget budget =
-      new HttpBudget(real.control, HeapAccount.unlimited(), BYTES, true);
+      new HttpBudget(real.control, List.of(MemoryAccount.unlimited()), BYTES, true);
   private final AtomicInteger holders = new AtomicInteger();
   private int finished;
 
@@ -33,7 +35,7 @@ class SharedHttpBudgetTest {
       real.control.execute(() -> finished++);
       return;
     }
-    Consumer<HttpBudget.Reservation> hold =
+    Consumer<Reservation> hold =
         room -> {
           shard.requireCurrent();
           assertThat(holders.incrementAndGet()).isOne();
@@ -44,7 +46,7 @@ class SharedHttpBudgetTest {
                 use(shard, times - 1);
               });
         };
-    HttpBudget.Reservation room = budget.tryReserve(BYTES);
+    Reservation room = budget.tryReserve(BYTES);
     if (room == null) {
       budget.await("", BYTES, hold);
     } else {

@@ -3,7 +3,7 @@ package dev.keelson.node.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
@@ -25,7 +25,7 @@ class TcpNetworkTest {
           });
   private final Address address = freeAddress();
   private final ConnectionBudget callers =
-      ConnectionBudget.forUnauthenticated(HeapAccount.unlimited(), 100_000);
+      ConnectionBudget.forUnauthenticated(MemoryAccount.unlimited(), 100_000);
   private final TcpNetwork network = new TcpNetwork(loop, address, new Wire.Plain(), callers);
   private final Ear caller = new Ear();
   private final Ear called = new Ear();

@@ -2,7 +2,7 @@ package dev.keelson.node.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.security.NodeSecrets;
 import dev.keelson.security.Tls;
 import dev.keelson.security.setup.Keyring;
@@ -38,7 +38,7 @@ class MeteredTlsTest {
       new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), _ -> null);
 
   private final ConnectionBudget budget =
-      ConnectionBudget.forUnauthenticated(HeapAccount.unlimited(), 1 << 20);
+      ConnectionBudget.forUnauthenticated(MemoryAccount.unlimited(), 1 << 20);
   private final MockTicker clock = Ticker.newMockTicker();
   private final EmbeddedChannel server = EmbeddedChannel.builder().ticker(clock).build();
   private final ConnectionBudget.Account account = budget.open(server);
@@ -137,7 +137,7 @@ class MeteredTlsTest {
   @Test
   void soAreThoseOfAClientThatHasSignedIn() {
     exchange();
-    account.moveTo(ConnectionBudget.forAuthenticated(HeapAccount.unlimited(), 1 << 20));
+    account.moveTo(ConnectionBudget.forAuthenticated(MemoryAccount.unlimited(), 1 << 20));
 
     sendTinyRecords();
 

@@ -3,7 +3,7 @@ package dev.keelson.node.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.Address;
@@ -55,7 +55,7 @@ class PeersOnShardsTest {
             loop,
             address,
             encrypted ? new Wire.Encrypted(() -> tls) : new Wire.Plain(),
-            ConnectionBudget.forUnauthenticated(HeapAccount.unlimited(), 1 << 20));
+            ConnectionBudget.forUnauthenticated(MemoryAccount.unlimited(), 1 << 20));
     network.listen(
         accepted -> {
           called.connection = accepted;

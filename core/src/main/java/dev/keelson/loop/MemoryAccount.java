@@ -3,27 +3,28 @@ package dev.keelson.loop;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The heap that a node's memory budgets for clients share. Each budget has a ceiling, and the
- * ceilings add up to more than the heap, so that any one kind of load can use much of it. Each
- * budget also has a floor, which it may always use. Beyond the floor it borrows from this account,
- * while the account has bytes free. Any thread may call.
+ * The heap, or the direct memory, that a node's budgets for clients share. Each budget has a
+ * ceiling, and the ceilings add up to more than there is, so that any one kind of load can use much
+ * of it. Each budget also has a floor, which it may always use. Beyond the floor it borrows from
+ * this account, while the account has bytes free. Any thread may call.
  */
-public final class HeapAccount {
+public final class MemoryAccount {
   /** A budget's floor is its ceiling divided by this. */
   public static final int CEILING_PER_FLOOR = 16;
 
   private volatile long lendableBytes;
   private final AtomicLong borrowedBytes = new AtomicLong();
+  private final AtomicLong floorsBytes = new AtomicLong();
   private final AtomicLong lastingBytes = new AtomicLong();
 
   /** {@code lendableBytes} is what the budgets may hold together beyond their floors. */
-  public HeapAccount(long lendableBytes) {
+  public MemoryAccount(long lendableBytes) {
     this.lendableBytes = lendableBytes;
   }
 
   /** An account in which each budget can always reach its ceiling. */
-  public static HeapAccount unlimited() {
-    return new HeapAccount(Long.MAX_VALUE / 2);
+  public static MemoryAccount unlimited() {
+    return new MemoryAccount(Long.MAX_VALUE / 2);
   }
 
   /** For memory that soon comes back, because its requests finish or can be cut off. */
@@ -37,7 +38,7 @@ public final class HeapAccount {
   }
 
   /**
-   * Replicas and other state use the heap without asking, so there is less to lend as they grow.
+   * Replicas, links and the like use memory without asking, so there is less to lend as they grow.
    */
   public void setLendableBytes(long bytes) {
     lendableBytes = bytes;
@@ -49,6 +50,11 @@ public final class HeapAccount {
 
   public long borrowedBytes() {
     return borrowedBytes.get();
+  }
+
+  /** The floors of all its budgets together. */
+  public long floorsBytes() {
+    return floorsBytes.get();
   }
 
   /** Whether the lasting shares alone hold too much, which only closing connections can mend. */
@@ -67,6 +73,7 @@ public final class HeapAccount {
       this.ceilingBytes = ceilingBytes;
       this.floorBytes = ceilingBytes / CEILING_PER_FLOOR;
       this.lasting = lasting;
+      floorsBytes.addAndGet(floorBytes);
     }
 
     public long usedBytes() {
@@ -93,6 +100,10 @@ public final class HeapAccount {
      */
     public boolean isAccountOverdrawn() {
       return borrowedBytes.get() > lendableBytes;
+    }
+
+    public boolean isFull() {
+      return usedBytes() >= limitBytes();
     }
 
     /** Records memory that was taken, or with a negative number given back. */

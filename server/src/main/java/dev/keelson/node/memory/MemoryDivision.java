@@ -1,0 +1,53 @@
+package dev.keelson.node.memory;
+
+import dev.keelson.loop.MemoryAccount;
+import dev.keelson.partition.ProducerLimits;
+
+/**
+ * Divides a node's memory between its own needs and its clients. State on the heap and links'
+ * direct buffers come first, since the node cannot refuse them. Clients may borrow what those
+ * leave.
+ */
+public final class MemoryDivision implements ProducerLimits {
+  private final Memory memory;
+  private final MemoryAccount heap;
+  private final MemoryAccount direct = new MemoryAccount(Memory.MIN_LENDABLE_BYTES);
+  private long keptBytes;
+
+  public MemoryDivision(Memory memory) {
+    this.memory = memory;
+    this.heap = new MemoryAccount(memory.lendableBytes(0));
+  }
+
+  public MemoryAccount heap() {
+    return heap;
+  }
+
+  public MemoryAccount direct() {
+    return direct;
+  }
+
+  @Override
+  public long maxProducers() {
+    return memory.maxProducers(keptBytes);
+  }
+
+  @Override
+  public long maxProducersForRepairs() {
+    return memory.maxProducersForRepairs(keptBytes);
+  }
+
+  /** {@code otherBytes} is for consumer groups, and for entries that cannot commit. */
+  public void update(int replicas, long producers, long otherBytes) {
+    if (heap.floorsBytes() > memory.floorBytes()) {
+      throw new IllegalStateException("the budgets' floors need more than Memory sets aside");
+    }
+    keptBytes = replicas * Memory.REPLICA_BYTES + otherBytes;
+    heap.setLendableBytes(memory.lendableBytes(keptBytes + producers * Memory.PRODUCER_BYTES));
+  }
+
+  public void updateDirect(long linkBytes) {
+    long leftBytes = memory.clientsDirectBytes(linkBytes) - direct.floorsBytes();
+    direct.setLendableBytes(Math.max(Memory.MIN_LENDABLE_BYTES, leftBytes));
+  }
+}
