@@ -2,7 +2,9 @@ package dev.keelson.door;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Partitions;
 import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * call.
  */
 public final class FrontDoor {
+  private static final int TURNS_PER_MILLI = 512;
+
   final Loop control;
   final Partitions partitions;
   final Cluster cluster;
@@ -31,7 +35,7 @@ public final class FrontDoor {
   @Nullable PerLoop<PublishReports> reports;
 
   private final Quotas quotas;
-  private final PerLoop<PublishLine> lines;
+  private final PerLoop<WaitingLine> lines;
   private final Confirmations confirmations;
   private volatile boolean wasReady;
 
@@ -49,7 +53,13 @@ public final class FrontDoor {
     scanners = control.loops().each(loop -> new BatchValidator(loop, scanning, loop));
     converters = control.loops().each(loop -> new BatchValidator(loop, converting, loop));
     quotas = new Quotas(control, cluster);
-    lines = control.loops().each(loop -> new PublishLine(loop, partitions));
+    lines =
+        control
+            .loops()
+            .each(
+                loop ->
+                    new WaitingLine(
+                        loop, TURNS_PER_MILLI, Nanos.millis(1), partitions::isCongested));
     confirmations = new Confirmations(control, cluster, false);
     partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
   }
@@ -81,8 +91,11 @@ public final class FrontDoor {
     return quotas;
   }
 
-  /** Where each loop's publishes wait while the node is congested. */
-  public PerLoop<PublishLine> lines() {
+  /**
+   * Where each loop's publishes wait while the node is congested. Few get here, since a congested
+   * shard does not read from publishers.
+   */
+  public PerLoop<WaitingLine> lines() {
     return lines;
   }
 

@@ -7,7 +7,6 @@ import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.groups.GroupRoutes;
-import dev.keelson.http.network.AdmissionQueue;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.HttpBudget;
@@ -31,7 +30,9 @@ import dev.keelson.http.routes.StreamRoutes;
 import dev.keelson.http.routes.TopicLookup;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
@@ -57,6 +58,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpListener {
   private static final int MAX_UNSENT_BYTES = 128 << 10;
+
+  /** Leaves the control loop idle for most of the time, however much strangers pipeline. */
+  private static final int STRANGERS_TURNS_PER_MILLI = 4;
 
   /** The parts of the node that the routes are built on. */
   public record Parts(
@@ -149,8 +153,8 @@ public final class HttpListener {
             node.door(),
             new Router(routes, hosts),
             new HttpWorkers(background),
-            loop.loops().each(AdmissionQueue::new),
-            AdmissionQueue.slow(loop),
+            loop.loops().each(WaitingLine::new),
+            new WaitingLine(loop, STRANGERS_TURNS_PER_MILLI, Nanos.millis(1), () -> false),
             bodies,
             answers,
             () -> keepsAlive);

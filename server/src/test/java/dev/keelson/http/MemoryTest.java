@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.door.ReservationPool;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.routes.ReadRoutes;
-import dev.keelson.loop.MemoryAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -99,20 +98,22 @@ class MemoryTest {
   }
 
   @Test
-  void largePageWaitsWhileDirectMemoryIsOverdrawnAndAPublishDoesNot() {
+  void largePagesGoOneAtATimeWhileThereIsNoDirectMemoryToBorrow() {
     client.call(PUBLISH, "x".repeat(100_000));
     http.direct.setLendableBytes(0);
-    MemoryAccount.Share other = http.direct.share(1 << 20);
-    other.charge(1 << 20);
-    SimHttpClient reader =
-        http.connect(node).send(READ + "?from=0 HTTP/1.1\r\nHost: keelson\r\n\r\n");
+    SimHttpClient slow = http.connect(node);
+    slow.stopReading();
+    slow.send(request(READ + "?from=0", ""));
+    cluster.runFor(millis(100));
+    SimHttpClient next = http.connect(node).send(request(READ + "?from=0", ""));
     cluster.runFor(seconds(1));
-    assertThat(reader.received()).isEmpty();
+    assertThat(next.received()).isEmpty();
     assertThat(client.call(PUBLISH, "y").status()).isEqualTo(200);
 
-    other.charge(-other.usedBytes());
+    http.direct.setLendableBytes(1 << 20);
+    cluster.runFor(millis(100));
 
-    assertThat(reader.answer().status()).isEqualTo(200);
+    assertThat(next.received()).startsWith("HTTP/1.1 200");
   }
 
   @Test

@@ -208,6 +208,23 @@ class HostileClientsTest {
   }
 
   @Test
+  void denialsThatWaitForTheControllerStayWithinTheBudgets() {
+    node.allowOnly();
+    node.cluster.reachesController = false;
+    var denied = new ListOffsetsRequestData[KafkaConnection.MAX_CALLS];
+    Arrays.setAll(denied, _ -> listOffsets("scans", -1));
+    List<TestKafkaListener.Wire> askers = crowd(300);
+
+    askers.forEach(asker -> asker.send(1, denied));
+    node.runMillis(1_000);
+
+    assertThat(node.listener.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
+    assertThat(node.listener.stats().responseBytes()).isBetween(1L, (long) LIMIT_BYTES);
+    node.runMillis(30_000);
+    assertThat(askers).noneMatch(asker -> asker.hasAnswer() || asker.isOpen());
+  }
+
+  @Test
   void floodOfRequestsThatAreAnsweredAtOnceIsSpreadOverCycles() {
     byte[] frame =
         TestKafkaListener.frame(

@@ -39,11 +39,11 @@ public final class HttpBudget {
     LongPredicate hasRoom =
         _ -> {
           for (int i = 0; i < shares.size(); i++) {
-            if (shares.get(i).isFull() || (mindsOverdraft && shares.get(i).isAccountOverdrawn())) {
+            if (shares.get(i).isFull()) {
               return false;
             }
           }
-          return true;
+          return !(mindsOverdraft && shares.getFirst().isAccountOverdrawn());
         };
     return new ReservationPool(control, shares, hasRoom, ReservationPool.Order.SMALLEST);
   }

@@ -3,12 +3,12 @@ package dev.keelson.http.network;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.FrontDoor;
-import dev.keelson.door.PublishLine;
 import dev.keelson.door.ReservationPool.Reservation;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ShardLoop;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.socket.ClientProbe;
 import dev.keelson.socket.LoopSocket;
@@ -64,8 +64,8 @@ public final class HttpConnection implements LoopSocket.Handler {
       FrontDoor door,
       Router router,
       HttpWorkers workers,
-      PerLoop<AdmissionQueue> pipelined,
-      AdmissionQueue pipelinedByStrangers,
+      PerLoop<WaitingLine> pipelined,
+      WaitingLine pipelinedByStrangers,
       HttpBudget bodies,
       HttpBudget answers,
       BooleanSupplier keepsAlive) {}
@@ -230,14 +230,14 @@ public final class HttpConnection implements LoopSocket.Handler {
     return !awaitsTurn && (state instanceof AwaitingHead || state instanceof AwaitingBody);
   }
 
-  private AdmissionQueue turns() {
+  private WaitingLine turns() {
     return hasSignedIn ? shared.pipelined().get() : shared.pipelinedByStrangers();
   }
 
   private void awaitTurn() {
     awaitsTurn = true;
     turns()
-        .queue(
+        .join(
             () -> {
               awaitsTurn = false;
               advance();
@@ -336,7 +336,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     // A long body must not be left unread half way, while it holds memory that others wait for.
     socket.setPublisher(
         request.route().carriesMessages() && declaredBytes > 0 && declaredBytes < MAX_READ_BYTES);
-    PublishLine line = shared.door().lines().get();
+    WaitingLine line = shared.door().lines().get();
     if (!request.route().carriesMessages()) {
       awaitBody(request, user, null);
     } else if (!session.pacer().tryAdmit(declaredBytes)) {
@@ -604,7 +604,7 @@ public final class HttpConnection implements LoopSocket.Handler {
           advance();
         };
     if (parser.hasInput()) {
-      turns().queue(next);
+      turns().join(next);
     } else {
       socket.owner().schedule(0, next);
     }

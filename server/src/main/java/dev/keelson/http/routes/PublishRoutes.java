@@ -7,12 +7,12 @@ import static org.apache.kafka.common.acl.AclOperation.WRITE;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.OfferedBatch;
 import dev.keelson.door.Publication;
-import dev.keelson.door.PublishLine;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ProducerLimits;
@@ -181,7 +181,7 @@ public final class PublishRoutes {
      */
     private void send(int messagesInBody) {
       messages = messagesInBody;
-      PublishLine line = exchange.session().door().lines().get();
+      WaitingLine line = exchange.session().door().lines().get();
       if (line.isClosed()) {
         line.join(() -> attempt(this::publishAll));
       } else {

@@ -1,10 +1,10 @@
 package dev.keelson.http.routes;
 
 import dev.keelson.door.ReservationPool.Reservation;
-import dev.keelson.http.network.AdmissionQueue;
 import dev.keelson.http.network.HttpBudget;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import java.nio.ByteBuffer;
@@ -42,13 +42,13 @@ final class TailWaiters {
 
   private final Partitions partitions;
   private final HttpBudget copies;
-  private final AdmissionQueue wakeUps;
+  private final WaitingLine wakeUps;
   private final Map<Position, Set<Waiter>> waiting = new HashMap<>();
 
   TailWaiters(Loop loop, Partitions partitions, HttpBudget copies) {
     this.partitions = partitions;
     this.copies = copies;
-    wakeUps = new AdmissionQueue(loop);
+    wakeUps = new WaitingLine(loop);
   }
 
   void await(long partitionId, long offset, Waiter waiter) {
@@ -96,6 +96,6 @@ final class TailWaiters {
             room.release();
           }
         };
-    waiters.forEach(waiter -> wakeUps.queue(() -> waiter.woken(shared, done)));
+    waiters.forEach(waiter -> wakeUps.join(() -> waiter.woken(shared, done)));
   }
 }

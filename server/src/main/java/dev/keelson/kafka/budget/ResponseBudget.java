@@ -6,11 +6,10 @@ import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.Tally;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Partitions;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -25,7 +24,6 @@ public final class ResponseBudget {
   /** How long an answer may lie unread, once the memory it holds is wanted. */
   private static final long UNREAD_NANOS = Nanos.seconds(3);
 
-  private static final long RETRY_NANOS = Nanos.millis(1);
   private static final int SHORT_ANSWER_BYTES = 8 << 10;
 
   private final Loop control;
@@ -37,8 +35,7 @@ public final class ResponseBudget {
   // These are for the control loop.
   private final Collection<? extends BudgetedConnection> connections;
 
-  private final SequencedSet<BudgetedConnection> waitingToStart = new LinkedHashSet<>();
-  private final Alarm retry;
+  private final WaitingLine waitingToStart;
 
   /** {@code connections} is a live view, for the control loop. */
   public ResponseBudget(
@@ -52,7 +49,7 @@ public final class ResponseBudget {
             control, List.of(share), this::hasRoomForLarge, ReservationPool.Order.OLDEST);
     this.connections = connections;
     tallies = control.loops().each(loop -> new Tally(loop, share::charge));
-    retry = new Alarm(control, this::serveWaiting);
+    waitingToStart = new WaitingLine(control, Integer.MAX_VALUE, 0, () -> bytesOverCeiling() > 0);
   }
 
   public long heldBytes() {
@@ -79,8 +76,7 @@ public final class ResponseBudget {
   public boolean mayStartRequest(BudgetedConnection connection) {
     boolean mustWait = bytesOverCeiling() > 0;
     if (mustWait) {
-      waitingToStart.add(connection);
-      retry.ringBy(control.nanos() + RETRY_NANOS);
+      waitingToStart.join(connection::resume);
     }
     return !mustWait;
   }
@@ -91,15 +87,6 @@ public final class ResponseBudget {
    */
   public boolean mayEncode(int bytes) {
     return bytes <= SHORT_ANSWER_BYTES || heldBytes() <= share.ceilingBytes() * 3 / 2;
-  }
-
-  private void serveWaiting() {
-    while (!waitingToStart.isEmpty() && bytesOverCeiling() <= 0) {
-      waitingToStart.removeFirst().resume();
-    }
-    if (!waitingToStart.isEmpty()) {
-      retry.ringBy(control.nanos() + RETRY_NANOS);
-    }
   }
 
   /** Whether batches may be read before anyone has asked for them. */
@@ -130,11 +117,6 @@ public final class ResponseBudget {
     if (bytesOverCeiling() > 0 && !evictionDue.getAndSet(true)) {
       control.execute(this::evictStalled);
     }
-  }
-
-  /** Only for the control loop. */
-  public void forget(BudgetedConnection connection) {
-    waitingToStart.remove(connection);
   }
 
   /** Drops stuck clients and then, if that was not enough, those with the most answers waiting. */

@@ -1,7 +1,6 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.door.FrontDoor;
-import dev.keelson.door.PublishLine;
 import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestHeap;
@@ -13,6 +12,7 @@ import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Partitions;
 import dev.keelson.socket.Poller;
 import io.netty.channel.Channel;
@@ -147,7 +147,7 @@ public final class Connections {
   public int waiting() {
     return requestBudget.waitingConnections()
         + heap.waitingConnections()
-        + door.lines().all().stream().mapToInt(PublishLine::length).sum();
+        + door.lines().all().stream().mapToInt(WaitingLine::length).sum();
   }
 
   public long requestBytes() {
@@ -164,7 +164,6 @@ public final class Connections {
         () -> {
           open.remove(connection);
           throttles.get().forget(connection);
-          responseBudget.forget(connection);
         });
   }
 }

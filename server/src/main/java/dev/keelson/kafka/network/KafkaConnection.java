@@ -2,7 +2,6 @@ package dev.keelson.kafka.network;
 
 import dev.keelson.access.Rights;
 import dev.keelson.door.ClientSession;
-import dev.keelson.door.PublishLine;
 import dev.keelson.kafka.budget.BudgetedConnection;
 import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
@@ -11,6 +10,7 @@ import dev.keelson.kafka.budget.ShardAffinity;
 import dev.keelson.kafka.network.Dispatcher.BadRequestException;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.socket.ClientProbe;
 import dev.keelson.socket.LoopSocket;
 import io.netty.buffer.ByteBuf;
@@ -289,7 +289,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   }
 
   private boolean hasItsTurn() {
-    PublishLine line = shared.door.lines().get();
+    WaitingLine line = shared.door.lines().get();
     if (line.isClosed()) {
       line.join(start);
       return false;
