@@ -22,9 +22,9 @@ public final class HttpBudget {
   private final ReservationPool large;
 
   /**
-   * A large message also waits while any of the {@code accounts} is overdrawn, or every budget
-   * could overdraw it by one. {@code forMessages} is false for answers such as metrics, which must
-   * not.
+   * The first of the {@code accounts} is the heap. A large message also waits while that is
+   * overdrawn, or every budget could overdraw it by one. {@code forMessages} is false for answers
+   * such as metrics, which must not wait.
    */
   public HttpBudget(
       Loop control, List<MemoryAccount> accounts, long capacityBytes, boolean forMessages) {
