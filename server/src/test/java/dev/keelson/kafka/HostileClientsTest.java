@@ -211,11 +211,13 @@ class HostileClientsTest {
   void denialsThatWaitForTheControllerStayWithinTheBudgets() {
     node.allowOnly();
     node.cluster.reachesController = false;
-    var denied = new ListOffsetsRequestData[KafkaConnection.MAX_CALLS];
-    Arrays.setAll(denied, _ -> listOffsets("scans", -1));
+    var denied = new ProduceRequestData[KafkaConnection.MAX_CALLS];
+    Arrays.setAll(denied, _ -> produce("scans", batch("x")));
     List<TestKafkaListener.Wire> askers = crowd(300);
+    List<TestKafkaListener.Wire> publishers = crowd(300);
 
-    askers.forEach(asker -> asker.send(1, denied));
+    askers.forEach(asker -> asker.send(1, listOffsets("scans", -1)));
+    publishers.forEach(publisher -> publisher.send(12, denied));
     node.runMillis(1_000);
 
     assertThat(node.listener.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
