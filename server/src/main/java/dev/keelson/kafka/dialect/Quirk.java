@@ -27,6 +27,12 @@ public enum Quirk {
   /** It drops duplicates when it joins the nodes' lists of groups. */
   MERGES_GROUP_LISTS,
 
+  /** It repeats the deletion of a group, or of offsets, when the coordinator says to ask again. */
+  RETRIES_GROUP_DELETIONS,
+
+  /** Its admin call that commits a group's offsets is never repeated, whatever the error. */
+  RESETS_OFFSETS_ONCE,
+
   /** It gives a member ID even to a consumer that never joins a group. */
   NAMES_MEMBER_WITHOUT_JOINING,
 
