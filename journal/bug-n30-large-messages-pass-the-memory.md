@@ -20,7 +20,9 @@ That is well within the 512 MiB beyond `--memory` that the launcher demands, so 
 | four publishers of 8 MB messages and two readers, with frozen and paused replicas; three nodes of 256m | 506 | | 486 |
 | the same on five nodes | 506 | | 479 |
 
-**Still open.** What is in use has a limit in each budget, but none for their sum. Floods that fill all budgets at once, with two links backed up, can still pass the promise, as [the guarantees](../docs/guarantees.md) say.
+**Narrowed** since by [one account for direct memory](one-account-for-direct-memory.md), which also replaced the test below.
+
+**Left open then.** What is in use has a limit in each budget, but none for their sum. Floods that fill all budgets at once, with two links backed up, can still pass the promise, as [the guarantees](../docs/guarantees.md) say.
 At 256m the store and the map leave 48 MiB for direct buffers, and one message of 8 MB on each of four links, each way, is more. One account for all of them would need a store that gives memory back, and was not built.
 
 **Test.** `LargeMessagesIT` measures a real node. `MemorySharesTest.directBuffersStayWithinTheirHalfOfTheMemory` adds up the budgets, and is expected to fail.

@@ -217,10 +217,13 @@ class HostileClientsTest {
     List<TestKafkaListener.Wire> publishers = crowd(300);
 
     askers.forEach(asker -> asker.send(1, listOffsets("scans", -1)));
-    publishers.forEach(publisher -> publisher.send(12, denied));
-    node.runMillis(1_000);
+    long peakBytes = 0;
+    for (TestKafkaListener.Wire publisher : publishers) {
+      publisher.send(12, denied);
+      peakBytes = Math.max(peakBytes, node.listener.stats().decodedBytes());
+    }
 
-    assertThat(node.listener.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
+    assertThat(peakBytes).isBetween(1L << 20, (long) LIMIT_BYTES);
     assertThat(node.listener.stats().responseBytes()).isBetween(1L, (long) LIMIT_BYTES);
     node.runMillis(30_000);
     assertThat(askers).noneMatch(asker -> asker.hasAnswer() || asker.isOpen());

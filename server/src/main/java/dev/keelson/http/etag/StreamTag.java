@@ -37,10 +37,15 @@ public record StreamTag(String streamId, long version) {
 
   /** Refuses a request whose If-Match names another stream, such as an earlier one of that name. */
   public static void requireSameStream(Request request, Topic topic) {
-    StreamTag tag = requiredBy(request);
-    if (tag != null && !tag.streamId.equals(topic.id().toString())) {
+    if (!allows(request, topic)) {
       throw Problem.changedSinceRead(topic.name());
     }
+  }
+
+  /** Whether the request has no If-Match, or one that names this stream at any version. */
+  public static boolean allows(Request request, Topic topic) {
+    StreamTag tag = requiredBy(request);
+    return tag == null || tag.streamId.equals(topic.id().toString());
   }
 
   /** False if the version is unknown, or is from before a recovery of the controller. */

@@ -7,6 +7,7 @@ import static org.apache.kafka.common.acl.AclOperation.WRITE;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.OfferedBatch;
 import dev.keelson.door.Publication;
+import dev.keelson.http.etag.StreamTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
@@ -75,6 +76,7 @@ public final class PublishRoutes {
     private final boolean batchForm;
     private final Batch batch;
     private int messages;
+    private boolean hasConfirmed;
 
     /** How many of the messages are known to have been saved by an earlier request. */
     private int saved;
@@ -151,11 +153,22 @@ public final class PublishRoutes {
     protected void onLookedUp() {
       if (batch.partitionId() < 0) {
         publishAll();
+      } else if (!StreamTag.allows(exchange.request(), requireNonNull(batch.topic()))) {
+        refuseOtherStream();
       } else if (producer.isNameless()) {
         build();
       } else {
         exchange.unlessOlderThan(batch.partitionId(), this::build);
       }
+    }
+
+    /** It may be this node that has yet to hear of the stream that If-Match names. */
+    private void refuseOtherStream() {
+      if (hasConfirmed) {
+        throw Problem.changedSinceRead(exchange.request().name());
+      }
+      hasConfirmed = true;
+      exchange.requireConfirmation(this::start);
     }
 
     private void build() {

@@ -24,6 +24,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/producerId"
         - $ref: "#/components/parameters/sequence"
+        - $ref: "#/components/parameters/sameStream"
         - {name: key, in: query, description: "The message's key, which may be any bytes. A + stands for a space.", schema: {type: string}}
       requestBody:
         content:
@@ -94,6 +95,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/producerId"
         - $ref: "#/components/parameters/sequence"
+        - $ref: "#/components/parameters/sameStream"
       requestBody:
         required: true
         content:
@@ -849,6 +851,11 @@ components:
       name: If-Match
       in: header
       description: The `etag` that a GET gave. If the stream, or the group's offsets, have been changed since, the answer is 412.
+      schema: {type: string}
+    sameStream:
+      name: If-Match
+      in: header
+      description: The stream's `etag`. If the stream has been made again since, the answer is 412. Other changes do not count.
       schema: {type: string}
     producerId:
       name: Producer-Id
