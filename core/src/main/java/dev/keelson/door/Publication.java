@@ -160,7 +160,9 @@ public abstract class Publication {
     }
   }
 
+  /** No budget covers a refused batch, so a connection must not pile up more of them meanwhile. */
   private void confirmRefusals() {
+    onWait();
     Consumer<Boolean> answer =
         isConfirmed -> {
           settleDoubts(isConfirmed);

@@ -208,22 +208,22 @@ class HostileClientsTest {
   }
 
   @Test
-  void denialsThatWaitForTheControllerStayWithinTheBudgets() {
+  void denialsThatWaitForTheControllerDoNotPileUp() {
     node.allowOnly();
     node.cluster.reachesController = false;
     var denied = new ProduceRequestData[KafkaConnection.MAX_CALLS];
     Arrays.setAll(denied, _ -> produce("scans", batch("x")));
+    int frameBytes = TestKafkaListener.frame(denied[0], 12, 1).length;
     List<TestKafkaListener.Wire> askers = crowd(300);
-    List<TestKafkaListener.Wire> publishers = crowd(300);
 
     askers.forEach(asker -> asker.send(1, listOffsets("scans", -1)));
-    long peakBytes = 0;
-    for (TestKafkaListener.Wire publisher : publishers) {
-      publisher.send(12, denied);
-      peakBytes = Math.max(peakBytes, node.listener.stats().decodedBytes());
-    }
+    node.connect().send(12, denied);
+    node.runMillis(1_000);
 
-    assertThat(peakBytes).isBetween(1L << 20, (long) LIMIT_BYTES);
+    assertThat(node.listener.stats().requestBytes())
+        .as("publishes that have not started")
+        .isGreaterThanOrEqualTo((denied.length - 1L) * frameBytes);
+    assertThat(node.listener.stats().decodedBytes()).isBetween(1L, (long) LIMIT_BYTES);
     assertThat(node.listener.stats().responseBytes()).isBetween(1L, (long) LIMIT_BYTES);
     node.runMillis(30_000);
     assertThat(askers).noneMatch(asker -> asker.hasAnswer() || asker.isOpen());

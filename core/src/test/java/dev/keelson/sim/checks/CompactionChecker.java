@@ -42,10 +42,14 @@ public final class CompactionChecker {
   void committed(WrittenEntry entry) {
     List<Message> messages = entry.publish == null ? List.of() : entry.publish.messages;
     for (int i = 0; i < messages.size(); i++) {
-      String key = messages.get(i).key();
-      if (key != null) {
-        offsetsByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(entry.firstOffset() + i);
-      }
+      committed(entry.firstOffset() + i, messages.get(i));
+    }
+    entry.copied.forEach(this::committed);
+  }
+
+  private void committed(long offset, Message message) {
+    if (message.key() != null) {
+      offsetsByKey.computeIfAbsent(message.key(), _ -> new TreeSet<>()).add(offset);
     }
   }
 
@@ -57,12 +61,16 @@ public final class CompactionChecker {
   private @Nullable Message publishedAt(long offset) {
     WrittenEntry entry = partition.holding(offset);
     return entry.publish == null
-        ? null
+        ? entry.copied.get(offset)
         : entry.publish.messages.get((int) (offset - entry.firstOffset()));
   }
 
   /** Whether compaction may have removed the record. */
   boolean isRemovable(long offset) {
+    Map<Long, Message> copied = partition.holding(offset).copied;
+    if (!copied.isEmpty() && !copied.containsKey(offset)) {
+      return true; // An append has left it out.
+    }
     Message message = mayBeCompacted ? publishedAt(offset) : null;
     return message != null
         && message.key() != null

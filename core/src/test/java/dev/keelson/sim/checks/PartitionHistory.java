@@ -10,11 +10,15 @@ import static dev.keelson.sim.checks.Invariant.ONE_LEADER_PER_TERM;
 import static dev.keelson.sim.checks.Invariant.VOTES_STAY_UNDER_CEILINGS;
 
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
+import dev.keelson.sim.clients.SimBatches;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -68,6 +72,9 @@ public final class PartitionHistory {
    * topic.
    */
   public boolean nameIsFree;
+
+  /** Whether a fault that no node can detect may give a leader that lacks committed entries. */
+  public boolean mayLoseCommits;
 
   PartitionHistory(long partitionId, RunHistory history) {
     this.partitionId = partitionId;
@@ -197,6 +204,9 @@ public final class PartitionHistory {
     if (opensTerm) {
       noteRecovery(written, node);
       leaveRivalsOf(written);
+      while (mayLoseCommits && !written.includes(lastCommitted())) {
+        giveUpLastCommitted();
+      }
       checkElection(written, node);
       history.reached(Moment.ELECTION, node, partitionId);
     } else if (written.kind == Entry.Kind.MEMBERSHIP) {
@@ -206,10 +216,23 @@ public final class PartitionHistory {
         unsentGrowths.add(written);
       }
       history.reached(Moment.MEMBERSHIP_CHANGE, node, partitionId);
+    } else if (written.kind == Entry.Kind.DATA && mayBeACopy(entry, node)) {
+      written.copied = SimBatches.messages(Payload.batch(entry.payload()));
     } else if (written.kind == Entry.Kind.DATA) {
       written.publish = history.publishIn(entry.payload());
     }
     return written;
+  }
+
+  /** A returned stream holds copies of publishes, and an append takes those to their origin. */
+  private boolean mayBeACopy(Entry entry, SimNode leader) {
+    Topic topic = leader.metadata().topicOf(partitionId);
+    long id = SimBatches.idOf(entry.payload());
+    if (topic != null && topic.settings().returnedFrom() != null) {
+      history.returnedPublishes.add(id);
+    }
+    return history.returnedPublishes.contains(id)
+        && Payload.producerKey(entry.payload()) == Partitions.NO_PRODUCER;
   }
 
   /**
