@@ -45,7 +45,10 @@ public abstract class Publication {
   /** Runs a step that follows a wait. If it throws, only this request must fail. */
   protected abstract void attempt(Runnable step);
 
-  /** A batch must wait. To keep their order, start no later request until {@link #onHandedOver}. */
+  /**
+   * The request must wait. Start no later one until {@link #onHandedOver} or {@link #onAnswered},
+   * whichever is next.
+   */
   protected abstract void onWait();
 
   /** The streams have been looked up. A listener that builds its batches does so now. */

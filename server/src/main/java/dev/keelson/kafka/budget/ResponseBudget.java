@@ -89,14 +89,18 @@ public final class ResponseBudget {
     return bytes <= SHORT_ANSWER_BYTES || heldBytes() <= share.ceilingBytes() * 3 / 2;
   }
 
+  private long limitedTo(long bytes) {
+    return Math.min(bytes, share.limitBytes());
+  }
+
   /** Whether batches may be read before anyone has asked for them. */
   public boolean hasRoomToSpare() {
-    return heldBytes() <= share.limitBytes() / 4 && !largeBatches.isWanted();
+    return heldBytes() <= limitedTo(share.ceilingBytes() / 4) && !largeBatches.isWanted();
   }
 
   /** From here on fetches get small answers, so that slow readers seldom have to be dropped. */
   public boolean isHalfFull() {
-    return heldBytes() > share.limitBytes() / 2;
+    return heldBytes() > limitedTo(share.ceilingBytes() / 2);
   }
 
   /** Whether memory is short, so that no fetch may keep batches while it waits for more. */
@@ -137,7 +141,7 @@ public final class ResponseBudget {
     }
     if (isWanted()) {
       long wantedBytes =
-          largeBatches.isWanted() ? heldBytes() : heldBytes() - share.limitBytes() / 2;
+          largeBatches.isWanted() ? heldBytes() : heldBytes() - limitedTo(share.ceilingBytes() / 2);
       dropStuckBefore(control.nanos() - UNREAD_NANOS, wantedBytes);
     }
   }
