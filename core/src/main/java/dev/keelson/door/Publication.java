@@ -45,7 +45,10 @@ public abstract class Publication {
   /** Runs a step that follows a wait. If it throws, only this request must fail. */
   protected abstract void attempt(Runnable step);
 
-  /** A batch must wait. To keep their order, start no later request until {@link #onHandedOver}. */
+  /**
+   * The request must wait. Start no later one until {@link #onHandedOver} or {@link #onAnswered},
+   * whichever is next.
+   */
   protected abstract void onWait();
 
   /** The streams have been looked up. A listener that builds its batches does so now. */
@@ -160,7 +163,9 @@ public abstract class Publication {
     }
   }
 
+  /** No budget covers a refused batch, so a connection must not pile up more of them meanwhile. */
   private void confirmRefusals() {
+    onWait();
     Consumer<Boolean> answer =
         isConfirmed -> {
           settleDoubts(isConfirmed);
