@@ -8,7 +8,6 @@ import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.groups.GroupRoutes;
 import dev.keelson.http.merges.MergeRoutes;
-import dev.keelson.http.network.AdmissionQueue;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.HttpBudget;
@@ -30,9 +29,11 @@ import dev.keelson.http.routes.RecoveryRoutes;
 import dev.keelson.http.routes.StatusRoutes;
 import dev.keelson.http.routes.StreamRoutes;
 import dev.keelson.http.routes.TopicLookup;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.MemoryAccount;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
@@ -58,6 +59,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpListener {
   private static final int MAX_UNSENT_BYTES = 128 << 10;
+
+  /** Leaves the control loop idle for most of the time, however much strangers pipeline. */
+  private static final int STRANGERS_TURNS_PER_MILLI = 4;
 
   /** The parts of the node that the routes are built on. */
   public record Parts(
@@ -97,6 +101,7 @@ public final class HttpListener {
    *     Other answers get a quarter of it, and so do the batches shared by readers at a partition's
    *     end.
    * @param account the heap account that all those budgets borrow from
+   * @param direct what pages and other answers also borrow from, since they are direct once written
    * @param faults the fault layer, or null if the node was not started with one
    * @param background where long request bodies are parsed and long answers rendered
    * @param pollers one for each shard, or none
@@ -105,7 +110,8 @@ public final class HttpListener {
       Parts node,
       HostNames hosts,
       long bufferBytes,
-      HeapAccount account,
+      MemoryAccount account,
+      MemoryAccount direct,
       @Nullable FaultLayer faults,
       Executor background,
       List<Poller> pollers) {
@@ -117,10 +123,10 @@ public final class HttpListener {
         new StatusCollector(
             loop, node.peers(), node.partitions(), cluster, monitor, faults != null);
     var topics = new TopicLookup(node.door(), cluster);
-    var bodies = new HttpBudget(loop, account, bufferBytes, true);
-    var pages = new HttpBudget(loop, account, bufferBytes, true);
-    var tails = new HttpBudget(loop, account, bufferBytes / 4, true);
-    var answers = new HttpBudget(loop, account, bufferBytes / 4, false);
+    var bodies = new HttpBudget(loop, List.of(account), bufferBytes, true);
+    var pages = new HttpBudget(loop, List.of(account, direct), bufferBytes, true);
+    var tails = new HttpBudget(loop, List.of(account), bufferBytes / 4, true);
+    var answers = new HttpBudget(loop, List.of(account, direct), bufferBytes / 4, false);
 
     routes.addAll(new PublishRoutes().routes());
     routes.addAll(new ReadRoutes(loop, node.partitions(), topics, pages, tails).routes());
@@ -149,8 +155,8 @@ public final class HttpListener {
             node.door(),
             new Router(routes, hosts),
             new HttpWorkers(background),
-            loop.loops().each(AdmissionQueue::new),
-            AdmissionQueue.slow(loop),
+            loop.loops().each(WaitingLine::new),
+            new WaitingLine(loop, STRANGERS_TURNS_PER_MILLI, Nanos.millis(1), () -> false),
             bodies,
             answers,
             () -> keepsAlive);

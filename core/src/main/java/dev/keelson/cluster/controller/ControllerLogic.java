@@ -11,6 +11,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
@@ -390,6 +391,7 @@ final class ControllerLogic {
       return Verdict.NOT_FOUND;
     }
     deletions.delete(topic);
+    ReturnedStreams.onDeletion(topic, delta);
     if (!TopicSettings.DEFAULT.keepsAsMuchAs(topic.settings())) {
       deletedTopics.remember(topic.name());
     }
@@ -563,7 +565,9 @@ final class ControllerLogic {
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {
     boolean isLateStart =
         STARTS.owns(key) && !STARTS.decode(value).mayReplace(STARTS.get(delta, STARTS.nameIn(key)));
-    if (isLateStart || (onlyIfAbsent && delta.hasValue(key))) {
+    if (isLateStart
+        || ReturnedStreams.isStale(key, value, delta)
+        || (onlyIfAbsent && delta.hasValue(key))) {
       return Verdict.ALREADY_EXISTS;
     }
     boolean fits =

@@ -5,6 +5,7 @@ import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.kafka.common.acl.AclPermissionType;
@@ -123,6 +124,17 @@ public final class ValueFamily<V> {
   /** {@code ID}: a {@code MergeReport} that the operator has yet to dismiss. */
   public static final ValueFamily<ByteBuffer> MERGE_REPORTS =
       of("merge/", Codec.BYTES, MergeRule.NOTE);
+
+  /** {@code PARTITION ID}: a revision, and which of the partition's messages have been returned. */
+  public static final ValueFamily<ByteBuffer> LEDGERS =
+      of("returned/", Codec.BYTES, MergeRule.OF_ONE_HISTORY);
+
+  /** {@code STREAM}: the id of the returned stream that is being appended to it. */
+  public static final ValueFamily<UUID> APPEND_ORDERS =
+      of(
+          "append-returned/",
+          Codec.of((id, out) -> out.uuid(id).end(), in -> in.end(in.uuid())),
+          MergeRule.OF_ONE_HISTORY);
 
   private static final int PERMISSION_FIELD = 4;
 
