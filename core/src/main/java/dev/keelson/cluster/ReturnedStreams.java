@@ -8,7 +8,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings.Origin;
-import dev.keelson.cluster.metadata.Values;
+import dev.keelson.cluster.metadata.ValueFamily.Values;
 import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
