@@ -5,25 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.zip.CRC32C;
 
 /**
- * What a leader must know of a batch's sender in case the producer is new to the partition.
+ * What a leader must know of a batch's sender.
  *
- * @param user against whose share the producer counts: see {@link #userOf}
- * @param startsAnywhere whether the batch may be taken as the producer's first, whatever its
- *     sequence number. No lower number is ever called a duplicate then.
- * @param isOld whether the batch is old enough to be the retry of one whose producer has been
- *     forgotten since. It then starts anywhere only in a partition that has forgotten nobody.
- * @param isNameUnused whether no earlier stream had this one's name. The batch then starts anywhere
- *     only in a partition that has forgotten somebody, or has been recovered. In any other the
- *     producer's first batch has yet to be saved.
+ * @param user against whose share a new producer counts: see {@link #userOf}
+ * @param onlyAsks whether the sender only wants to know if the batch is saved
  */
-public record BatchSender(int user, boolean startsAnywhere, boolean isOld, boolean isNameUnused) {
+public record BatchSender(int user, boolean onlyAsks) {
   public static final int MAX_USER = 0xffff;
 
   /** A client of a cluster where nobody signs in. */
-  public static final BatchSender NOBODY = new BatchSender(0, false);
+  public static final BatchSender NOBODY = new BatchSender(0);
 
-  public BatchSender(int user, boolean startsAnywhere) {
-    this(user, startsAnywhere, false, false);
+  public static final BatchSender ASKER = new BatchSender(0, true);
+
+  public BatchSender(int user) {
+    this(user, false);
   }
 
   /** A number from 1 to {@link #MAX_USER}. The few users who have the same one have one share. */

@@ -33,6 +33,21 @@ public sealed interface Outcome {
    */
   record OutOfSequence(int expected) implements Outcome {}
 
+  /**
+   * Not stored: a self-named producer has used the number {@code sequence} for a different message.
+   *
+   * @param next its first unused number
+   */
+  record Reused(int sequence, int next) implements Outcome {}
+
+  /**
+   * Not stored by this attempt: a self-named producer has used the batch's first number, but not
+   * all the messages are there to compare. It may be a retry or not.
+   *
+   * @param next its first unused number
+   */
+  record Used(int next) implements Outcome {}
+
   /** Certainly not stored by this attempt. */
   record Refused(Reason reason) implements Outcome {}
 
@@ -49,12 +64,6 @@ public sealed interface Outcome {
     /** The producer has since used a higher epoch. */
     FENCED,
     /** The producer is new to the partition, and there is no room to remember it. */
-    TOO_MANY_PRODUCERS,
-    /**
-     * The batches before this one are missing, and may have been saved once. Either the batch
-     * {@link BatchSender#isOld} and the partition may have forgotten its producer, or it {@link
-     * BatchSender#startsAnywhere} and there has been a recovery since its producer last wrote.
-     */
-    PERHAPS_FORGOTTEN
+    TOO_MANY_PRODUCERS
   }
 }

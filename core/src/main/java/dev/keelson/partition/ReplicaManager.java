@@ -48,6 +48,12 @@ public interface ReplicaManager {
     long streamOf(long partitionId);
 
     /**
+     * A hash of the name and number by which clients know the partition, which a stream that is
+     * made again has too. It is 0 if the metadata has no such partition.
+     */
+    long placeOf(long partitionId);
+
+    /**
      * Whether the cluster believes the node to be running, whether or not this one can reach it.
      */
     boolean isUp(int node);

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * cluster's feature level has reached the feature's own. Ask {@code Metadata.isOn}.
  */
 public enum Feature {
-  PRODUCER_DIGESTS(5, "a retry is told from a new message by its content"),
+  PARTITION_SECTIONS(5, "partitions keep devices in memory for longer than Kafka's producers"),
   RETURNED_STREAMS(5, "messages that a recovery gave up come back with their disks");
 
   /** The level of the oldest data folders. */

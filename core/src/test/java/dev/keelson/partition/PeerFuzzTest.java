@@ -244,10 +244,7 @@ public class PeerFuzzTest extends PortFuzzing {
     partitionState.appended(
         new Entry(1, term, Entry.Kind.DATA, 1, 1, Payload.of(1, PeerRig.batch())));
     partitionState.commit(1);
-    var state =
-        partitionState
-            .encode(ByteBuffer.allocate(8 + partitionState.encodedBytes()).putLong(1))
-            .flip();
+    var state = partitionState.encode(8, 0).putLong(0, 1).flip();
     var members = raft.membership().withLearner(9L << 32).at(2, 1);
     var change = members.encode(ByteBuffer.allocate(members.encodedBytes())).flip();
     var entry = new Entry(2, term, Entry.Kind.MEMBERSHIP, 0, 0, change);

@@ -46,7 +46,8 @@ public final class PublishStats {
         bytes += batchBytes;
       }
       case Outcome.Duplicate _ -> outcomes[Kind.DUPLICATE.ordinal()]++;
-      case Outcome.OutOfSequence _ -> outcomes[Kind.OUT_OF_SEQUENCE.ordinal()]++;
+      case Outcome.OutOfSequence _, Outcome.Reused _, Outcome.Used _ ->
+          outcomes[Kind.OUT_OF_SEQUENCE.ordinal()]++;
       case Outcome.Refused _ -> {
         outcomes[Kind.REFUSED.ordinal()]++;
         failuresThisSecond++;

@@ -6,7 +6,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -65,16 +64,20 @@ class LateRequestTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void latePublishTakesNoNumberInAStreamThatWasMadeAgain(int sequence) {
-    publishLate(sequence, SimHttpClient::hangUp);
+    assertThat(publishLate(sequence, SimHttpClient::hangUp).text("/duplicate")).isEqualTo("false");
+    assertThat(cluster.readAll("scans")).hasSize(sequence + 1).containsOnly("new");
   }
 
   @Test
-  @KnownBug(id = "N42", failsWith = "the new message is called a duplicate")
-  void norDoesOneThatAProxyDeliversOnAnOpenConnection() {
-    publishLate(0, _ -> {});
+  void numberThatALatePublishTookThroughAProxyIsRefusedToTheNewMessage() {
+    ReceivedResponse answer = publishLate(0, _ -> {});
+
+    assertThat(answer.status()).isEqualTo(409);
+    assertThat(answer.text("/next")).isEqualTo("1");
   }
 
-  private void publishLate(int sequence, Consumer<SimHttpClient> aRoundTripLater) {
+  /** Returns the answer to the new message that has the late one's number. */
+  private ReceivedResponse publishLate(int sequence, Consumer<SimHttpClient> aRoundTripLater) {
     var late =
         new SimHttpClient(
             cluster,
@@ -99,10 +102,7 @@ class LateRequestTest {
     aRoundTripLater.accept(late);
     cluster.runFor(seconds(1));
 
-    assertThat(device.send(scan(sequence, "new")).answer().text("/duplicate"))
-        .withFailMessage("the new message is called a duplicate")
-        .isEqualTo("false");
-    assertThat(cluster.readAll("scans")).hasSize(sequence + 1).containsOnly("new");
+    return device.send(scan(sequence, "new")).answer();
   }
 
   @Test

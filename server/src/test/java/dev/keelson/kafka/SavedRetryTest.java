@@ -67,7 +67,7 @@ class SavedRetryTest {
   }
 
   @Test
-  void soIsASingleMessageAndARefusedOneLeavesItsNumberFree() {
+  void savedMessageIsADuplicateAndARefusedOneLeavesItsNumberFree() {
     assertThat(device.call(ONE, LARGE, DEVICE, "Sequence: 0").status()).isEqualTo(200);
     configure(SIZE);
 
@@ -105,7 +105,7 @@ class SavedRetryTest {
 
   @ParameterizedTest
   @ValueSource(strings = {SIZE, KEYS, AGE, CONVERTED})
-  void overKafka(String settings) {
+  void savedBatchIsADuplicateOverKafka(String settings) {
     KafkaListener atLeader = SimKafka.listenerOn(leader);
     KafkaListener atFollower = SimKafka.listenerOn(follower);
     assertThat(errorOf(publish(leader, atLeader, 0))).isEqualTo(Errors.NONE);
@@ -123,24 +123,6 @@ class SavedRetryTest {
     assertThat(cluster.readAll("scans")).containsExactly(LARGE, LARGE);
   }
 
-  /** A leader of an earlier release appends a question that has the producer's next number. */
-  @Test
-  void numberThatIsNextIsNeverAskedAbout() {
-    var node = new TestKafkaListener();
-    node.lead("scans");
-    node.memoryPartitions.answerToQuestions = new Outcome.OutOfSequence(5);
-    var client = node.connect();
-    client.send(12, produce("scans", numbered(5, "x".repeat(2 << 20))));
-
-    node.runMillis(100);
-
-    assertThat(errorOf(client.answer(ProduceResponseData.class)))
-        .isEqualTo(Errors.MESSAGE_TOO_LARGE);
-    assertThat(node.memoryPartitions.publishes)
-        .singleElement()
-        .matches(asked -> RecordBatches.view(asked.batch()).baseSequence() > 1 << 28);
-  }
-
   @Test
   void kafkaRefusalIsNotFinalWithoutTheLeadersWord() {
     var node = new TestKafkaListener();
@@ -156,6 +138,19 @@ class SavedRetryTest {
   @Test
   @KnownBug(id = "N56", failsWith = "refused, yet stored")
   void attemptThatIsStillOnItsWayIsNotStoredAfterARefusal() {
+    assertThat(refuseWhileAnAttemptIsOnItsWay() == 413 && cluster.readAll("scans").contains(LARGE))
+        .as("refused, yet stored")
+        .isFalse();
+  }
+
+  @Test
+  void nextMessageIsNotCalledADuplicateOfAnAttemptThatWasStoredAfterItsRefusal() {
+    assertThat(refuseWhileAnAttemptIsOnItsWay()).isEqualTo(413);
+
+    assertThat(device.call(ONE, "c", DEVICE, "Sequence: 2").text("/next")).isEqualTo("3");
+  }
+
+  private int refuseWhileAnAttemptIsOnItsWay() {
     SimHttpClient operator = http.connect(leader);
     upload(operator, 0, "a");
     http.connect(leader).send(SimHttpClient.request(ONE, LARGE, DEVICE, "Sequence: 2"));
@@ -164,10 +159,7 @@ class SavedRetryTest {
     int status = operator.call(ONE, LARGE, DEVICE, "Sequence: 2").status();
     upload(operator, 1, "b");
     cluster.runFor(seconds(1));
-
-    assertThat(status == 413 && cluster.readAll("scans").contains(LARGE))
-        .as("refused, yet stored")
-        .isFalse();
+    return status;
   }
 
   private void configure(String settings) {

@@ -4,10 +4,10 @@ import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
 import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
+import static org.apache.kafka.common.protocol.Errors.INVALID_RECORD;
 import static org.apache.kafka.common.protocol.Errors.NOT_ENOUGH_REPLICAS;
 import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
-import static org.apache.kafka.common.protocol.Errors.UNKNOWN_PRODUCER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -18,9 +18,8 @@ import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.produce.RetryDetector;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.ProducerLimits;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.acl.AclOperation;
@@ -42,7 +41,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SequenceErrorsTest {
   private static final Outcome GAP = new Outcome.OutOfSequence(3);
   private static final Outcome UNKNOWN = new Outcome.OutOfSequence(0);
-  private static final Outcome FORGOTTEN = new Outcome.Refused(Outcome.Reason.PERHAPS_FORGOTTEN);
   private static final Outcome FENCED = new Outcome.Refused(Outcome.Reason.FENCED);
 
   private final TestKafkaListener node = new TestKafkaListener();
@@ -50,7 +48,6 @@ class SequenceErrorsTest {
   private final TestKafkaListener.Wire other = node.connect();
   private final MemoryPartitions.Led leadership = node.lead("scans");
   private int leaderEpoch = 5;
-  private long ageMillis;
   private boolean lacksGrant;
 
   @BeforeEach
@@ -97,28 +94,18 @@ class SequenceErrorsTest {
         .isEqualTo(NOT_ENOUGH_REPLICAS);
   }
 
-  /** The leader says so once the batch may start anywhere, if a recovery has cut its log. */
-  @Test
-  void otherClientsAreToldOfAGapThatTheyKeepComingBackToIfThePartitionMayHaveMadeIt() {
-    for (int round = 0; round < 8; round++) {
-      assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
-      assertThat(answer(other, 0, 5, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
-    }
-
-    assertThat(answer(other, 0, 4, FORGOTTEN)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
-    assertThat(node.memoryPartitions.publishes.getLast().sender().startsAnywhere()).isTrue();
-  }
-
   /** librdkafka keeps its epoch when a batch runs out of retries. */
   @Test
   void clientThatKeepsGivingUpItsBatchesIsToldOfTheGap() {
-    for (int sequence = 4; sequence < 13; sequence++) {
+    var errors = new ArrayList<Errors>();
+    for (int sequence = 4; sequence < 20; sequence++) {
       for (int attempt = 0; attempt < 3; attempt++) {
-        assertThat(answer(other, 0, sequence, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
+        errors.add(answer(other, 0, sequence, GAP));
       }
     }
 
-    assertThat(answer(other, 0, 13, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(errors.removeLast()).isEqualTo(INVALID_RECORD);
+    assertThat(errors).containsOnly(NOT_ENOUGH_REPLICAS);
   }
 
   @Test
@@ -160,7 +147,10 @@ class SequenceErrorsTest {
       assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
     }
 
-    assertThat(answer(other, 0, 4, GAP)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(answer(other, 0, 4, GAP)).as("librdkafka survives this").isEqualTo(INVALID_RECORD);
+    assertThat(answer(other, 0, 4, GAP))
+        .as("for a client that did not raise its epoch")
+        .isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
   /** This node sees just what it sees in the test above. */
@@ -177,48 +167,13 @@ class SequenceErrorsTest {
     }
   }
 
-  /** The partition would save the second, and then refuse the first as out of sequence. */
-  @Test
-  void newProducerWhoseFirstBatchWentToAnotherNodeDoesNotStartAtItsSecond() {
-    TestKafkaListener.Wire elsewhere = node.connect();
-    answer(elsewhere, 0, 0, new Outcome.Unknown());
-    answer(other, 0, 1, UNKNOWN);
-    answer(elsewhere, 0, 0, new Outcome.Unknown());
-
-    send(other, 0, 1);
-
-    assertThat(node.memoryPartitions.publishes.getLast().sender().startsAnywhere())
-        .as("the second batch may begin the producer")
-        .isFalse();
-  }
-
-  /** A producer whose earlier batches were saved in the deleted stream would send the same. */
-  @Test
-  @KnownBug(id = "W9", failsWith = "the second batch may begin the producer")
-  void norDoesItInAStreamThatWasMadeAgain() {
-    node.cluster.deleteTopic("scans");
-    node.lead("scans");
-    TestKafkaListener.Wire elsewhere = node.connect();
-    for (int resend = 0; resend < 20; resend++) {
-      answer(elsewhere, 0, 0, new Outcome.Unknown());
-      answer(other, 0, 1, UNKNOWN);
-    }
-
-    BatchSender sender = node.memoryPartitions.publishes.getLast().sender();
-    assertThat(sender.startsAnywhere() && !sender.isNameUnused())
-        .as("the second batch may begin the producer")
-        .isFalse();
-  }
-
   @Test
   void missingBatchThatShowsItselfStartsTheCountAgain() {
-    for (int round = 0; round < 20; round++) {
+    for (int round = 0; round < 40; round++) {
       assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
       assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
       turnAway(3);
     }
-
-    assertThat(node.memoryPartitions.publishes).noneMatch(one -> one.sender().startsAnywhere());
   }
 
   @Test
@@ -231,7 +186,7 @@ class SequenceErrorsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norIsOneBehindABatchWhoseRefusalWasInDoubt(boolean isDenied) {
+  void batchBehindOneWhoseRefusalWasInDoubtIsNeverToldOfAGap(boolean isDenied) {
     for (int round = 0; round < 40; round++) {
       refuseInDoubt(3, isDenied);
       assertThat(answer(other, 0, 4, GAP)).isEqualTo(NOT_ENOUGH_REPLICAS);
@@ -245,68 +200,6 @@ class SequenceErrorsTest {
     refuseInDoubt(0, isDenied);
 
     assertThat(answer(other, 0, 1, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
-  }
-
-  @Test
-  void unknownProducerThatHasGoneBackToItsBatchMayStartThere() {
-    for (int round = 0; round < 8; round++) {
-      assertThat(answer(other, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
-      assertThat(answer(other, 0, 5, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
-    }
-    assertThat(answer(java, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
-    assertThat(answer(java, 0, 5, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
-    answer(java, 0, 4, new Outcome.Saved(0));
-    assertThat(node.memoryPartitions.publishes).noneMatch(one -> one.sender().startsAnywhere());
-
-    answer(other, 0, 4, new Outcome.Saved(0));
-
-    assertThat(node.memoryPartitions.publishes.getLast().sender())
-        .isEqualTo(new BatchSender(0, true, false, true));
-  }
-
-  /** Only the leader knows whether the partition has forgotten anybody. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oldBatchMayStartItsProducerInAPartitionThatHasForgottenNobody(boolean isForwarded) {
-    ageMillis = ProducerLimits.KEPT_MILLIS;
-    if (isForwarded) {
-      leadership.end();
-    }
-    for (int round = 0; round < 8; round++) {
-      assertThat(answer(other, 0, 4, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
-    }
-    answer(other, 0, 4, new Outcome.Saved(0));
-
-    assertThat(node.memoryPartitions.publishes)
-        .map(MemoryPartitions.Publish::sender)
-        .endsWith(new BatchSender(0, false, true, false), new BatchSender(0, true, true, true));
-  }
-
-  @Test
-  void batchThatIsOldEnoughToHaveBeenForgottenIsLeftToTheClientEachTime() {
-    ageMillis = ProducerLimits.KEPT_MILLIS;
-    for (int epoch = 0; epoch < 3; epoch++) {
-      assertThat(answer(other, epoch, 1, FORGOTTEN)).isEqualTo(UNKNOWN_PRODUCER_ID);
-      answer(other, epoch + 1, 0, new Outcome.Saved(0));
-    }
-    answer(other, 3, 1, new Outcome.Unknown());
-    for (int round = 0; round < 8; round++) {
-      assertThat(answer(other, 3, 1, FORGOTTEN)).isEqualTo(NOT_ENOUGH_REPLICAS);
-    }
-
-    assertThat(answer(other, 3, 1, FORGOTTEN)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
-    assertThat(node.memoryPartitions.publishes).allMatch(one -> one.sender().isOld());
-  }
-
-  @Test
-  void belowLevel3AnUnknownProducerIsToldSoEachTime() {
-    node.cluster.apply(new Change.FeatureLevel(2, 2, 0));
-    for (int epoch = 0; epoch < 3; epoch++) {
-      assertThat(answer(other, epoch, 1, UNKNOWN)).isEqualTo(UNKNOWN_PRODUCER_ID);
-      answer(other, epoch + 1, 0, new Outcome.Saved(0));
-    }
-
-    assertThat(node.memoryPartitions.publishes).noneMatch(one -> one.sender().startsAnywhere());
   }
 
   @Test
@@ -423,7 +316,7 @@ class SequenceErrorsTest {
   }
 
   private void send(TestKafkaListener.Wire client, int epoch, int sequence) {
-    var record = new SimpleRecord(node.loop.wallMillis() - ageMillis, new byte[1]);
+    var record = new SimpleRecord(node.loop.wallMillis(), new byte[1]);
     var records =
         MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) epoch, sequence, record);
     client.send(12, produce("scans", records.buffer()));

@@ -8,6 +8,7 @@ import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
+import dev.keelson.http.network.Problem;
 import dev.keelson.partition.Partitions;
 import dev.keelson.status.Words;
 import java.io.BufferedInputStream;
@@ -48,13 +49,18 @@ final class PublishCommand implements Callable<Integer> {
   @Option(
       names = "--producer-id",
       paramLabel = "ID",
-      description = "With the same ID and input, a second run stores only what the first did not.")
+      description =
+          "With the same ID and input, a second run stores only what the first did not. With other input it fails.")
   String producerId = "cli-" + UUID.randomUUID();
 
   private final List<Map<String, byte[]>> batch = new ArrayList<>();
   private int batchBytes;
   private long saved;
   private long duplicates;
+
+  /** Messages whose numbers an earlier run used, for messages that are not there to compare. */
+  private long skipped;
+
   private long progressNanos = System.nanoTime();
 
   @Override
@@ -73,6 +79,13 @@ final class PublishCommand implements Callable<Integer> {
       add(client, message.getBytes(UTF_8));
     }
     flush(client);
+    if (skipped > 0) {
+      throw new CommandFailure(
+          ("%s left out, and %d saved. An earlier run with --producer-id %s used their numbers,"
+                  + " and its messages are gone or too far back to compare. If its input was"
+                  + " different, publish again with a new --producer-id.")
+              .formatted(Words.count(skipped, "message"), saved, producerId));
+    }
     api.print(
         JsonNodeFactory.instance.objectNode().put("saved", saved).put("duplicates", duplicates),
         "Saved "
@@ -114,11 +127,9 @@ final class PublishCommand implements Callable<Integer> {
   private void flush(ApiClient client) throws Exception {
     for (int from = 0, most = batch.size(); from < batch.size(); ) {
       var some = batch.subList(from, Math.min(batch.size(), from + most));
-      if (send(client, some)) {
-        from += some.size();
-      } else {
-        most = some.size() / 2;
-      }
+      int done = send(client, some);
+      from += done;
+      most = done > 0 ? most : some.size() / 2;
     }
     batch.clear();
     batchBytes = 0;
@@ -128,22 +139,37 @@ final class PublishCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns false if the batch is too large for the stream, and must be split. */
-  private boolean send(ApiClient client, List<Map<String, byte[]>> some) throws Exception {
+  /**
+   * Returns how many are dealt with: none if they are too large for the stream, and must be split.
+   */
+  private int send(ApiClient client, List<Map<String, byte[]>> some) throws Exception {
     String path =
         ApiClient.streamPath(stream)
             + "/batches"
             + (partition == null ? "" : "?partition=" + partition);
-    var headers = Map.of("Producer-Id", producerId, "Sequence", Long.toString(saved));
+    long sequence = saved + skipped;
+    var headers = Map.of("Producer-Id", producerId, "Sequence", Long.toString(sequence));
     try {
       JsonNode answer =
           api.persist(() -> client.send("POST", path, headers, Map.of("messages", some)));
       saved += some.size();
       duplicates += answer.path("duplicates").asLong();
-      return true;
+      return some.size();
     } catch (IOException e) {
       if (e instanceof ApiException refusal && refusal.isTooLarge() && some.size() > 1) {
-        return false;
+        return 0;
+      } else if (e instanceof ApiException refusal && refusal.is(Problem.Kind.SEQUENCE_USED)) {
+        int used =
+            Math.clamp(refusal.problem().path("expected").asLong() - sequence, 1, some.size());
+        skipped += used;
+        return used;
+      } else if (e instanceof ApiException refusal && refusal.is(Problem.Kind.SEQUENCE_REUSED)) {
+        throw new CommandFailure(
+            ("message %d differs from the one that an earlier run with --producer-id %s stored in"
+                    + " its place, so neither it nor any after it was stored. For new input, give"
+                    + " a new --producer-id, or none.")
+                .formatted(refusal.problem().path("sequence").asLong() + 1, producerId),
+            e);
       }
 
       if (saved == 0 && (ApiException.isFinal(e) || !api.hasReachedANode())) {

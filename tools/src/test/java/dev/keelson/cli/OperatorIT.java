@@ -56,6 +56,9 @@ class OperatorIT {
         .isEqualTo("Saved 5,000 messages.\n");
     assertThat(piped("publish scans --producer-id import --json", lines + "one more").output())
         .isEqualTo("{\"saved\":5001,\"duplicates\":5000}\n");
+    String changed = lines.replace("parcel 2500\n", "changed\n") + "one more\nand more";
+    assertThat(piped("publish scans --producer-id import", changed))
+        .matches(ran -> ran.status() != 0 && ran.err().contains("message 2501 differs"));
 
     assertThat(piped("tail scans -n 2", "").output()).isEqualTo("parcel 4999\none more\n");
     assertThat(piped("tail scans --from start", "").output()).isEqualTo(lines + "one more\n");

@@ -4,6 +4,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.Gossip;
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
@@ -89,6 +90,14 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     return placement == null
         ? null
         : new Versions(placement.version(), placement.recovery().version());
+  }
+
+  @Override
+  public long placeOf(long partitionId) {
+    Topic topic = cluster.metadata().topicOf(partitionId);
+    return topic == null
+        ? 0
+        : Hash.of(Hash.of(topic.name()), topic.partitionIds().indexOf(partitionId));
   }
 
   @Override

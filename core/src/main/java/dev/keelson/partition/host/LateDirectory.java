@@ -43,6 +43,11 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public long placeOf(long partitionId) {
+    return real == null ? 0 : real.placeOf(partitionId);
+  }
+
+  @Override
   public long streamOf(long partitionId) {
     return real == null ? partitionId : real.streamOf(partitionId);
   }

@@ -231,6 +231,7 @@ final class Shard {
     }
     if (replica.log().generation() == generation) {
       replica.assign(assignment);
+      hosted.appender.onAssigned();
       hosted.reviewLinks();
     }
   }

@@ -2,22 +2,26 @@ package dev.keelson.partition.produce;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.Assignment;
-import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Reason;
+import dev.keelson.partition.ProducerIds;
 import dev.keelson.partition.TrafficCounters;
+import dev.keelson.partition.produce.ProducerRecall.Finding;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.ProducerTrail;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +57,10 @@ public final class LeaderAppender {
     @Nullable LeaderHandle leadership();
   }
 
-  /** An answer that may be given once the entry now at {@code index} has committed. */
+  /**
+   * An answer that may be given once the entry now at {@code index} has committed. If the publish
+   * still has its payload, that must then prove equal to what is stored.
+   */
   private record Waiting(long index, PendingProduce publish, Outcome outcome) {}
 
   /** A batch that has overtaken its predecessor, as can happen when a client changes nodes. */
@@ -84,6 +91,12 @@ public final class LeaderAppender {
   private int declaredUser;
 
   private long declaredInTerm = -1;
+
+  /** By whether they are for self-named producers. Few partitions ever have one. */
+  private final Map<Boolean, ProducerRecall> recalls = new HashMap<>(0);
+
+  /** The metadata no longer has this when the stream is deleted. */
+  private long place;
 
   public LeaderAppender(
       Loop loop,
@@ -195,7 +208,7 @@ public final class LeaderAppender {
 
   /**
    * Appends or answers a batch, according to its sequence number. Returns false if earlier batches
-   * are missing and the batch must wait for them.
+   * are missing, or its producer is being looked for in the log, and it must wait.
    *
    * <p>An append is confirmed by its commit. Any other answer is given only once a ReadIndex that
    * began after the batch arrived has {@code confirmed} this leader. A deposed leader would not
@@ -204,8 +217,17 @@ public final class LeaderAppender {
    */
   private boolean appendOrAnswer(PendingProduce publish, boolean confirmed) {
     long last = replica.log().lastIndex();
-    SequenceCheck check = replica.state().checkSequence(publish.payload());
-    if (check instanceof SequenceCheck.Early && mayBeginHere(publish.payload())) {
+    Finding finding = recall(publish.payload());
+    if (finding == null) {
+      if (confirmed) {
+        publish.refuse(Reason.OVERLOADED); // The search goes on, for the client's next attempt.
+      }
+      return confirmed;
+    }
+    SequenceCheck check = replica.state().checkSequence(publish.payload(), finding.lastBatch());
+    if (check instanceof SequenceCheck.Early
+        && finding.lastBatch() == null
+        && inherits(publish.payload())) {
       check = SequenceCheck.NEXT;
     }
     if (!confirmed && !(check instanceof SequenceCheck.Next)) {
@@ -219,41 +241,83 @@ public final class LeaderAppender {
     }
     switch (check) {
       case SequenceCheck.Next _ -> append(publish);
-      case SequenceCheck.Repeat repeat when repeat.saved() && replica.mayCommit() ->
-          publish.answer(new Outcome.Duplicate(repeat.offset()));
+      case SequenceCheck.Repeat(long offset, boolean saved) when saved && replica.mayCommit() ->
+          answerRetry(publish, finding, new Outcome.Duplicate(offset));
       case SequenceCheck.Repeat repeat ->
-          await(last, publish, new Outcome.Duplicate(repeat.offset()));
+          awaitOriginal(publish, new Outcome.Duplicate(repeat.offset()));
       case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
       case SequenceCheck.Early _
-          when mayRepeatForgotten(publish.payload()) || mayFollowGivenUp(publish.payload()) ->
-          publish.refuse(Reason.PERHAPS_FORGOTTEN);
-      case SequenceCheck.Early _ when othersMayKnow(publish.payload()) -> forgetEverywhere(publish);
+          when finding.lastBatch() == null && othersMayKnow(publish.payload()) ->
+          forgetEverywhere(publish);
       case SequenceCheck.Early(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
-      case SequenceCheck.Overlap(int expected) ->
+      case SequenceCheck.Overlap(int expected)
+          when expected <= Payload.sequence(publish.payload()) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
+      case SequenceCheck.Overlap(int expected) when finding.lastBatch() != null ->
+          answerRetry(publish, finding, new Outcome.OutOfSequence(expected));
+      case SequenceCheck.Overlap(int expected) ->
+          awaitOriginal(publish, new Outcome.OutOfSequence(expected));
     }
     return true;
   }
 
-  private boolean mayBeginHere(ByteBuffer payload) {
-    BatchSender sender = Payload.sender(payload);
-    return sender.startsAnywhere()
-        && replica.state().isOfNewProducer(payload)
-        && !mayRepeatForgotten(payload)
-        && (!sender.isNameUnused()
-            || replica.state().producersForgottenBelow() > 0
-            || recoveryEpoch() > 0);
+  /** What the log has of a producer that is not in memory. Null while it is being read. */
+  private @Nullable Finding recall(ByteBuffer payload) {
+    PartitionState state = replica.state();
+    boolean isSelfNamed = Payload.isSelfNamed(payload);
+    if (state.producersForgottenBelow().of(isSelfNamed) <= state.startOffset()
+        || !state.isOfNewProducer(payload)
+        || (!isSelfNamed && ProducerIds.isRecent(Payload.producerId(payload), loop.wallMillis()))) {
+      return Finding.NOTHING;
+    } else if (!knowsAllCommitted()) {
+      return null;
+    }
+    recalls.values().removeIf(recall -> !recall.isWanted());
+    return recalls
+        .computeIfAbsent(isSelfNamed, kind -> producers.newRecall(replica, kind, this::unparkAll))
+        .find(payload);
   }
 
-  private boolean mayFollowGivenUp(ByteBuffer payload) {
-    return Payload.sender(payload).startsAnywhere()
-        && replica.state().lastWroteBefore(payload, recoveryEpoch());
+  /** A self-named producer numbers from 0 in a stream that is made again. */
+  private boolean inherits(ByteBuffer payload) {
+    return !Payload.isSelfNamed(payload)
+        && replica.state().isOfNewProducer(payload)
+        && producers.inherits(replica, payload);
+  }
+
+  /** Answers a batch whose first numbers are in the log, once those have committed. */
+  private void awaitOriginal(PendingProduce publish, Outcome ifEqual) {
+    if (!Payload.isSelfNamed(publish.payload())) {
+      publish.releasePayload();
+    }
+    awaitCommit(replica.log().lastIndex(), publish, ifEqual);
+  }
+
+  /** Answers a batch whose first numbers have committed. A Kafka client never reuses a number. */
+  private void answerRetry(PendingProduce publish, Finding finding, Outcome ifEqual) {
+    ByteBuffer payload = publish.payload();
+    if (!payload.hasRemaining() || !Payload.isSelfNamed(payload)) {
+      publish.answer(ifEqual);
+      return;
+    }
+    ByteBuffer recalled = finding.lastBatch();
+    ProducerTrail trail =
+        recalled == null
+            ? replica.state().trailOf(Payload.producerKey(payload))
+            : ProducerTrail.endingWith(recalled);
+    if (trail == null) {
+      publish.refuse(Reason.OVERLOADED); // It has just left memory. The next attempt recalls it.
+    } else if (Payload.hasRecords(payload)) {
+      RetryComparison.start(producers.scans(), replica, publish, trail, ifEqual);
+    } else {
+      publish.answer(new Outcome.Used(trail.next()));
+    }
   }
 
   /** A replica that was short of room may have forgotten other producers than the rest. */
   private boolean othersMayKnow(ByteBuffer payload) {
-    return replica.state().producersForgottenBelow() > 0
+    return replica.state().producersForgottenBelow().issued() > 0
         && replica.state().isOfNewProducer(payload);
   }
 
@@ -271,32 +335,20 @@ public final class LeaderAppender {
     await(index, publish, new Outcome.OutOfSequence(0));
   }
 
-  private int recoveryEpoch() {
-    Assignment assignment = replica.assignment();
-    return assignment == null ? 0 : assignment.recovery().epoch();
-  }
-
-  private boolean mayRepeatForgotten(ByteBuffer payload) {
-    return Payload.sender(payload).isOld()
-        && replica.state().producersForgottenBelow() > 0
-        && replica.state().isOfNewProducer(payload);
-  }
-
   /** Takes room for a new producer, and has the log say whose it is. False if there is none. */
-  private boolean admit(BatchSender sender) {
-    if (!producers.admit(replica, sender.user())) {
+  private boolean admit(ByteBuffer payload) {
+    int user = Payload.user(payload);
+    if (!producers.admit(replica, user)) {
       return false;
     }
     long term = replica.raft().term();
     boolean isDue =
         declaredInTerm == term
-            ? declaredUser != sender.user()
-            : sender.user() != 0
-                || sender.startsAnywhere()
-                || replica.state().mustDeclareProducers();
+            ? declaredUser != user
+            : user != 0 || Payload.sequence(payload) != 0 || replica.state().mustDeclareProducers();
     if (isDue) {
       declaredInTerm = term;
-      declaredUser = sender.user();
+      declaredUser = user;
       var command = new PartitionCommand.ProducersOf(declaredUser);
       replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
     }
@@ -309,7 +361,7 @@ public final class LeaderAppender {
       return;
     }
     ByteBuffer payload = publish.payload();
-    if (replica.state().isOfNewProducer(payload) && !admit(Payload.sender(payload))) {
+    if (replica.state().isOfNewProducer(payload) && !admit(payload)) {
       publish.refuse(Reason.TOO_MANY_PRODUCERS);
       return;
     }
@@ -331,8 +383,12 @@ public final class LeaderAppender {
   }
 
   private void await(long index, PendingProduce publish, Outcome outcome) {
-    listener.onActivity();
     publish.releasePayload();
+    awaitCommit(index, publish, outcome);
+  }
+
+  private void awaitCommit(long index, PendingProduce publish, Outcome outcome) {
+    listener.onActivity();
     waiting.addLast(new Waiting(index, publish, outcome));
     ledAtNanos = loop.nanos();
     if (index <= replica.log().commitIndex()) {
@@ -347,6 +403,10 @@ public final class LeaderAppender {
     } else {
       publish.refuse(Reason.OVERLOADED);
     }
+  }
+
+  private void unparkAll() {
+    parked.stream().map(Parked::key).distinct().toList().forEach(this::unpark);
   }
 
   private void unpark(long key) {
@@ -415,7 +475,7 @@ public final class LeaderAppender {
   public void onCommit() {
     while (hasAnswerReady()) {
       Waiting first = waiting.removeFirst();
-      first.publish.answer(first.outcome);
+      answerRetry(first.publish, Finding.NOTHING, first.outcome);
     }
     drain();
   }
@@ -488,7 +548,14 @@ public final class LeaderAppender {
     }
   }
 
+  public void onAssigned() {
+    place = place == 0 ? producers.placeOf(replica) : place;
+  }
+
   public void close() {
+    if (place != 0 && producers.placeOf(replica) == 0) {
+      producers.bequeath(replica, place);
+    }
     giveUpAfter(0);
     sendAllBack(-1);
   }

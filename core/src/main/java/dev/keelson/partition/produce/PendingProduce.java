@@ -145,9 +145,9 @@ final class PendingProduce {
    */
   private static Outcome allowingForLostAttempt(Outcome outcome) {
     return switch (outcome) {
-      case Outcome.Saved _, Outcome.Unknown _ -> outcome;
+      case Outcome.Saved _, Outcome.Reused _, Outcome.Unknown _ -> outcome;
       case Outcome.Duplicate duplicate -> new Outcome.Duplicate(duplicate.offset(), true);
-      case Outcome.Refused _, Outcome.OutOfSequence _ -> new Outcome.Unknown();
+      case Outcome.Refused _, Outcome.OutOfSequence _, Outcome.Used _ -> new Outcome.Unknown();
     };
   }
 

@@ -5,11 +5,15 @@ import dev.keelson.partition.Outcome.Duplicate;
 import dev.keelson.partition.Outcome.OutOfSequence;
 import dev.keelson.partition.Outcome.Reason;
 import dev.keelson.partition.Outcome.Refused;
+import dev.keelson.partition.Outcome.Reused;
 import dev.keelson.partition.Outcome.Saved;
 import dev.keelson.partition.Outcome.Unknown;
+import dev.keelson.partition.Outcome.Used;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +38,11 @@ final class ProduceForwarder {
   private static final int UNKNOWN = 4;
   private static final int SENT_BACK = 5;
   private static final int SAVED_AT = 6;
+  private static final int REUSED = 7;
+  private static final int USED = 8;
+
+  /** The first wire version whose leaders compare a retry's content. */
+  private static final int COMPARING_WIRE_VERSION = 5;
 
   private static final List<Reason> REASONS = List.of(Reason.values());
 
@@ -71,6 +80,7 @@ final class ProduceForwarder {
   }
 
   private final LoopLinks links;
+  private final Directory directory;
   private final ProduceService service;
 
   /** The node that took a publish, and the one from which it came here: the same, or a relay. */
@@ -81,7 +91,8 @@ final class ProduceForwarder {
 
   private final Int2ObjectHashMap<ForwardWindow> windows = new Int2ObjectHashMap<>();
 
-  ProduceForwarder(LoopLinks links, ProduceService service) {
+  ProduceForwarder(LoopLinks links, Directory directory, ProduceService service) {
+    this.directory = directory;
     this.links = links;
     this.service = service;
     links.rpc().respond(Service.FORWARD, Request::decode, this::receive);
@@ -106,7 +117,10 @@ final class ProduceForwarder {
   }
 
   /** {@code isFirst} if no other publish to the partition is on its way from this node. */
-  void send(int leader, long partitionId, ByteBuffer payload, boolean isFirst, Callback done) {
+  void send(int leader, long partitionId, ByteBuffer batch, boolean isFirst, Callback done) {
+    // 0.3.0 would append a question that has records.
+    ByteBuffer payload =
+        Payload.isQuestion(batch) && !compares(leader) ? Payload.headerOf(batch) : batch;
     Consumer<@Nullable Reply> onReply =
         reply -> {
           if (reply == null) {
@@ -152,7 +166,21 @@ final class ProduceForwarder {
       return;
     }
     var payload = ByteBuffer.allocate(request.payload.remaining()).put(request.payload).flip();
-    service.takeForwarded(partitionId, payload, sendBack, outcome -> reply.accept(encode(outcome)));
+    int origin = request.origin;
+    service.takeForwarded(
+        partitionId, payload, sendBack, outcome -> reply.accept(encode(knownTo(origin, outcome))));
+  }
+
+  /** For FENCED, 0.3.0 tells a device that another producer has its ID, and nothing was stored. */
+  private Outcome knownTo(int node, Outcome outcome) {
+    return (outcome instanceof Reused || outcome instanceof Used) && !compares(node)
+        ? new Refused(Reason.FENCED)
+        : outcome;
+  }
+
+  private boolean compares(int node) {
+    return directory.isOn(Feature.PARTITION_SECTIONS)
+        || (links.isUp(node) && links.wireVersionWith(node) >= COMPARING_WIRE_VERSION);
   }
 
   private static ByteBuffer encode(Outcome outcome) {
@@ -162,6 +190,8 @@ final class ProduceForwarder {
       case Saved saved -> encode(SAVED, saved.offset());
       case Duplicate duplicate -> encode(DUPLICATE, duplicate.offset());
       case OutOfSequence gap -> encode(OUT_OF_SEQUENCE, gap.expected());
+      case Reused(int sequence, int next) -> encode(REUSED, (long) sequence << 32 | next);
+      case Used(int next) -> encode(USED, next);
       case Refused refused -> encode(REFUSED, REASONS.indexOf(refused.reason()));
       case Unknown _ -> encode(UNKNOWN, -1);
     };
@@ -176,6 +206,8 @@ final class ProduceForwarder {
       case SAVED -> new Saved(value);
       case DUPLICATE -> new Duplicate(value);
       case OUT_OF_SEQUENCE -> new OutOfSequence((int) value);
+      case REUSED -> new Reused((int) (value >> 32), (int) value);
+      case USED -> new Used((int) value);
       case REFUSED -> new Refused(REASONS.get((int) value));
       case UNKNOWN -> new Unknown();
       default -> throw new IllegalArgumentException("unknown outcome " + type);

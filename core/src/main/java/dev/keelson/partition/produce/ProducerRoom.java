@@ -54,6 +54,7 @@ public final class ProducerRoom implements Peers.Listener {
   private final Loop loop;
   private final Links links;
   private final ProducerLimits limits;
+  private final InheritedPositions inherited;
   private final List<RememberedProducers> shards = new ArrayList<>();
 
   /** By node, this one included. A node that has ample room has none. */
@@ -80,6 +81,7 @@ public final class ProducerRoom implements Peers.Listener {
     this.loop = loop;
     this.links = links;
     this.limits = limits;
+    inherited = new InheritedPositions(links);
     capacity = capacityNow();
     capacityForRepairs = limits.maxProducersForRepairs();
     free = capacity;
@@ -173,8 +175,7 @@ public final class ProducerRoom implements Peers.Listener {
   }
 
   private void warnIfRefusing(RoomReport report) {
-    boolean refuses = report.free() == 0 || report.users().size() + report.streams().size() > 0;
-    if (refuses && loop.nanos() >= warnAfterNanos) {
+    if (report.refusesAnybody() && loop.nanos() >= warnAfterNanos) {
       warnAfterNanos = loop.nanos() + BETWEEN_WARNINGS_NANOS;
       LOG.warn(
           "this node can remember {} producers, and has room for {} more. New producers are refused"
@@ -224,6 +225,18 @@ public final class ProducerRoom implements Peers.Listener {
 
   boolean isShort(int node) {
     return reports.containsKey(node);
+  }
+
+  boolean isRefusing(int node) {
+    return reportOf(node).refusesAnybody();
+  }
+
+  boolean isAnyRefusing() {
+    return reports.values().stream().anyMatch(RoomReport::refusesAnybody);
+  }
+
+  InheritedPositions inherited() {
+    return inherited;
   }
 
   boolean isAnyShort() {

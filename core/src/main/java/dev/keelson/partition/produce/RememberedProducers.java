@@ -1,20 +1,27 @@
 package dev.keelson.partition.produce;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.produce.InheritedPositions.Position;
 import dev.keelson.partition.replica.ForgottenProducers;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
+import dev.keelson.schema.Feature;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.agrona.collections.Long2LongHashMap;
@@ -22,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The producers that one shard's replicas remember, within the node's {@link ProducerRoom}. A
- * producer is forgotten only when it has long been idle, and even then only if room is short.
+ * producer leaves memory only when it has long been idle, and even then only if room is short.
+ * {@link ProducerRecall} then finds it in the log.
  */
 public final class RememberedProducers {
   private static final int TICKS_PER_COUNT = 8;
@@ -33,6 +41,11 @@ public final class RememberedProducers {
 
   /** After so many counts, all shards have given up what their idle producers can spare. */
   private static final int GENTLE_COUNTS = 2;
+
+  private static final int MAX_BEQUEATHED = 1_000;
+
+  /** With so many producers, a partition is about to refuse those of its busiest user. */
+  private static final int NEARLY_FULL = PartitionState.MAX_PRODUCERS / 8 * 5;
 
   /**
    * How many producers there are: in all, of each user, and against the share of each stream. A
@@ -51,11 +64,17 @@ public final class RememberedProducers {
   private final Map<Replica, ForgottenProducers> forgottenAhead = new LinkedHashMap<>();
 
   private final MovingProducers moving;
+  private final LogScans scans;
+  private final KeyFilter selfNamedInLogs = new KeyFilter();
+
+  /** Of the partitions that were deleted in this cycle. */
+  private final List<Position> bequeathed = new ArrayList<>();
 
   private long ticks;
   private boolean mayHaveChanged = true;
   private boolean anyCrowded;
   private int overweightCounts;
+  private long reviewedNanos;
   private volatile long lastCount;
   private volatile long lastWeight;
 
@@ -74,6 +93,7 @@ public final class RememberedProducers {
     this.replicas = replicas;
     this.byPartition = byPartition;
     this.moving = new MovingProducers(loop, links, room, byPartition);
+    this.scans = new LogScans(loop);
     links.rpc().receive(Service.FORGOTTEN_PRODUCERS, ForgottenProducers::decode, this::receive);
   }
 
@@ -89,6 +109,48 @@ public final class RememberedProducers {
   /** Any loop may ask. */
   long lastWeight() {
     return lastWeight;
+  }
+
+  LogScans scans() {
+    return scans;
+  }
+
+  ProducerRecall newRecall(Replica replica, boolean isForSelfNamed, Runnable onFound) {
+    return new ProducerRecall(scans, selfNamedInLogs, replica, isForSelfNamed, onFound);
+  }
+
+  /** See {@link Directory#placeOf}. */
+  long placeOf(Replica replica) {
+    return directory.placeOf(replica.partitionId());
+  }
+
+  /**
+   * Whether the batch comes next after what its producer saved in a deleted stream of this name.
+   */
+  boolean inherits(Replica replica, ByteBuffer payload) {
+    long key = Payload.producerKey(payload);
+    return room.inherited()
+        .contains(
+            new Position(
+                placeOf(replica), key, Payload.producerEpoch(payload), Payload.sequence(payload)));
+  }
+
+  /** The replica's stream has been deleted: see {@link InheritedPositions}. */
+  void bequeath(Replica replica, long place) {
+    if (bequeathed.isEmpty() && replica.state().producerCount() > 0) {
+      loop.atCycleEnd(this::spreadBequeathed);
+    }
+    int most = Math.min(MAX_BEQUEATHED, InheritedPositions.MAX_KEPT - bequeathed.size());
+    replica
+        .state()
+        .forLatestProducers(
+            most, (key, epoch, next) -> bequeathed.add(new Position(place, key, epoch, next)));
+  }
+
+  private void spreadBequeathed() {
+    List<Position> positions = List.copyOf(bequeathed);
+    bequeathed.clear();
+    loop.loops().control().execute(() -> room.inherited().spread(positions));
   }
 
   /** Takes room for a producer that is new to a partition which is led here, if there is any. */
@@ -127,7 +189,7 @@ public final class RememberedProducers {
         dropEarlierBatches(overweightCounts > GENTLE_COUNTS ? -1 : IDLE_SECONDS);
       }
       if (anyCrowded || room.isAnyShort()) {
-        replicas.forEach(this::forgetIdleIfShort);
+        forgetIdleIfDue();
       }
     }
   }
@@ -136,6 +198,7 @@ public final class RememberedProducers {
     long count = 0;
     long weight = 0;
     int crowded = PartitionState.MAX_PRODUCERS / 2;
+    boolean hasSections = directory.isOn(Feature.PARTITION_SECTIONS);
     anyCrowded = false;
     for (Replica replica : replicas) {
       PartitionState state = replica.state();
@@ -144,6 +207,9 @@ public final class RememberedProducers {
       anyCrowded |= state.producerCount() > crowded;
       if (replica.assignment() != null) { // Not before a migration has begun.
         state.encodeAges();
+      }
+      if (hasSections) {
+        state.allowSections();
       }
     }
     mayHaveChanged = false;
@@ -176,6 +242,15 @@ public final class RememberedProducers {
     count();
   }
 
+  /** This walks over the producers. So it is done each hour, or each minute if any is refused. */
+  private void forgetIdleIfDue() {
+    long periodMillis = room.keptMillis() / (room.isAnyRefusing() ? 24 * 60 : 24);
+    if (loop.nanos() - reviewedNanos >= Nanos.millis(periodMillis) || reviewedNanos == 0) {
+      reviewedNanos = loop.nanos();
+      replicas.forEach(this::forgetIdleIfShort);
+    }
+  }
+
   private void forgetIdleIfShort(Replica replica) {
     PartitionState state = replica.state();
     Assignment assignment = replica.assignment();
@@ -187,10 +262,13 @@ public final class RememberedProducers {
       return;
     }
     state.setTime(replica.log().serviceMillis());
-    if (state.mayHaveIdleProducers(room.keptMillis())
-        && (state.producerCount() > PartitionState.MAX_PRODUCERS / 2
-            || Arrays.stream(nodesOf(replica)).anyMatch(room::isShort))) {
-      PartitionCommand command = state.forgetIdle(room.keptMillis(), assignment.recovery().epoch());
+    if (state.producerCount() > PartitionState.MAX_PRODUCERS / 2
+        || Arrays.stream(nodesOf(replica)).anyMatch(room::isShort)) {
+      boolean isRunningOut =
+          state.producerCount() > NEARLY_FULL
+              || Arrays.stream(nodesOf(replica)).anyMatch(room::isRefusing);
+      PartitionCommand command =
+          state.forgetIdle(room.keptMillis(), assignment.recovery().epoch(), isRunningOut);
       if (command != null) {
         replica.raft().propose(Entry.Kind.COMMAND, 0, 0, command.encode());
       }
@@ -211,7 +289,7 @@ public final class RememberedProducers {
   private void forgetAhead() {
     forgottenAhead.entrySet().removeIf(told -> !told.getValue().isNewsTo(told.getKey()));
     if (room.isShort(links.self()) || room.isOverweight()) {
-      forgottenAhead.forEach((replica, told) -> replica.state().forgetBelow(told.offset()));
+      forgottenAhead.forEach((replica, told) -> replica.state().forgetBelow(told.below()));
       mayHaveChanged = true;
     }
   }

@@ -42,6 +42,10 @@ record RoomReport(long free, SortedSet<Long> users, SortedSet<Long> streams) {
     return free >= 0;
   }
 
+  boolean refusesAnybody() {
+    return free == 0 || !users.isEmpty() || !streams.isEmpty();
+  }
+
   boolean refuses(long user, long stream) {
     return free == 0 || users.contains(user) || streams.contains(stream);
   }

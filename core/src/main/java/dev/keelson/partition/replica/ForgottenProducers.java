@@ -2,31 +2,43 @@ package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
+import dev.keelson.partition.state.ForgottenBelow;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 
 /**
- * A leader's word to a follower that may be far behind: committed entries forget every producer
- * whose last batch is below {@code offset}. A node catches up on all its partitions in step, so
- * without this it could hold at once producers that the others held at different times.
+ * A leader's word to a follower that may be far behind: committed entries forget these producers. A
+ * node catches up on all its partitions in step, so without this it could hold at once producers
+ * that the others held at different times.
  *
  * @param member the follower's member id, which a recovery changes along with the log
  */
-public record ForgottenProducers(long partitionId, long term, long member, long offset) {
+public record ForgottenProducers(long partitionId, long term, long member, ForgottenBelow below) {
+  private static final int WIRE_VERSION_WITH_KINDS = 5;
+
   /** Goes right behind a probe, which makes the sender known as the leader. */
   static void tell(LoopLinks links, Replica leader, long follower) {
-    long offset = leader.state().producersForgottenBelow();
-    if (offset > 0) {
-      ByteBuffer out =
-          links.rpc().compose(nodeOf(follower), Service.FORGOTTEN_PRODUCERS, 4 * Long.BYTES);
+    ForgottenBelow below = leader.state().producersForgottenBelow();
+    if (below.issued() > 0) {
+      boolean hasKinds = links.wireVersionWith(nodeOf(follower)) >= WIRE_VERSION_WITH_KINDS;
+      int length = (hasKinds ? 5 : 4) * Long.BYTES;
+      ByteBuffer out = links.rpc().compose(nodeOf(follower), Service.FORGOTTEN_PRODUCERS, length);
       out.putLong(leader.partitionId()).putLong(leader.raft().term());
-      out.putLong(follower).putLong(offset);
+      out.putLong(follower).putLong(below.issued());
+      if (hasKinds) {
+        out.putLong(below.selfNamed());
+      }
     }
   }
 
   public static ForgottenProducers decode(ByteBuffer in) {
-    return new ForgottenProducers(in.getLong(), in.getLong(), in.getLong(), RaftCodec.natural(in));
+    return new ForgottenProducers(in.getLong(), in.getLong(), in.getLong(), decodeOffsets(in));
+  }
+
+  private static ForgottenBelow decodeOffsets(ByteBuffer in) {
+    long issued = RaftCodec.natural(in);
+    return new ForgottenBelow(issued, in.hasRemaining() ? RaftCodec.natural(in) : issued);
   }
 
   /** Whether the replica follows the log that this is true of, and has yet to learn it there. */
@@ -35,6 +47,6 @@ public record ForgottenProducers(long partitionId, long term, long member, long 
         && !replica.isFenced()
         && replica.member() == member
         && replica.raft().term() == term
-        && replica.state().producersForgottenBelow() < offset;
+        && below.exceeds(replica.state().producersForgottenBelow());
   }
 }

@@ -11,6 +11,7 @@ import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.ForgottenBelow;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
@@ -265,7 +266,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public void keepThroughRecovery(Assignment next, long generation, Runnable retry) {
     long newName = new ReplicaSlot(links.self(), generation).member(links.incarnation());
     RecoveryPoint point = next.recovery();
-    state.forgetBelow(0); // What a leader said of entries to come is not true of the new history.
+    state.forgetBelow(
+        ForgottenBelow
+            .NOBODY); // What a leader said of entries to come is not true of the new history.
     long kept = givenUp.keptIndex(point, next.initialVoters().contains(newName));
     if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
@@ -598,8 +601,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public ByteBuffer encodeState() {
-    var out = ByteBuffer.allocate(16 + state.encodedBytes()).putLong(log.base().offset());
-    state.encode(out);
+    ByteBuffer out = state.encode(Long.BYTES, Long.BYTES).putLong(0, log.base().offset());
     if (log.startOffset() < log.base().offset()) {
       out.putLong(log.startOffset()); // The follower must copy the retained data from there.
     }
@@ -659,8 +661,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   @Override
   public Snapshot snapshot() {
     Membership membership = raft.committedMembership();
-    var out = ByteBuffer.allocate(1 + membership.encodedBytes() + state.encodedBytes());
-    state.encode(membership.encode(out.put(SNAPSHOT_VERSION)));
+    ByteBuffer out = state.encode(1 + membership.encodedBytes(), 0).rewind();
+    membership.encode(out.put(SNAPSHOT_VERSION));
     return new Snapshot(state.appliedIndex(), out.array());
   }
 

@@ -3,12 +3,12 @@ package dev.keelson.partition.state;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.decode.RecordReader;
 import dev.keelson.record.decode.ZstdPacker;
+import dev.keelson.schema.Digests;
 import dev.keelson.store.RecordFormat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.BitSet;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
@@ -52,7 +52,7 @@ public final class BatchFilter implements RecordFormat {
     var kept = new BitSet();
     long maxTimeMillis = RecordBatch.NO_TIMESTAMP;
     int count = 0;
-    MessageDigest digest = sha256();
+    MessageDigest digest = Digests.sha256();
     try (var records = RecordReader.ofStored(Payload.batch(payload))) {
       for (; records.next(); count++) {
         filter.unpacked(records.recordBytes());
@@ -73,14 +73,6 @@ public final class BatchFilter implements RecordFormat {
     boolean hasValue = record.passKey(digest::update);
     var key = ByteBuffer.wrap(digest.digest());
     return filter.keeps(record.offset(), key.getLong(), key.getLong(), !hasValue);
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 
   /**

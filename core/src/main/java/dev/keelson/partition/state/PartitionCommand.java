@@ -1,12 +1,17 @@
 package dev.keelson.partition.state;
 
 import dev.keelson.partition.BatchSender;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import dev.keelson.schema.TooNewException;
 import java.nio.ByteBuffer;
 
-/** A change to a partition's state that adds no messages: the payload of a command entry. */
+/**
+ * A change to a partition's state that adds no messages: the payload of a command entry. Its first
+ * byte is its kind. Kinds 0 to 5 go on with eight bytes, and every later kind with one {@link
+ * Encoder} record, of any length.
+ */
 public sealed interface PartitionCommand {
-  int ENCODED_BYTES = 1 + Long.BYTES;
-
   /** Moves the partition's start offset forward. */
   record Trim(long offset) implements PartitionCommand {}
 
@@ -16,8 +21,11 @@ public sealed interface PartitionCommand {
   /** Lets the tombstones below {@code offset} go. */
   record Purge(long offset) implements PartitionCommand {}
 
-  /** Forgets all of the partition's producers but the {@code kept} most recent. */
+  /** Forgets all producers but the {@code kept} most recent. Level 5 has {@link ForgetIdle}. */
   record ForgetProducers(int kept) implements PartitionCommand {}
+
+  /** Drops idle producers from memory. It needs feature level 5. */
+  record ForgetIdle(ForgottenBelow below) implements PartitionCommand {}
 
   /**
    * Forgets a producer that the leader does not know. The leader may have forgotten it ahead of an
@@ -27,37 +35,50 @@ public sealed interface PartitionCommand {
 
   /**
    * The producers that are new from here on are those of {@link BatchSender#user}. From the first
-   * such entry on, producers are forgotten only by command, and one may begin at any sequence
-   * number.
+   * such entry on, producers are forgotten only by command, and a batch that does not follow on
+   * vouches for no earlier number.
    */
   record ProducersOf(int user) implements PartitionCommand {}
 
   default ByteBuffer encode() {
-    var out = ByteBuffer.allocate(ENCODED_BYTES);
     return switch (this) {
-      case Trim(long offset) -> out.put((byte) 0).putLong(offset).flip();
-      case ForgetProducers(int kept) -> out.put((byte) 1).putLong(kept).flip();
-      case Compact(long offset) -> out.put((byte) 2).putLong(offset).flip();
-      case Purge(long offset) -> out.put((byte) 3).putLong(offset).flip();
-      case ProducersOf(int user) -> out.put((byte) 4).putLong(user).flip();
-      case ForgetProducer(long key) -> out.put((byte) 5).putLong(key).flip();
+      case Trim(long offset) -> encode(0, offset);
+      case ForgetProducers(int kept) -> encode(1, kept);
+      case Compact(long offset) -> encode(2, offset);
+      case Purge(long offset) -> encode(3, offset);
+      case ProducersOf(int user) -> encode(4, user);
+      case ForgetProducer(long key) -> encode(5, key);
+      case ForgetIdle(ForgottenBelow below) ->
+          encode(6, new Encoder().number(below.issued()).number(below.selfNamed()).end());
     };
+  }
+
+  private static ByteBuffer encode(int kind, long argument) {
+    return encode(kind, new Encoder().bits(argument));
+  }
+
+  private static ByteBuffer encode(int kind, Encoder fields) {
+    ByteBuffer body = fields.written();
+    return ByteBuffer.allocate(1 + body.remaining()).put((byte) kind).put(body).flip();
   }
 
   /** Leaves the payload's position where it is. */
   static PartitionCommand decode(ByteBuffer payload) {
-    if (payload.remaining() != ENCODED_BYTES) {
-      throw new IllegalArgumentException("a command has the wrong length");
-    }
-    long argument = payload.getLong(payload.position() + 1);
-    return switch (payload.get(payload.position())) {
-      case 0 -> new Trim(argument);
-      case 1 -> new ForgetProducers(Math.clamp(argument, 0, Integer.MAX_VALUE));
-      case 2 -> new Compact(argument);
-      case 3 -> new Purge(argument);
-      case 4 -> new ProducersOf(Math.clamp(argument, 0, BatchSender.MAX_USER));
-      case 5 -> new ForgetProducer(argument);
-      default -> throw new IllegalArgumentException("a command is of an unknown kind");
-    };
+    Decoder.require(payload.hasRemaining(), "a command is empty");
+    int kind = payload.get(payload.position());
+    var in = new Decoder(payload.slice(payload.position() + 1, payload.remaining() - 1));
+    PartitionCommand command =
+        switch (kind) {
+          case 0 -> new Trim(in.bits());
+          case 1 -> new ForgetProducers(Math.clamp(in.bits(), 0, Integer.MAX_VALUE));
+          case 2 -> new Compact(in.bits());
+          case 3 -> new Purge(in.bits());
+          case 4 -> new ProducersOf(Math.clamp(in.bits(), 0, BatchSender.MAX_USER));
+          case 5 -> new ForgetProducer(in.bits());
+          case 6 -> in.end(new ForgetIdle(new ForgottenBelow(in.number(), in.number())));
+          default -> throw new TooNewException("partition command " + kind);
+        };
+    Decoder.require(!in.rest().hasRemaining(), "a command is too long");
+    return command;
   }
 }

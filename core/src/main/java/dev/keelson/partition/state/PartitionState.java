@@ -1,12 +1,15 @@
 package dev.keelson.partition.state;
 
 import static dev.keelson.partition.state.ProducerStates.SEQUENCE_MASK;
+import static java.util.Objects.requireNonNull;
 
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
 import dev.keelson.partition.state.ProducerStates.BatchStart;
 import dev.keelson.partition.state.ProducerStates.Producer;
 import dev.keelson.raft.Entry;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import dev.keelson.store.CleanupOffsets;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -28,6 +31,12 @@ public final class PartitionState {
    * come first. They are left out while they are 0, so that feature level 1 can read the state.
    */
   private static final long COMPACTED = -1;
+
+  /** Comes first from feature level 5 on, and says that a record of tagged sections comes last. */
+  private static final long HAS_SECTIONS = -2;
+
+  // The tags of those sections.
+  private static final int PRODUCER_KINDS = 1;
 
   /** Where a batch stands in its producer's sequence. */
   public sealed interface SequenceCheck {
@@ -60,12 +69,21 @@ public final class PartitionState {
 
   private record Forgot(long index, int kept) implements Summary {}
 
+  private record ForgotIdle(long index, ForgottenBelow below) implements Summary {}
+
   private record ForgotOne(long index, long key) implements Summary {}
 
   private record Declared(long index, int user) implements Summary {}
 
   private record Published(
-      long index, long offset, int records, int bytes, long key, short epoch, int sequence)
+      long index,
+      long offset,
+      int records,
+      int bytes,
+      long key,
+      boolean isSelfNamed,
+      short epoch,
+      int sequence)
       implements Summary {}
 
   /** Where a producer stands after its newest uncommitted batch, which is at {@code index}. */
@@ -91,7 +109,8 @@ public final class PartitionState {
   private long uncommittedBytes;
   private long forgettingIndex;
   private long forgettingIdleIndex;
-  private long forgetsAheadBelow;
+  private ForgottenBelow forgetsAheadBelow = ForgottenBelow.NOBODY;
+  private boolean hasSections;
   private Epoch logEpoch = epochs.last();
 
   public LeaderEpochs epochs() {
@@ -157,23 +176,22 @@ public final class PartitionState {
     return producers.isOfNamedUsers() || producerCount() >= ProducerStates.REMEMBERED;
   }
 
-  /** See {@link ProducerStates#forgottenBelow}. */
-  public long producersForgottenBelow() {
+  public ForgottenBelow producersForgottenBelow() {
     return producers.forgottenBelow();
   }
 
   /**
-   * Entries that have committed elsewhere forget every producer whose last batch is below this
-   * offset. So none is remembered from now until the state gets there. 0 calls that off.
+   * Entries that have committed elsewhere forget these producers. So none of them is remembered
+   * from now until the state gets there. {@link ForgottenBelow#NOBODY} calls that off.
    */
-  public void forgetBelow(long offset) {
-    forgetsAheadBelow = offset;
+  public void forgetBelow(ForgottenBelow below) {
+    forgetsAheadBelow = below;
     forgetAhead();
   }
 
   private void forgetAhead() {
-    if (producers.forgottenBelow() < forgetsAheadBelow) {
-      producers.forgetBelow(Math.min(forgetsAheadBelow, endOffset));
+    if (forgetsAheadBelow.exceeds(producers.forgottenBelow())) {
+      producers.forgetBelow(forgetsAheadBelow.atMost(endOffset));
     }
   }
 
@@ -197,38 +215,55 @@ public final class PartitionState {
     producers.dropEarlierBatches(idleSeconds);
   }
 
-  public boolean mayHaveIdleProducers(long idleMillis) {
-    return producers.mayHaveIdle(idleMillis);
-  }
-
   /**
-   * The next entry that would forget those who have been idle for so long, or null if none has.
+   * The next entry that would drop from memory those who have been idle for so long, or null if
+   * there are none. A self-named producer is dear to find in the log again, so it stays while its
+   * last batch is retained. Only if room {@code isRunningOut} do the oldest eighth go all the same.
    *
-   * <p>Those who last wrote before a recovery go all at once. A replica that was cut back may not
+   * <p>Those who last wrote before a recovery must all be idle. A replica that was cut back may not
    * know in which order they wrote, and would forget others than the leader meant.
    *
    * @param recoveryEpoch the lowest leader epoch since the last recovery, or 0
    */
-  public @Nullable PartitionCommand forgetIdle(long idleMillis, int recoveryEpoch) {
+  public @Nullable PartitionCommand forgetIdle(
+      long idleMillis, int recoveryEpoch, boolean isRunningOut) {
     indexUncommitted();
-    long below = producers.idleBelow(idleMillis);
-    if (below < startOf(recoveryEpoch)) {
+    long idle = Math.min(producers.idleBelow(idleMillis), endOffset);
+    for (long key : newestByProducer().keySet()) {
+      idle = Math.min(idle, producers.lastOffsetOf(key));
+    }
+    if (idle < startOf(recoveryEpoch)) {
       return null;
     }
-    int kept = producers.countFrom(below);
-    for (long key : newestByProducer().keySet()) {
-      kept += producers.hasWrittenFrom(key, below) ? 0 : 1;
+    int count = producers.count();
+    var below = new ForgottenBelow(idle, hasSections ? Math.min(idle, startOffset()) : idle);
+    int most = count - Math.ceilDiv(count, 8);
+    if (hasSections && isRunningOut && producers.countKeptBy(below) > most) {
+      below = new ForgottenBelow(idle, Math.min(idle, producers.offsetThatKeeps(most)));
     }
-    return kept < producerCount() ? new PartitionCommand.ForgetProducers(kept) : null;
+    int kept = producers.countKeptBy(below);
+    if (kept == count) {
+      return null;
+    }
+    return hasSections
+        ? new PartitionCommand.ForgetIdle(below)
+        : new PartitionCommand.ForgetProducers(kept + newProducers);
   }
 
-  /** Whether the batch's producer is known, and has written nothing from this leader epoch on. */
-  public boolean lastWroteBefore(ByteBuffer payload, int epoch) {
-    long key = Payload.producerKey(payload);
-    indexUncommitted();
-    return producers.get(key) != null
-        && newestUncommitted(key) == null
-        && !producers.hasWrittenFrom(key, startOf(epoch));
+  /** Null if none of the producer's batches has committed, or it is not in memory. */
+  public @Nullable ProducerTrail trailOf(long key) {
+    return producers.trailOf(key);
+  }
+
+  /** Is told where a producer stands. */
+  public interface PositionVisitor {
+    void visit(long key, short epoch, int next);
+  }
+
+  /** Visits the {@code most} latest producers. */
+  public void forLatestProducers(int most, PositionVisitor visitor) {
+    producers.forEachFrom(
+        producers.offsetThatKeeps(most), (key, at) -> visitor.visit(key, at.epoch(), at.next()));
   }
 
   private long startOf(int epoch) {
@@ -275,6 +310,8 @@ public final class PartitionState {
       case PartitionCommand.Purge(long offset) ->
           new Allowed(index, new CleanupOffsets(0, 0, Math.min(offset, logEndOffset)));
       case PartitionCommand.ForgetProducers(int kept) -> new Forgot(index, kept);
+      case PartitionCommand.ForgetIdle(ForgottenBelow below) ->
+          new ForgotIdle(index, below.atMost(logEndOffset));
       case PartitionCommand.ForgetProducer(long key) -> new ForgotOne(index, key);
       case PartitionCommand.ProducersOf(int user) -> new Declared(index, user);
     };
@@ -288,6 +325,7 @@ public final class PartitionState {
         entry.records(),
         payload.remaining(),
         Payload.producerKey(payload),
+        Payload.isSelfNamed(payload),
         Payload.producerEpoch(payload),
         Payload.sequence(payload) & SEQUENCE_MASK);
   }
@@ -300,9 +338,9 @@ public final class PartitionState {
         uncommittedBytes += batch.bytes;
       }
       case EpochStarted opened -> logEpoch = opened.epoch;
-      case Forgot forgot -> {
-        forgettingIndex = forgot.index;
-        forgettingIdleIndex = forgot.index;
+      case Forgot _, ForgotIdle _ -> {
+        forgettingIndex = summary.index();
+        forgettingIdleIndex = summary.index();
       }
       case ForgotOne forgot -> forgettingIndex = forgot.index;
       case Allowed _, Declared _ -> {}
@@ -382,6 +420,7 @@ public final class PartitionState {
         case Published batch -> apply(batch);
         case EpochStarted opened -> epochs.add(opened.epoch);
         case Forgot forgot -> producers.keepNewest(forgot.kept);
+        case ForgotIdle forgot -> producers.forgetBelow(forgot.below);
         case ForgotOne forgot -> producers.forget(forgot.key);
         case Declared declared -> producers.declare(declared.user);
         case Allowed allowed -> cleanup = cleanup.max(allowed.offsets);
@@ -393,7 +432,8 @@ public final class PartitionState {
     endOffset += batch.records;
     uncommittedBytes -= batch.bytes;
     if (batch.key != Partitions.NO_PRODUCER) {
-      producers.record(batch.key, batch.epoch, batch.sequence, batch.records, batch.offset);
+      producers.record(
+          batch.key, batch.isSelfNamed, batch.epoch, batch.sequence, batch.records, batch.offset);
       Ahead newest = newestUncommitted(batch.key);
       if (newest != null && newest.index == batch.index) {
         newestByProducer().remove(batch.key);
@@ -404,9 +444,12 @@ public final class PartitionState {
     }
   }
 
-  /** Whether the batch has a producer, and neither the state nor the log has another of its. */
+  /** Whether the batch has a producer, and no other batch of that producer is in memory. */
   public boolean isOfNewProducer(ByteBuffer payload) {
-    long key = Payload.producerKey(payload);
+    return isNewProducer(Payload.producerKey(payload));
+  }
+
+  public boolean isNewProducer(long key) {
     if (key == Partitions.NO_PRODUCER) {
       return false;
     }
@@ -420,11 +463,16 @@ public final class PartitionState {
    * elsewhere, the numbers before its beginning count as ahead.
    */
   public SequenceCheck checkSequence(ByteBuffer payload) {
+    return checkSequence(payload, null);
+  }
+
+  /** {@code recalled} is the last batch of a producer that is in the log, but not in memory. */
+  public SequenceCheck checkSequence(ByteBuffer payload, @Nullable ByteBuffer recalled) {
     long key = Payload.producerKey(payload);
     if (key == Partitions.NO_PRODUCER) {
       return SequenceCheck.NEXT;
     }
-    SequenceCheck check = checkSequence(key, payload);
+    SequenceCheck check = checkSequence(key, payload, recalled);
     if (!Payload.isQuestion(payload)) {
       return check;
     }
@@ -436,11 +484,11 @@ public final class PartitionState {
     };
   }
 
-  private SequenceCheck checkSequence(long key, ByteBuffer payload) {
+  private SequenceCheck checkSequence(long key, ByteBuffer payload, @Nullable ByteBuffer recalled) {
     indexUncommitted();
     short epoch = Payload.producerEpoch(payload);
     int sequence = Payload.sequence(payload) & SEQUENCE_MASK;
-    Producer producer = inLog(key);
+    Producer producer = recalled == null ? inLog(key) : Producer.endingWith(recalled);
     if (producer == null || epoch > producer.epoch()) {
       return sequence == 0 ? SequenceCheck.NEXT : new SequenceCheck.Early(0);
     } else if (epoch < producer.epoch()) {
@@ -449,10 +497,14 @@ public final class PartitionState {
     int behind = producer.behind(sequence);
     if (behind == 0) {
       return SequenceCheck.NEXT;
-    } else if (behind > producer.known()) {
+    } else if (Payload.isSelfNamed(payload)
+        ? sequence > producer.next()
+        : behind > producer.known()) {
       return new SequenceCheck.Early(producer.next());
     } else if (behind < Payload.records(payload)) {
       return new SequenceCheck.Overlap(producer.next());
+    } else if (recalled != null) {
+      return new SequenceCheck.Repeat(ProducerTrail.endingWith(recalled).offsetOf(sequence), true);
     }
     return repeat(key, epoch, sequence, Payload.records(payload));
   }
@@ -493,7 +545,8 @@ public final class PartitionState {
     Producer saved = producers.get(key);
     int behind = saved == null || saved.epoch() != epoch ? 0 : saved.behind(sequence);
     if (saved != null && behind > 0 && behind <= saved.known()) {
-      return new SequenceCheck.Repeat(producers.offsetOf(key, sequence), behind >= records);
+      long offset = requireNonNull(trailOf(key)).offsetOf(sequence);
+      return new SequenceCheck.Repeat(offset, behind >= records);
     }
     return new SequenceCheck.Repeat(uncommittedOffsetOf(key, epoch, sequence), false);
   }
@@ -510,29 +563,48 @@ public final class PartitionState {
     return -1;
   }
 
-  public int encodedBytes() {
-    return (isCompacted() ? 40 : 16) + epochs.encodedBytes() + producers.encodedBytes();
+  /** From now on the state may use the formats of feature level 5. */
+  public void allowSections() {
+    hasSections = true;
+    encodeAges();
   }
 
   private boolean isCompacted() {
     return cleanup.compactBelow() > 0 || cleanup.purgeBelow() > 0;
   }
 
-  /** Writes the state as of the applied index. */
-  public ByteBuffer encode(ByteBuffer out) {
+  /**
+   * Writes the state as of the applied index. The buffer's position is at the state's end.
+   *
+   * @param before how many bytes to leave in front, for the caller
+   * @param after how many to leave behind
+   */
+  public ByteBuffer encode(int before, int after) {
+    var sections = new Encoder();
+    if (hasSections) {
+      sections.tagged(PRODUCER_KINDS, producers, null, all -> all.encodeKinds(sections)).end();
+    }
+    int offsets = (hasSections ? 8 : 0) + (isCompacted() ? 40 : 16);
+    int rest = epochs.encodedBytes() + producers.encodedBytes() + sections.written().remaining();
+    ByteBuffer out = ByteBuffer.allocate(before + offsets + rest + after).position(before);
+    if (hasSections) {
+      out.putLong(HAS_SECTIONS);
+    }
     if (isCompacted()) {
       out.putLong(COMPACTED).putLong(cleanup.compactBelow()).putLong(cleanup.purgeBelow());
     }
     out.putLong(cleanup.startOffset()).putLong(endOffset);
     epochs.encode(out);
     producers.encode(out);
-    return out;
+    return out.put(sections.written());
   }
 
   public static PartitionState decode(long index, ByteBuffer in) {
     var state = new PartitionState();
     state.appliedIndex = index;
     long first = in.getLong();
+    state.hasSections = first == HAS_SECTIONS;
+    first = state.hasSections ? in.getLong() : first;
     long compactBelow = first == COMPACTED ? in.getLong() : 0;
     long purgeBelow = first == COMPACTED ? in.getLong() : 0;
     long startOffset = first == COMPACTED ? in.getLong() : first;
@@ -540,6 +612,12 @@ public final class PartitionState {
     state.endOffset = in.getLong();
     state.epochs.decode(in);
     state.producers.decode(in);
+    if (state.hasSections) {
+      var sections = new Decoder(in);
+      sections.tagged(PRODUCER_KINDS, () -> state.producers.decodeKinds(sections));
+      sections.end();
+      in.position(in.limit() - sections.rest().remaining());
+    }
     state.truncateAfter(index);
     return state;
   }

@@ -18,15 +18,17 @@ public final class Payload {
   private static final int CHECKSUM = BATCH + 17;
   private static final int ATTRIBUTES = BATCH + 21;
   private static final int LAST_OFFSET_DELTA = BATCH + 23;
+  private static final int FIRST_TIMESTAMP = BATCH + 27;
   private static final int MAX_TIMESTAMP = BATCH + 35;
+  private static final int PRODUCER_ID = BATCH + 43;
   private static final int PRODUCER_EPOCH = BATCH + 51;
   private static final int BASE_SEQUENCE = BATCH + 53;
   private static final int HEADER_BYTES = BATCH + 61;
 
   private static final int APPEND_TIME_ATTRIBUTE = 0x08;
-  private static final int ANYWHERE = BatchSender.MAX_USER + 1;
-  private static final int OLD = 2 * ANYWHERE;
-  private static final int NAME_UNUSED = 4 * ANYWHERE;
+
+  /** Above the user, and three bits that 0.3.0 may set. */
+  private static final int ONLY_ASKS = 1 << 19;
 
   private Payload() {}
 
@@ -42,21 +44,34 @@ public final class Payload {
             .putLong(0, producerKey)
             .put(BATCH, batch, batch.position(), length);
     requireValid(payload);
-    int flags =
-        (sender.startsAnywhere() ? ANYWHERE : 0)
-            | (sender.isOld() ? OLD : 0)
-            | (sender.isNameUnused() ? NAME_UNUSED : 0);
-    return payload.putLong(BASE_OFFSET, sender.user() | flags);
+    return payload.putLong(BASE_OFFSET, sender.user() | (sender.onlyAsks() ? ONLY_ASKS : 0));
   }
 
-  /** Only until the batch is stamped. An earlier release leaves here what the client wrote. */
-  public static BatchSender sender(ByteBuffer payload) {
-    long bits = baseOffset(payload);
-    return new BatchSender(
-        (int) bits & BatchSender.MAX_USER,
-        (bits & ANYWHERE) != 0,
-        (bits & OLD) != 0,
-        (bits & NAME_UNUSED) != 0);
+  /** {@link BatchSender#user}, but only until the batch is stamped. */
+  public static int user(ByteBuffer payload) {
+    return (int) baseOffset(payload) & BatchSender.MAX_USER;
+  }
+
+  /**
+   * Whether the producer chose its own ID, and so may use a number twice. Its batches have its key
+   * for a producer ID. A Kafka client's cannot, since its key is a one-way hash of that ID.
+   */
+  public static boolean isSelfNamed(ByteBuffer payload) {
+    return producerId(payload) == (producerKey(payload) & Long.MAX_VALUE);
+  }
+
+  /** As {@link #isSelfNamed(ByteBuffer)}, for a batch that has no producer's key in front. */
+  public static boolean isSelfNamed(long producerKey, ByteBuffer batch) {
+    return batch.getLong(batch.position() + PRODUCER_ID - BATCH) == (producerKey & Long.MAX_VALUE);
+  }
+
+  /** A copy of the payload without its records. */
+  public static ByteBuffer headerOf(ByteBuffer payload) {
+    return ByteBuffer.allocate(HEADER_BYTES).put(0, payload, payload.position(), HEADER_BYTES);
+  }
+
+  public static boolean hasRecords(ByteBuffer payload) {
+    return payload.remaining() > HEADER_BYTES;
   }
 
   public static void requireValid(ByteBuffer payload) {
@@ -121,16 +136,25 @@ public final class Payload {
         + 1;
   }
 
-  /** A batch with no records only asks where its producer stands. No client can publish one. */
-  static boolean isQuestion(ByteBuffer payload) {
-    return payload.remaining() == HEADER_BYTES;
+  /** Whether the batch only asks if it is saved. Only until the batch is stamped. */
+  public static boolean isQuestion(ByteBuffer payload) {
+    return !hasRecords(payload) || (baseOffset(payload) & ONLY_ASKS) != 0;
   }
 
-  static short producerEpoch(ByteBuffer payload) {
+  public static long producerId(ByteBuffer payload) {
+    return payload.getLong(payload.position() + PRODUCER_ID);
+  }
+
+  /** The timestamp that the producer gave the first record, which no node changes. */
+  public static long firstTimeMillis(ByteBuffer payload) {
+    return payload.getLong(payload.position() + FIRST_TIMESTAMP);
+  }
+
+  public static short producerEpoch(ByteBuffer payload) {
     return payload.getShort(payload.position() + PRODUCER_EPOCH);
   }
 
-  static int sequence(ByteBuffer payload) {
+  public static int sequence(ByteBuffer payload) {
     return payload.getInt(payload.position() + BASE_SEQUENCE);
   }
 

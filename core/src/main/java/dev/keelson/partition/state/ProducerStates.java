@@ -1,12 +1,18 @@
 package dev.keelson.partition.state;
 
+import static dev.keelson.schema.Decoder.require;
+
 import dev.keelson.partition.BatchSender;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -57,8 +63,14 @@ final class ProducerStates {
   private static final int SECONDS = 5;
   private static final int RECORDS = 6;
   private static final int OFFSET = 7;
-  private static final int ROW_INTS = 9;
+  private static final int SPAN = 9;
+  private static final int ROW_INTS = 10;
   private static final int BATCH_INTS = 3;
+
+  // A self-named producer's span is the distance from its first message to its last batch. A
+  // producer from a snapshot that has no spans counts as self-named, until it writes again.
+  private static final int SPAN_OF_ISSUED = -1;
+  private static final int SPAN_UNKNOWN = Integer.MAX_VALUE;
 
   private static final int[] NONE = {};
 
@@ -77,6 +89,14 @@ final class ProducerStates {
           epoch,
           (sequence + records) & SEQUENCE_MASK,
           (int) Math.min(known + records, OLDEST_RECOGNIZED));
+    }
+
+    /** Where it stands if this stored batch is its last, and it began at 0. */
+    static Producer endingWith(ByteBuffer payload) {
+      short epoch = Payload.producerEpoch(payload);
+      int sequence = Payload.sequence(payload);
+      return after(
+          new Producer(epoch, sequence, sequence), epoch, sequence, Payload.records(payload));
     }
 
     boolean isAt(short someEpoch, int sequence) {
@@ -109,12 +129,9 @@ final class ProducerStates {
   /** Null until a leader asks, which it does only when the partition is nearly full. */
   private @Nullable Int2IntHashMap countByUser;
 
-  private long forgottenBelow;
+  private ForgottenBelow forgottenBelow = ForgottenBelow.NOBODY;
   private boolean encodesAges;
   private int nowSeconds;
-
-  /** No producer last wrote before this. */
-  private int oldestSeconds = Integer.MIN_VALUE;
 
   int count() {
     return count;
@@ -125,8 +142,7 @@ final class ProducerStates {
     return count + 2 * rowsWithEarlier;
   }
 
-  /** The log forgets every producer whose last batch is below this offset. */
-  long forgottenBelow() {
+  ForgottenBelow forgottenBelow() {
     return forgottenBelow;
   }
 
@@ -156,45 +172,53 @@ final class ProducerStates {
     return new Producer((short) cell(row, EPOCH_AND_USER), cell(row, NEXT), cell(row, KNOWN));
   }
 
-  /** The offset of a known producer's saved message, or -1 if that is no longer known. */
-  long offsetOf(long key, int sequence) {
-    int row = byKey[placeOf(key)];
-    long behind = producerAt(row).behind(sequence) - (long) cell(row, RECORDS);
-    if (behind <= 0) {
-      return lastOffset(row) - behind;
+  @Nullable ProducerTrail trailOf(long key) {
+    int place = placeOf(key);
+    if (place < 0) {
+      return null;
     }
+    int row = byKey[place];
+    var latest = new ArrayList<ProducerTrail.Batch>();
+    latest.add(new ProducerTrail.Batch(cell(row, RECORDS), lastOffset(row)));
     int[] batches = earlierOf(row);
     for (int i = 0; i < batches.length; i += BATCH_INTS) {
-      behind -= batches[i];
-      if (behind <= 0) {
-        return longAt(batches, i + 1) - behind;
-      }
+      latest.add(new ProducerTrail.Batch(batches[i], longAt(batches, i + 1)));
     }
-    return -1;
+    long firstOffset = knowsSpan(row) ? lastOffset(row) - cell(row, SPAN) : -1;
+    return new ProducerTrail(cell(row, NEXT), firstOffset, latest);
   }
 
-  void record(long key, short epoch, int sequence, int records, long offset) {
+  void record(long key, boolean isSelfNamed, short epoch, int sequence, int records, long offset) {
     int place = placeOf(key);
     int row = place < 0 ? addRow(key, -place - 1) : byKey[place];
     Producer before = place < 0 ? null : producerAt(row);
-    if (before != null && before.isAt(epoch, sequence)) {
+    boolean followsOn = before != null && before.isAt(epoch, sequence);
+    if (followsOn) {
       keepLastBatch(row);
     } else {
       setEarlier(row, NONE);
-      // Only a log that has been declared lets a producer begin at any number but 0.
-      before = user == UNDECLARED ? new Producer(epoch, sequence, sequence) : null;
+      // These always began at 0, though they may have been dropped from memory since.
+      before = isSelfNamed || user == UNDECLARED ? new Producer(epoch, sequence, sequence) : null;
     }
     set(row, Producer.after(before, epoch, sequence, records), records, offset);
+    if (!isSelfNamed) {
+      rows[row * ROW_INTS + SPAN] = SPAN_OF_ISSUED;
+    } else if (!followsOn) {
+      rows[row * ROW_INTS + SPAN] = sequence == 0 ? 0 : SPAN_UNKNOWN;
+    }
     rows[row * ROW_INTS + SECONDS] = nowSeconds;
     if (user == UNDECLARED && count > MAX_UNDECLARED) {
       keepNewest(REMEMBERED);
-    } else if (earlierInts > 0 && rowBytes() > MAX_ENCODED_BYTES) {
+    } else if (earlierInts > 0 && rowBytes() + 4 * count > MAX_ENCODED_BYTES) {
       dropEarlierBatches(-1);
     }
   }
 
   private void set(int row, Producer producer, int records, long offset) {
     int at = row * ROW_INTS;
+    if (knowsSpan(row)) {
+      rows[at + SPAN] = Math.clamp(rows[at + SPAN] + offset - lastOffset(row), 0, SPAN_UNKNOWN);
+    }
     rows[at + NEXT] = producer.next;
     rows[at + KNOWN] = producer.known;
     rows[at + EPOCH_AND_USER] = userAt(row) << 16 | Short.toUnsignedInt(producer.epoch);
@@ -229,7 +253,7 @@ final class ProducerStates {
    */
   void rewind(long offset, Map<Long, BatchStart> firstTakenBack) {
     retain(row -> rewind(row, offset, firstTakenBack.get(keyAt(row))));
-    forgottenBelow = Math.min(forgottenBelow, offset);
+    forgottenBelow = forgottenBelow.atMost(offset);
   }
 
   private boolean rewind(int row, long offset, @Nullable BatchStart first) {
@@ -259,55 +283,67 @@ final class ProducerStates {
 
   /** Offsets order the producers' last writes, and in the same way on every replica. */
   void keepNewest(int kept) {
-    if (count > kept) {
-      long[] offsets = IntStream.range(0, count).mapToLong(this::lastOffset).sorted().toArray();
-      forgetBelow(offsets[count - 1 - kept] + 1);
+    forgetBelow(ForgottenBelow.both(offsetThatKeeps(kept)));
+  }
+
+  /** The lowest offset from which no more than so many producers have written. */
+  long offsetThatKeeps(int kept) {
+    if (count <= kept) {
+      return 0;
+    }
+    long[] offsets = IntStream.range(0, count).mapToLong(this::lastOffset).sorted().toArray();
+    return offsets[count - 1 - kept] + 1;
+  }
+
+  void forgetBelow(ForgottenBelow below) {
+    forgottenBelow = forgottenBelow.max(below);
+    if (countKeptBy(below) < count) {
+      retain(row -> isKeptBy(below, row));
     }
   }
 
-  void forgetBelow(long offset) {
-    forgottenBelow = Math.max(forgottenBelow, offset);
-    if (countFrom(offset) < count) {
-      retain(row -> lastOffset(row) >= offset);
-    }
+  private boolean isKeptBy(ForgottenBelow below, int row) {
+    return lastOffset(row) >= below.of(cell(row, SPAN) != SPAN_OF_ISSUED);
   }
 
   /** It leaves {@link #forgottenBelow} above 0, which says that somebody was forgotten. */
   void forget(long key) {
     int place = placeOf(key);
     if (place >= 0) {
-      forgottenBelow = Math.max(forgottenBelow, 1);
+      forgottenBelow = forgottenBelow.max(new ForgottenBelow(1, 0));
       retain(row -> keyAt(row) != key);
     }
-  }
-
-  /** False until the oldest is well over that age, so that many are forgotten at once. */
-  boolean mayHaveIdle(long idleMillis) {
-    long idleSeconds = Math.ceilDiv(idleMillis, 1000);
-    return oldestSeconds < nowSeconds - idleSeconds - idleSeconds / 24;
   }
 
   /** The offset below which every producer's last batch is over {@code idleMillis} old. */
   long idleBelow(long idleMillis) {
     long idleSeconds = Math.ceilDiv(idleMillis, 1000);
     long below = Long.MAX_VALUE;
-    oldestSeconds = nowSeconds;
     for (int row = 0; row < count; row++) {
-      oldestSeconds = Math.min(oldestSeconds, cell(row, SECONDS));
       if (cell(row, SECONDS) >= nowSeconds - idleSeconds) {
         below = Math.min(below, lastOffset(row));
       }
     }
-    return mayHaveIdle(idleMillis) ? below : 0;
+    return below;
   }
 
-  int countFrom(long offset) {
-    return (int) IntStream.range(0, count).filter(row -> lastOffset(row) >= offset).count();
+  int countKeptBy(ForgottenBelow below) {
+    return (int) IntStream.range(0, count).filter(row -> isKeptBy(below, row)).count();
   }
 
-  boolean hasWrittenFrom(long key, long offset) {
+  /** {@link Long#MAX_VALUE} for a producer that is not known. */
+  long lastOffsetOf(long key) {
     int place = placeOf(key);
-    return place >= 0 && lastOffset(byKey[place]) >= offset;
+    return place < 0 ? Long.MAX_VALUE : lastOffset(byKey[place]);
+  }
+
+  /** Gives the key and position of each producer that has written from that offset on. */
+  void forEachFrom(long offset, BiConsumer<Long, Producer> visitor) {
+    for (int row = 0; row < count; row++) {
+      if (lastOffset(row) >= offset) {
+        visitor.accept(keyAt(row), producerAt(row));
+      }
+    }
   }
 
   /** Gives the user of each producer, unless it is nobody's. Returns how many it gave. */
@@ -373,6 +409,7 @@ final class ProducerStates {
     byKey[place] = count;
     putLong(rows, count * ROW_INTS + KEY, key);
     rows[count * ROW_INTS + EPOCH_AND_USER] = Math.max(user, 0) << 16;
+    rows[count * ROW_INTS + SPAN] = SPAN_UNKNOWN;
     if (countByUser != null && user > 0) {
       countByUser.put(user, countByUser.get(user) + 1);
     }
@@ -430,6 +467,10 @@ final class ProducerStates {
     return rows[row * ROW_INTS + column];
   }
 
+  private boolean knowsSpan(int row) {
+    return cell(row, SPAN) >= 0 && cell(row, SPAN) < SPAN_UNKNOWN;
+  }
+
   private int userAt(int row) {
     return cell(row, EPOCH_AND_USER) >>> 16;
   }
@@ -452,11 +493,11 @@ final class ProducerStates {
   }
 
   private boolean encodesRows() {
-    return user != UNDECLARED || (encodesAges && (count > 0 || forgottenBelow > 0));
+    return user != UNDECLARED || (encodesAges && (count > 0 || forgottenBelow.issued() > 0));
   }
 
   private int rowBytes() {
-    return 24 + count * (4 * ROW_INTS + 1) + 4 * earlierInts;
+    return 24 + count * (4 * SPAN + 1) + 4 * earlierInts;
   }
 
   int encodedBytes() {
@@ -468,9 +509,10 @@ final class ProducerStates {
       encodeAtLevel1(out);
       return;
     }
-    out.putInt(ROWS_FOLLOW).putInt(user).putLong(forgottenBelow).putInt(nowSeconds).putInt(count);
+    out.putInt(ROWS_FOLLOW).putInt(user).putLong(forgottenBelow.issued());
+    out.putInt(nowSeconds).putInt(count);
     for (int place = 0; place < count; place++) {
-      for (int column = 0; column < ROW_INTS; column++) {
+      for (int column = 0; column < SPAN; column++) {
         out.putInt(cell(byKey[place], column));
       }
       int[] batches = earlierOf(byKey[place]);
@@ -479,6 +521,26 @@ final class ProducerStates {
         out.putInt(value);
       }
     }
+  }
+
+  /** The section of a snapshot that tells the two kinds of producer apart. */
+  void encodeKinds(Encoder out) {
+    var spans = ByteBuffer.allocate(4 * count);
+    for (int place = 0; place < count; place++) {
+      spans.putInt(cell(byKey[place], SPAN));
+    }
+    out.number(forgottenBelow.selfNamed()).bytes(spans.flip()).end();
+  }
+
+  /** Reads what {@link #encodeKinds} wrote, after {@link #decode}. */
+  ProducerStates decodeKinds(Decoder in) {
+    forgottenBelow = new ForgottenBelow(forgottenBelow.issued(), in.number());
+    ByteBuffer spans = in.bytes();
+    require(spans.remaining() == 4 * count, "each producer has one span");
+    for (int place = 0; place < count; place++) {
+      rows[byKey[place] * ROW_INTS + SPAN] = spans.getInt();
+    }
+    return in.end(this);
   }
 
   /** That format counts sequence numbers in 64 bits, and has each batch's first. */
@@ -508,16 +570,17 @@ final class ProducerStates {
     }
     encodesAges = true;
     user = Math.clamp(in.getInt(), UNDECLARED, BatchSender.MAX_USER);
-    forgottenBelow = in.getLong();
+    forgottenBelow = ForgottenBelow.both(in.getLong());
     nowSeconds = in.getInt();
     int total = in.getInt();
-    require(total >= 0 && total <= in.remaining() / (4 * ROW_INTS), "too many producers");
+    require(total >= 0 && total <= in.remaining() / (4 * SPAN), "too many producers");
     resize(total);
     for (; count < total; count++) {
       byKey[count] = count;
-      for (int column = 0; column < ROW_INTS; column++) {
+      for (int column = 0; column < SPAN; column++) {
         rows[count * ROW_INTS + column] = in.getInt();
       }
+      rows[count * ROW_INTS + SPAN] = SPAN_UNKNOWN;
       require(count == 0 || keyAt(count - 1) < keyAt(count), "producers are out of order");
       int batchCount = in.get();
       require(batchCount >= 0 && batchCount < BATCHES_REMEMBERED, "too many batches");
@@ -549,7 +612,8 @@ final class ProducerStates {
       set(row, producer, batches[0], longAt(batches, 1));
       int end = Math.min(batchCount, BATCHES_REMEMBERED) * BATCH_INTS;
       setEarlier(row, Arrays.copyOfRange(batches, BATCH_INTS, end));
-      forgottenBelow = i == 0 ? lastOffset(row) : Math.min(forgottenBelow, lastOffset(row));
+      forgottenBelow =
+          i == 0 ? ForgottenBelow.both(lastOffset(row)) : forgottenBelow.atMost(lastOffset(row));
     }
   }
 
@@ -563,12 +627,6 @@ final class ProducerStates {
     for (int row = 0; row < count && !(isOwn && encodesAges); row++) {
       // The two clocks' seconds begin at different instants, and an age must never be rounded up.
       rows[row * ROW_INTS + SECONDS] += nowSeconds - encodedSeconds + 1;
-    }
-  }
-
-  private static void require(boolean holds, String otherwise) {
-    if (!holds) {
-      throw new IllegalArgumentException(otherwise);
     }
   }
 }

@@ -33,7 +33,8 @@ public enum Service {
   LOG_RANGE(0),
   CLEANUP_BARRIER,
   ADDRESSES,
-  MOVING_PRODUCERS(0);
+  MOVING_PRODUCERS(0),
+  INHERITED_POSITIONS;
 
   private final int partitionIdAt;
 

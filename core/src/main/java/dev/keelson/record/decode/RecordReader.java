@@ -1,8 +1,10 @@
 package dev.keelson.record.decode;
 
+import dev.keelson.schema.Digests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -184,6 +186,28 @@ public final class RecordReader implements AutoCloseable {
     }
     endRecord();
     return new Fields(key, value, headers);
+  }
+
+  /**
+   * Eight bytes of a SHA-256 of the record's key, value and headers. It is the same whatever the
+   * record's batch, codec, offset or timestamp.
+   */
+  public long contentDigest() throws IOException {
+    MessageDigest digest = Digests.sha256();
+    digestField(keyBytes, digest);
+    digestField(readLength(), digest);
+    for (int left = readCount(); left > 0; left--) {
+      limits.charge(WORK_PER_HEADER);
+      digestField(readCount(), digest);
+      digestField(readLength(), digest);
+    }
+    endRecord();
+    return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+
+  private void digestField(int length, MessageDigest digest) throws IOException {
+    digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, length));
+    pass(length, digest::update);
   }
 
   @Override

@@ -642,7 +642,7 @@ class ProducerRoomTest {
   private Outcome send(String name, int user, long producer, int sequence) {
     var publish =
         new Publish(cluster, cluster.partitionOf(name), new Sequence(producer, 0, sequence), 1);
-    publish.sender = new BatchSender(user, false);
+    publish.sender = new BatchSender(user);
     publish.send(cluster.leaderOf(name), List.of(new byte[1]));
     cluster.await("an answer", publish::isAnswered);
     cluster.runFor(millis(15));

@@ -1,17 +1,23 @@
 package dev.keelson.partition.state;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.partition.Headers;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.raft.Entry;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.schema.Encoder;
+import dev.keelson.schema.TooNewException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.Hashing;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,6 +97,7 @@ class PartitionStateTest {
   @Test
   void declaredLogForgetsNobodyByItselfAndItsSnapshotStaysSmall() {
     append(Entry.Kind.COMMAND, 0, new PartitionCommand.ProducersOf(3).encode());
+    state.allowSections();
     for (int producer = 1; producer <= ProducerStates.MAX_PRODUCERS; producer++) {
       save(batch(producer, 0, 0, 1));
       save(batch(producer, 0, 1, 1));
@@ -98,7 +105,7 @@ class PartitionStateTest {
 
     PartitionState copy = copyOf(state);
 
-    assertThat(state.encodedBytes()).isLessThan(Partitions.MAX_BATCH_BYTES + 1024);
+    assertThat(state.encode(0, 0).position()).isLessThan(Partitions.MAX_BATCH_BYTES + 1024);
     assertThat(copy.producersOf(3)).isEqualTo(ProducerStates.MAX_PRODUCERS);
     assertThat(copy.checkSequence(batch(1, 0, 1, 1))).isEqualTo(new SequenceCheck.Repeat(1, true));
   }
@@ -160,21 +167,23 @@ class PartitionStateTest {
     save(batch(2, 0, 0, 1));
     PartitionState copy = copyOf(state);
     copy.resumeAt(9_000_000, false);
-    assertThat(copy.forgetIdle(60_000, 0)).isNull();
+    assertThat(copy.forgetIdle(60_000, 0, false)).isNull();
 
     copy.setTime(9_020_000);
 
-    assertThat(copy.forgetIdle(60_000, 0)).isEqualTo(new PartitionCommand.ForgetProducers(1));
+    assertThat(copy.forgetIdle(60_000, 0, false))
+        .isEqualTo(new PartitionCommand.ForgetProducers(1));
   }
 
   @Test
   void idleProducerWithABatchThatHasYetToCommitIsKept() {
-    save(batch(1, 0, 0, 1));
     save(batch(2, 0, 0, 1));
+    save(batch(1, 0, 0, 1));
     append(batch(1, 0, 1, 1));
     state.setTime(100_000);
 
-    assertThat(state.forgetIdle(60_000, 0)).isEqualTo(new PartitionCommand.ForgetProducers(1));
+    assertThat(state.forgetIdle(60_000, 0, false))
+        .isEqualTo(new PartitionCommand.ForgetProducers(1));
   }
 
   /** Such a log has no entry that says when. It forgets as soon as it has too many. */
@@ -195,7 +204,7 @@ class PartitionStateTest {
   }
 
   @Test
-  void oneThatRestartsOnTheWayForgetsEachProducerThatItsLeaderIsAskedAbout() {
+  void followerThatRestartsWhileItCatchesUpForgetsEachProducerThatItsLeaderIsAskedAbout() {
     int producers = ProducerStates.MAX_UNDECLARED + 100;
     IntStream.rangeClosed(1, producers).forEach(producer -> save(batch(producer, 0, 0, 1)));
     var follower = new PartitionState();
@@ -225,8 +234,8 @@ class PartitionStateTest {
     save(batch(1, 0, 0, 3));
     PartitionState other = copyOf(state);
 
-    state.forgetBelow(1_000);
-    state.forgetBelow(0);
+    state.forgetBelow(ForgottenBelow.both(1_000));
+    state.forgetBelow(ForgottenBelow.both(0));
     forget(state, 1);
     forget(other, 1);
 
@@ -238,11 +247,11 @@ class PartitionStateTest {
   void followerThatForgetsAheadClaimsNothingOfOffsetsThatItLacks() {
     save(batch(1, 0, 0, 3));
 
-    state.forgetBelow(1_000);
+    state.forgetBelow(ForgottenBelow.both(1_000));
 
     assertThat(state.producerCount()).isZero();
-    assertThat(copyOf(state).producersForgottenBelow()).isLessThanOrEqualTo(3);
-    assertThat(state.producersForgottenBelow()).isEqualTo(3);
+    assertThat(copyOf(state).producersForgottenBelow().issued()).isLessThanOrEqualTo(3);
+    assertThat(state.producersForgottenBelow().issued()).isEqualTo(3);
   }
 
   @Test
@@ -250,9 +259,93 @@ class PartitionStateTest {
     state.encodeAges();
     save(batch(1, 0, 0, 3));
 
-    state.forgetBelow(3);
+    state.forgetBelow(ForgottenBelow.both(3));
 
-    assertThat(copyOf(state).producersForgottenBelow()).isEqualTo(3);
+    assertThat(copyOf(state).producersForgottenBelow().issued()).isEqualTo(3);
+  }
+
+  @Test
+  void idleDeviceStaysInMemoryUntilItsLastMessageIsDeleted() {
+    state.allowSections();
+    save(devicesBatch(1, 0));
+    save(batch(2, 0, 0, 1));
+    PartitionState restarted = copyOf(state);
+    restarted.setTime(100_000);
+    apply(restarted, requireNonNull(restarted.forgetIdle(60_000, 0, false)));
+    assertThat(restarted.isNewProducer(1)).isFalse();
+    assertThat(copyOf(restarted).producersForgottenBelow()).isEqualTo(new ForgottenBelow(2, 0));
+
+    apply(restarted, new PartitionCommand.Trim(1));
+    apply(restarted, requireNonNull(restarted.forgetIdle(60_000, 0, false)));
+
+    assertThat(restarted.producerCount()).isZero();
+  }
+
+  @Test
+  void oldestEighthOfIdleDevicesLeaveMemoryWhenRoomIsRunningOut() {
+    state.allowSections();
+    IntStream.rangeClosed(1, 80).forEach(device -> save(devicesBatch(device, 0)));
+    assertThat(state.forgetIdle(60_000, 0, true)).isNull();
+    state.setTime(100_000);
+
+    assertThat(state.forgetIdle(60_000, 0, true))
+        .isEqualTo(new PartitionCommand.ForgetIdle(new ForgottenBelow(80, 10)));
+  }
+
+  @Test
+  void snapshotBelowLevel5HasTheBytesThatLevel4Has() {
+    state.encodeAges();
+    save(devicesBatch(9, 0));
+    ByteBuffer epochs = ByteBuffer.allocate(state.epochs().encodedBytes());
+    state.epochs().encode(epochs);
+    ByteBuffer level4 = ByteBuffer.allocate(200).putLong(0).putLong(1).put(epochs.flip());
+    level4.putInt(-1).putInt(-1).putLong(0).putInt(0).putInt(1);
+    level4.putLong(9).putInt(1).putInt(1).putInt(0).putInt(0).putInt(1).putLong(0).put((byte) 0);
+
+    assertThat(state.encode(0, 0).flip()).isEqualTo(level4.flip());
+  }
+
+  @Test
+  void snapshotSectionOfALaterReleaseIsSkippedOnlyIfItIsIgnorable() {
+    state.allowSections();
+    save(devicesBatch(9, 0));
+    var hint = new Encoder();
+    var needed = new Encoder();
+    ByteBuffer withHint = withSection(hint.ignorable(7, "hint", null, hint::text));
+    ByteBuffer withNeeded = withSection(needed.tagged(7, "needed", null, needed::text));
+
+    assertThat(PartitionState.decode(1, withHint).trailOf(9)).isEqualTo(state.trailOf(9));
+    assertThat(withHint.getLong()).as("what follows the state").isEqualTo(42);
+    assertThatThrownBy(() -> PartitionState.decode(1, withNeeded))
+        .isInstanceOf(TooNewException.class);
+  }
+
+  private ByteBuffer withSection(Encoder section) {
+    ByteBuffer out = state.encode(0, 100);
+    return out.position(out.position() - 1).put(section.end().written()).putLong(42).flip();
+  }
+
+  @Test
+  void commandsOfLevel4KeepTheirNineBytesAndLaterOnesHaveAnyLength() {
+    var idle = new PartitionCommand.ForgetIdle(new ForgottenBelow(1L << 50, 1L << 40));
+
+    assertThat(new PartitionCommand.Purge(5).encode())
+        .isEqualTo(ByteBuffer.allocate(9).put((byte) 3).putLong(5).flip());
+    assertThat(idle.encode().remaining()).isGreaterThan(9);
+    assertThat(PartitionCommand.decode(idle.encode())).isEqualTo(idle);
+    assertThatThrownBy(() -> PartitionCommand.decode(ByteBuffer.wrap(new byte[] {99, 0})))
+        .isInstanceOf(TooNewException.class);
+  }
+
+  private static ByteBuffer devicesBatch(long device, int sequence) {
+    return Payload.of(
+        device, RecordBatches.buildIdempotent(device, sequence, new SimpleRecord(new byte[1])));
+  }
+
+  private static void apply(PartitionState replica, PartitionCommand command) {
+    long index = replica.appliedIndex() + 1;
+    replica.appended(new Entry(index, 1, Entry.Kind.COMMAND, 0, 0, command.encode()));
+    replica.commit(index);
   }
 
   private static void forget(PartitionState replica, long producer) {
@@ -264,7 +357,7 @@ class PartitionStateTest {
   }
 
   private static PartitionState copyOf(PartitionState original) {
-    var out = original.encode(ByteBuffer.allocate(original.encodedBytes()));
+    var out = original.encode(0, 0);
     assertThat(out.hasRemaining()).isFalse();
     return PartitionState.decode(original.appliedIndex(), out.flip());
   }

@@ -1,7 +1,10 @@
 package dev.keelson.sim.checks;
 
 import static dev.keelson.sim.checks.Invariant.RECENT_PRODUCER_IS_KEPT;
+import static java.util.Objects.requireNonNull;
 
+import dev.keelson.partition.state.ForgottenBelow;
+import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.sim.clients.Publish;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,72 +12,120 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** Which of one partition's producers its committed entries have forgotten, and when. */
+/**
+ * Which of one partition's producers it may no longer know. That takes both a committed entry that
+ * drops the producer from memory, and the end of its last batch's retention.
+ */
 final class ForgettingChecker {
-  /** A batch that was saved before its producer began again. */
-  private record Earlier(Publish publish, long offset, long forgottenNanos) {}
-
   private record End(long producer, int nextSequence) {}
 
-  /** The batches of each producer that is remembered. */
-  private final Map<Long, List<WrittenEntry>> remembered = new HashMap<>();
-
+  private final PartitionHistory partition;
+  private final Map<Long, List<WrittenEntry>> batches = new HashMap<>();
   private final Set<End> ends = new HashSet<>();
-  private final Set<Long> forgotten = new HashSet<>();
+  private final Set<Long> dropped = new HashSet<>();
   private final Set<Long> toldToBeginAgain = new HashSet<>();
-  private final Map<Long, Long> forgottenNanos = new HashMap<>();
-  private final List<Earlier> earlier = new ArrayList<>();
+
+  /** When each producer last wrote after it may have been lost. */
+  private final Map<Long, Long> returnedNanos = new HashMap<>();
+
+  ForgettingChecker(PartitionHistory partition) {
+    this.partition = partition;
+  }
 
   void wrote(long producer, WrittenEntry entry) {
-    remembered.computeIfAbsent(producer, _ -> new ArrayList<>()).add(entry);
-    forgotten.remove(producer);
+    Publish publish = requireNonNull(entry.publish);
+    if (mayBeLost(producer)) {
+      returnedNanos.put(producer, publish.simulation.nanos());
+    }
+    batches.computeIfAbsent(producer, _ -> new ArrayList<>()).add(entry);
+    dropped.remove(producer);
     toldToBeginAgain.remove(producer);
-    Publish publish = Objects.requireNonNull(entry.publish);
-    ends.add(new End(producer, Objects.requireNonNull(publish.sequence).first() + publish.records));
+    ends.add(new End(producer, requireNonNull(publish.sequence).first() + publish.records));
   }
 
   /** A recovery has taken back the producer's last batch. */
   void givenUp(long producer) {
-    remembered.computeIfPresent(
+    batches.computeIfPresent(
         producer,
-        (_, batches) -> {
-          batches.removeLast();
-          return batches.isEmpty() ? null : batches;
+        (_, written) -> {
+          written.removeLast();
+          return written.isEmpty() ? null : written;
         });
   }
 
-  void forgetAllBut(int kept, WrittenEntry command) {
-    List<WrittenEntry> oldest =
-        remembered.values().stream()
-            .map(List::getLast)
-            .sorted(Comparator.comparingLong(entry -> entry.endOffset))
-            .limit(Math.max(0, remembered.size() - kept))
-            .toList();
-    oldest.forEach(entry -> forget(entry, command));
-  }
-
-  void forgetOne(long producer, WrittenEntry command) {
-    List<WrittenEntry> batches = remembered.get(producer);
-    if (batches != null) {
-      forget(batches.getLast(), command);
+  void committed(WrittenEntry entry, PartitionCommand command) {
+    Stream<WrittenEntry> gone =
+        switch (command) {
+          case PartitionCommand.ForgetProducers(int kept) ->
+              inMemory().sorted(Comparator.comparingLong(last -> -last.endOffset)).skip(kept);
+          case PartitionCommand.ForgetIdle(ForgottenBelow below) ->
+              inMemory()
+                  .filter(
+                      last ->
+                          last.firstOffset() < below.of(requireNonNull(last.publish).isSelfNamed));
+          case PartitionCommand.ForgetProducer(long key) ->
+              inMemory().filter(last -> producerOf(last) == key);
+          default -> Stream.empty();
+        };
+    for (WrittenEntry last : gone.toList()) {
+      if (entry.writtenNanos - last.writtenNanos < keptNanos(requireNonNull(last.publish))) {
+        throw RECENT_PRODUCER_IS_KEPT.broken("%s forgets %s".formatted(entry, last));
+      }
+      dropped.add(producerOf(last));
     }
   }
 
-  private void forget(WrittenEntry entry, WrittenEntry command) {
-    Publish last = Objects.requireNonNull(entry.publish);
-    if (command.writtenNanos - entry.writtenNanos < keptNanos(last)) {
-      throw RECENT_PRODUCER_IS_KEPT.broken("%s forgets %s".formatted(command, entry));
-    }
-    remembered.remove(producerOf(last));
-    forgotten.add(producerOf(last));
-    forgottenNanos.put(producerOf(last), last.simulation.nanos());
+  /** The last batch of each producer that is in memory. */
+  private Stream<WrittenEntry> inMemory() {
+    return batches.values().stream()
+        .map(List::getLast)
+        .filter(last -> !isDropped(producerOf(last)));
   }
 
   private static long keptNanos(Publish publish) {
     return publish.simulation.setup.keepProducersNanos;
+  }
+
+  boolean isDropped(long producer) {
+    return dropped.contains(producer) && batches.containsKey(producer);
+  }
+
+  boolean mayBeLost(long producer) {
+    if (!isDropped(producer)) {
+      return false;
+    }
+    WrittenEntry last = lastOf(producer);
+    return LongStream.range(last.firstOffset(), last.endOffset).allMatch(this::mayBeGone);
+  }
+
+  /** Whether no replica can know the producer, in memory or in its log. */
+  boolean isLost(long producer) {
+    return isDropped(producer)
+        && lastOf(producer).endOffset <= partition.lastCommitted().startOffset;
+  }
+
+  /** Whether retention or compaction may have removed the message. */
+  boolean mayBeGone(long offset) {
+    return offset < partition.lastCommitted().startOffset
+        || (partition.compaction.mayBeCompacted() && partition.compaction.isRemovable(offset));
+  }
+
+  /** Whether the producer may have been lost at any instant since the request was sent. */
+  boolean mayBeLostDuring(Publish request) {
+    long producer = requireNonNull(request.sequence).producer();
+    return mayBeLost(producer) || returnedNanos.getOrDefault(producer, -1L) >= request.sentNanos();
+  }
+
+  /** Whether the producer was lost before the request, and has written nothing since. */
+  boolean wasLostThroughout(Publish request) {
+    long producer = requireNonNull(request.sequence).producer();
+    return request.wasLost
+        && isLost(producer)
+        && returnedNanos.getOrDefault(producer, -1L) < request.sentNanos();
   }
 
   void toldToBeginAgain(long producer) {
@@ -86,60 +137,21 @@ final class ForgettingChecker {
     return !toldToBeginAgain.contains(producer);
   }
 
-  boolean isForgotten(long producer) {
-    return forgotten.contains(producer);
-  }
-
-  /** The batch's producer was forgotten, and has begun again. */
-  void isOver(Publish publish) {
-    earlier.add(
-        new Earlier(
-            publish, publish.storedAt, forgottenNanos.getOrDefault(producerOf(publish), 0L)));
-  }
-
-  /**
-   * A node forwards a batch again for up to half a minute, which only in a simulation is long
-   * enough for its producer to be forgotten.
-   */
-  boolean wasStoredAndForgotten(Publish publish) {
-    return earlier.stream()
-        .anyMatch(one -> one.publish.equals(publish) && one.offset == publish.storedAt);
-  }
-
-  /** Whether the producer was forgotten before the request, and has written nothing since. */
-  boolean wasUnknownThroughout(Publish request) {
-    long producer = producerOf(request);
-    return isForgotten(producer) && forgottenNanos.getOrDefault(producer, 0L) < request.sentNanos();
-  }
-
-  /** Whether the producer has been forgotten at any instant since the request was sent. */
-  boolean wasForgottenDuring(Publish request) {
-    long producer = producerOf(request);
-    return request.wasForgotten
-        || forgottenNanos.getOrDefault(producer, -1L) >= request.sentNanos();
-  }
-
-  /** Whether one of the producer's batches ends just before that number, in any of its lives. */
+  /** Whether the number is 0, or one of the producer's batches has ever ended just before it. */
   boolean hasExpected(long producer, int sequence) {
-    return ends.contains(new End(producer, sequence));
+    return sequence == 0 || ends.contains(new End(producer, sequence));
   }
 
-  /** Whether the request repeats a batch that was remembered when it was sent, and no longer is. */
-  boolean repeatsEarlier(Publish request, long offset) {
-    return earlier.stream()
-        .anyMatch(
-            one ->
-                Objects.equals(one.publish.sequence, request.sequence)
-                    && one.forgottenNanos >= request.sentNanos()
-                    && (offset == -1 || offset == one.offset));
-  }
-
-  /** Whether a replica may have forgotten the batch, though its producer has gone on since. */
+  /** Whether a replica may have dropped the batch's producer, though that has gone on since. */
   boolean isOld(Publish stored) {
     return stored.simulation.nanos() - stored.sentNanos() >= keptNanos(stored);
   }
 
-  private static long producerOf(Publish publish) {
-    return Objects.requireNonNull(publish.sequence).producer();
+  private WrittenEntry lastOf(long producer) {
+    return requireNonNull(batches.get(producer)).getLast();
+  }
+
+  private static long producerOf(WrittenEntry batch) {
+    return requireNonNull(requireNonNull(batch.publish).sequence).producer();
   }
 }

@@ -41,13 +41,17 @@ public final class ResponseChecker {
   private final PartitionHistory partition;
   private final Map<Sequence, Publish> stored = new HashMap<>();
 
+  /**
+   * Batches that were no longer retained when their producer began again. A node forwards a batch
+   * again for up to half a minute, which only in a simulation is long enough for that.
+   */
+  private final Set<Publish> expired = new HashSet<>();
+
   /** The sequence number that each producer must store next. */
   private final Map<Long, Sequence> next = new HashMap<>();
 
-  private final ForgettingChecker forgetting = new ForgettingChecker();
-
-  /** The producers that began at a number other than 0. */
-  private final Set<Long> begunElsewhere = new HashSet<>();
+  private final ForgettingChecker forgetting;
+  private final ContentChecker contents = new ContentChecker();
 
   private final Map<Long, Publish> lastSavedVia = new HashMap<>();
   private final Map<Integer, Long> newestSavedSentNanos = new HashMap<>();
@@ -61,6 +65,7 @@ public final class ResponseChecker {
 
   ResponseChecker(PartitionHistory partition) {
     this.partition = partition;
+    forgetting = new ForgettingChecker(partition);
   }
 
   public long endOffset() {
@@ -90,25 +95,26 @@ public final class ResponseChecker {
     if (publish.sequence != null) {
       highestEpochSent.merge(publish.sequence.producer(), publish.sequence.epoch(), Math::max);
       publish.savedBefore = savedInEpoch(publish.sequence);
-      publish.wasForgotten = forgetting.isForgotten(publish.sequence.producer());
+      publish.wasDropped = forgetting.isDropped(publish.sequence.producer());
+      publish.wasLost = forgetting.isLost(publish.sequence.producer());
     }
   }
 
   void committed(WrittenEntry entry) {
-    if (entry.keptProducers >= 0) {
-      forgetting.forgetAllBut(entry.keptProducers, entry);
+    if (entry.command != null) {
+      forgetting.committed(entry, entry.command);
     }
-    forgetting.forgetOne(entry.forgottenProducer, entry);
     Publish publish = entry.publish;
     if (publish == null) {
       return;
     }
     Sequence sequence = publish.sequence;
     if (sequence != null) {
-      noteBeginning(publish, sequence);
+      noteBeginning(sequence);
       forgetting.wrote(sequence.producer(), entry);
     }
-    if (publish.storedAt >= 0 || (sequence != null && stored.containsKey(sequence))) {
+    if ((publish.storedAt >= 0 && !expired.remove(publish))
+        || (sequence != null && stored.containsKey(sequence))) {
       throw NO_DUPLICATE.broken("%s of %s was stored before".formatted(entry, partition));
     }
     if (isRefusal(publish.outcome()) || !publish.partition.equals(partition)) {
@@ -125,33 +131,36 @@ public final class ResponseChecker {
             "%s of %s comes where %s should".formatted(entry, partition, expected));
       }
       stored.put(sequence, publish);
+      if (publish.isSelfNamed) {
+        contents.committed(publish);
+      }
       next.put(
           sequence.producer(),
           new Sequence(sequence.producer(), sequence.epoch(), sequence.first() + publish.records));
     }
   }
 
-  /** A producer that the partition does not know begins at 0, or wherever its sender allows. */
-  private void noteBeginning(Publish publish, Sequence sequence) {
+  /**
+   * A producer whose last batch is no longer retained may go back: to 0, or to the end of the last
+   * batch that compaction has left. No other producer may, and none may begin anywhere but at 0.
+   */
+  private void noteBeginning(Sequence sequence) {
     long producer = sequence.producer();
-    boolean goesOn =
-        sequence.first() == savedInEpoch(sequence)
-            && (forgetting.mayGoOn(producer) || publish.sender.startsAnywhere());
-    if (forgetting.isForgotten(producer) && !goesOn) {
-      for (Sequence old : List.copyOf(stored.keySet())) {
-        if (old.producer() == producer) {
-          forgetting.isOver(Objects.requireNonNull(stored.remove(old)));
-        }
+    if (!forgetting.mayBeLost(producer)) {
+      return;
+    }
+    boolean mayGoOnHere =
+        forgetting.mayGoOn(producer)
+            && (sequence.first() == savedInEpoch(sequence)
+                || (partition.compaction.mayBeCompacted()
+                    && forgetting.hasExpected(producer, sequence.first())));
+    int from = mayGoOnHere ? sequence.first() : 0;
+    for (Sequence old : List.copyOf(stored.keySet())) {
+      if (old.producer() == producer && old.first() >= from) {
+        expired.add(Objects.requireNonNull(stored.remove(old)));
       }
-      next.remove(producer);
     }
-    if (publish.storedAt >= 0 && forgetting.wasStoredAndForgotten(publish)) {
-      publish.storedAt = -1;
-    }
-    if (!next.containsKey(producer) && publish.sender.startsAnywhere()) {
-      next.put(producer, sequence);
-      begunElsewhere.add(producer);
-    }
+    next.put(producer, new Sequence(producer, sequence.epoch(), from));
   }
 
   /** A recovery has taken back the last committed entry. */
@@ -162,6 +171,9 @@ public final class ResponseChecker {
       publish.storedAt = -1;
       if (publish.sequence != null) {
         stored.remove(publish.sequence);
+        if (publish.isSelfNamed) {
+          contents.givenUp(publish);
+        }
         forgetting.givenUp(publish.sequence.producer());
         next.put(publish.sequence.producer(), publish.sequence);
       }
@@ -224,6 +236,18 @@ public final class ResponseChecker {
               sequence != null && isTrueAdvice(publish, sequence, expected)
                   ? null
                   : SEQUENCE_ADVICE_IS_TRUE;
+          case Outcome.Reused(int number, int following) ->
+              sequence != null
+                      && contents.differsAt(publish, number)
+                      && isTrueNext(publish, sequence, following)
+                  ? null
+                  : SEQUENCE_ADVICE_IS_TRUE;
+          case Outcome.Used(int following) ->
+              sequence != null
+                      && contents.mayLackAny(publish, forgetting::mayBeGone)
+                      && isTrueNext(publish, sequence, following)
+                  ? null
+                  : SEQUENCE_ADVICE_IS_TRUE;
           case Outcome.Refused(Outcome.Reason reason) ->
               reason != Outcome.Reason.FENCED || (sequence != null && isSuperseded(sequence))
                   ? null
@@ -232,7 +256,7 @@ public final class ResponseChecker {
         };
     if (sequence != null
         && outcome instanceof Outcome.OutOfSequence
-        && forgetting.wasUnknownThroughout(publish)) {
+        && forgetting.wasLostThroughout(publish)) {
       forgetting.toldToBeginAgain(sequence.producer());
     }
     if (isRefusal(outcome) && publish.storedAt >= 0) {
@@ -250,32 +274,48 @@ public final class ResponseChecker {
     }
   }
 
-  /** Once a producer is forgotten, its numbers may stand for new messages. */
+  /** Once a producer is lost, its numbers may stand for new messages. */
   private boolean isTrueDuplicate(Publish publish, long storedAt, long offset) {
-    return (storedAt >= 0
-            && (offset == storedAt || offset == -1)
-            && !forgetting.wasUnknownThroughout(publish))
-        || forgetting.repeatsEarlier(publish, offset);
+    if (forgetting.wasLostThroughout(publish)) {
+      return false;
+    } else if (publish.isSelfNamed) {
+      return contents.hasSaved(publish, publish.records)
+          && (offset == -1 || contents.beginsAt(publish, offset));
+    }
+    return (storedAt >= 0 && (offset == storedAt || offset == -1))
+        || (forgetting.mayBeLostDuring(publish)
+            && expired.stream()
+                .anyMatch(
+                    old ->
+                        Objects.equals(old.sequence, publish.sequence)
+                            && (offset == old.storedAt || offset == -1)));
+  }
+
+  private boolean isTrueAdvice(Publish publish, Sequence sequence, int expected) {
+    int overlap = expected - sequence.first();
+    Publish original = stored.get(sequence);
+    // A Kafka producer that has gone on after it was dropped has no earlier batch vouched for.
+    boolean isOutOfSequence =
+        overlap < 0
+            || (publish.isSelfNamed
+                ? overlap > 0 && overlap < publish.records && contents.hasSaved(publish, overlap)
+                : original == null
+                    ? forgetting.mayBeLostDuring(publish)
+                    : forgetting.isOld(original));
+    return isOutOfSequence && isTrueNext(publish, sequence, expected);
   }
 
   /**
-   * The sequence number that a refusal says is expected must have been the right one at some
-   * instant between the request and its answer.
+   * The sequence number that a refusal says is next must have been the right one at some instant
+   * between the request and its answer.
    */
-  private boolean isTrueAdvice(Publish publish, Sequence sequence, int expected) {
-    if (forgetting.wasUnknownThroughout(publish)) {
-      return expected == 0 && sequence.first() > 0;
-    } else if (forgetting.wasForgottenDuring(publish)) {
-      return expected == 0 || forgetting.hasExpected(sequence.producer(), expected);
+  private boolean isTrueNext(Publish publish, Sequence sequence, int expected) {
+    if (forgetting.wasLostThroughout(publish)) {
+      return expected == 0;
+    } else if (forgetting.mayBeLostDuring(publish)) {
+      return forgetting.hasExpected(sequence.producer(), expected);
     }
-    // A partition does not vouch for what came before the producer's first batch that it knows of.
-    Publish original = stored.get(sequence);
-    boolean isBeforeBeginning =
-        original == null
-            ? begunElsewhere.contains(sequence.producer())
-            : forgetting.isOld(original);
-    return (expected < sequence.first() || isBeforeBeginning)
-        && expected >= publish.savedBefore
+    return expected >= publish.savedBefore
         && (expected <= savedInEpoch(sequence) || isSuperseded(sequence));
   }
 
@@ -289,7 +329,10 @@ public final class ResponseChecker {
   }
 
   private static boolean isRefusal(@Nullable Outcome outcome) {
-    return outcome instanceof Outcome.Refused || outcome instanceof Outcome.OutOfSequence;
+    return outcome instanceof Outcome.Refused
+        || outcome instanceof Outcome.OutOfSequence
+        || outcome instanceof Outcome.Reused
+        || outcome instanceof Outcome.Used;
   }
 
   /** {@code endAtCall} is where the partition ended when the read was asked for. */

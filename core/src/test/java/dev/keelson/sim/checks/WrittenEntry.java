@@ -1,6 +1,5 @@
 package dev.keelson.sim.checks;
 
-import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.raft.Entry;
@@ -35,11 +34,8 @@ public final class WrittenEntry {
   /** Where the partition starts, once this entry has committed. */
   final long startOffset;
 
-  /** How many producers it keeps, if it forgets the others; or else -1. */
-  int keptProducers = -1;
-
-  /** The one producer that it forgets, if any. */
-  long forgottenProducer = Partitions.NO_PRODUCER;
+  /** Null unless it is a command. */
+  @Nullable PartitionCommand command;
 
   /** The simulated time at which its leader wrote it. */
   long writtenNanos;
@@ -105,20 +101,11 @@ public final class WrittenEntry {
             && recoveryVersion > 0
             && BatchFilter.INSTANCE.isPlaceholder(entry.payload());
     endOffset = previous.endOffset + records;
+    command = kind == Entry.Kind.COMMAND ? PartitionCommand.decode(entry.payload()) : null;
     startOffset =
-        kind == Entry.Kind.COMMAND
-                && PartitionCommand.decode(entry.payload()) instanceof PartitionCommand.Trim trim
+        command instanceof PartitionCommand.Trim trim
             ? Math.clamp(trim.offset(), previous.startOffset, endOffset)
             : previous.startOffset;
-    if (kind == Entry.Kind.COMMAND
-        && PartitionCommand.decode(entry.payload())
-            instanceof PartitionCommand.ForgetProducers(int kept)) {
-      keptProducers = kept;
-    } else if (kind == Entry.Kind.COMMAND
-        && PartitionCommand.decode(entry.payload())
-            instanceof PartitionCommand.ForgetProducer(long key)) {
-      forgottenProducer = key;
-    }
     checksum = checksum(entry.payload().duplicate());
     membership =
         kind == Entry.Kind.MEMBERSHIP

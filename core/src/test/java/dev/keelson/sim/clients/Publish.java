@@ -38,8 +38,17 @@ public final class Publish {
   /** How many of its producer's records were committed, in its epoch, when it was sent. */
   public int savedBefore;
 
-  /** Whether its producer stood forgotten when it was sent. */
-  public boolean wasForgotten;
+  /** Whether its producer had been dropped from memory when it was sent. */
+  public boolean wasDropped;
+
+  /** Whether that producer's last batch had been deleted too. */
+  public boolean wasLost;
+
+  /** Whether its producer is like an HTTP device, and not like a Kafka client. */
+  public boolean isSelfNamed;
+
+  /** A Kafka client's retry has the time of its first attempt. */
+  public long timeMillis;
 
   public BatchSender sender = BatchSender.NOBODY;
 
@@ -62,6 +71,7 @@ public final class Publish {
     this.partition = simulation.history.of(partitionId);
     this.sequence = sequence;
     this.records = records;
+    this.timeMillis = simulation.wallMillis();
     this.sentNanos = simulation.nanos();
     this.id = simulation.history.register(this);
   }
@@ -123,7 +133,10 @@ public final class Publish {
   }
 
   private ByteBuffer prepare(SimNode node, List<byte[]> values) {
-    ByteBuffer batch = SimBatches.build(id, simulation.wallMillis(), sequence, values);
+    ByteBuffer batch =
+        sequence != null && isSelfNamed
+            ? SimBatches.buildSelfNamed(id, timeMillis, sequence, values)
+            : SimBatches.build(id, timeMillis, sequence, values);
     checksum = SimBatches.checksum(batch);
     sizeBytes = batch.remaining();
     messages = List.copyOf(SimBatches.messages(batch).values());

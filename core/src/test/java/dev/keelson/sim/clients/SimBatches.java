@@ -2,7 +2,11 @@ package dev.keelson.sim.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.partition.state.Payload;
 import dev.keelson.sim.checks.WrittenEntry;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,15 +16,27 @@ import java.util.TreeMap;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Kafka record batches whose last eight bytes say which publish they are. */
+/**
+ * Kafka record batches whose last eight bytes say which publish they are. A self-named producer's
+ * retry must have the same content, so its batches say that in their base timestamp.
+ */
 public final class SimBatches {
   public static final long FIRST_ID = 0x51A7_0000_0000_0000L;
 
   private static final int EPOCH_AT = 12;
+
+  /** A Kafka client's ID is never its key. */
+  private static final long ISSUED_ID_SHIFT = 1L << 40;
 
   /** From here on, a batch is stored exactly as it was published. */
   private static final int UNSTAMPED_AT = 16;
@@ -76,15 +92,54 @@ public final class SimBatches {
         ? MemoryRecords.withRecords(Compression.NONE, records).buffer()
         : MemoryRecords.withIdempotentRecords(
                 Compression.NONE,
-                sequence.producer(),
+                sequence.producer() + ISSUED_ID_SHIFT,
                 (short) sequence.epoch(),
                 sequence.first(),
                 records)
             .buffer();
   }
 
-  public static long idOf(ByteBuffer batch) {
-    return batch.remaining() < Long.BYTES ? 0 : batch.getLong(batch.limit() - Long.BYTES);
+  static ByteBuffer buildSelfNamed(
+      long id, long timeMillis, Publish.Sequence sequence, List<byte[]> values) {
+    var out = new ByteBufferOutputStream(256);
+    out.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    for (int i = 0; i < values.size(); i++) {
+      SimpleRecord one = record(timeMillis, values.get(i), new Header[0]);
+      try {
+        DefaultRecord.writeTo(
+            new DataOutputStream(out), i, timeMillis - id, one.key(), one.value(), one.headers());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    ByteBuffer batch = out.buffer().flip();
+    DefaultRecordBatch.writeHeader(
+        batch,
+        0,
+        values.size() - 1,
+        batch.remaining(),
+        RecordBatch.MAGIC_VALUE_V2,
+        CompressionType.NONE,
+        TimestampType.CREATE_TIME,
+        id,
+        timeMillis,
+        sequence.producer(),
+        (short) 0,
+        sequence.first(),
+        false,
+        false,
+        false,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        values.size());
+    return batch.rewind();
+  }
+
+  public static long idOf(ByteBuffer payload) {
+    if (!Payload.hasRecords(payload)) {
+      return 0;
+    }
+    long timestamp = Payload.firstTimeMillis(payload);
+    return timestamp >= FIRST_ID ? timestamp : payload.getLong(payload.limit() - Long.BYTES);
   }
 
   public static long offsetOf(ByteBuffer batch) {

@@ -3,11 +3,9 @@ package dev.keelson.sim.clients;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 
-import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.Simulation;
-import dev.keelson.sim.clients.Publish.Sequence;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,9 +20,11 @@ public final class SimCrowd {
   private final Dice dice;
   private final long keptNanos;
   private final List<Long> partitions = new ArrayList<>();
+  private final Habits habits = new Habits();
   private boolean stopped;
   private int refusals;
-  private int duplicates;
+  private int recalls;
+  private int reuses;
   private int restarts;
 
   public SimCrowd(Simulation simulation, long arrivalGapNanos, long keptNanos) {
@@ -42,9 +42,12 @@ public final class SimCrowd {
     stopped = true;
   }
 
-  /** Whether devices have been refused for lack of room, been forgotten, and sent duplicates. */
+  /**
+   * Whether devices have been refused for lack of room, been found again in the log, been refused a
+   * used number, and been told to begin again.
+   */
   public boolean hasMetEveryAnswer() {
-    return refusals > 0 && duplicates > 0 && restarts > 0;
+    return refusals > 0 && recalls > 0 && reuses > 0 && restarts > 0;
   }
 
   private void arriveLater(long gapNanos) {
@@ -52,7 +55,15 @@ public final class SimCrowd {
         dice.gap(gapNanos),
         () -> {
           if (!partitions.isEmpty()) {
-            new Device().send();
+            new SimDevice(
+                    simulation,
+                    dice,
+                    habits,
+                    dice.pick(partitions),
+                    dice.below(USERS),
+                    dice.chance(0.6))
+                .send();
+            trimRarely(dice.pick(partitions));
           }
           arriveLater(gapNanos);
         });
@@ -68,74 +79,41 @@ public final class SimCrowd {
         });
   }
 
-  private final class Device {
-    private final long partitionId = dice.pick(partitions);
-    private final long id = simulation.newProducerId();
-    private final int user = dice.below(USERS);
+  /** Only then is a producer lost for good. */
+  private void trimRarely(long partitionId) {
+    if (dice.chance(0.01)) {
+      long endOffset = simulation.history.of(partitionId).answers.endOffset();
+      simulation.trimBefore(partitionId, dice.below((int) endOffset + 1));
+    }
+  }
 
-    /** Like librdkafka, which never numbers a message anew. */
-    private final boolean keepsItsNumbers = dice.chance(0.3);
-
-    private boolean isUnknown;
-    private int sequence;
-    private int attempts;
-
-    void send() {
-      int attempt = ++attempts;
-      attempt(sequence, new BatchSender(user, isUnknown))
-          .whenAnswered(
-              outcome -> {
-                if (attempt == attempts) {
-                  attempts++;
-                  answered(outcome);
-                }
-              });
-      later(
-          dice.scaled(millis(50), seconds(2)),
-          () -> {
-            if (attempt == attempts) {
-              send();
-            }
-          });
+  private final class Habits implements SimDevice.Fleet {
+    @Override
+    public boolean isStopped() {
+      return stopped;
     }
 
-    private Publish attempt(int first, BatchSender sender) {
-      var publish = new Publish(simulation, partitionId, new Sequence(id, 0, first), 1);
-      publish.sender = sender;
-      publish.send(
-          dice.chance(0.5) ? simulation.entranceTo(partitionId) : dice.pick(simulation.nodes()),
-          List.of(dice.bytes(4)));
-      return publish;
+    @Override
+    public byte[] newValue() {
+      return dice.bytes(4);
     }
 
-    private void answered(Outcome outcome) {
-      duplicates += outcome instanceof Outcome.Duplicate ? 1 : 0;
-      switch (outcome) {
-        case Outcome.Saved _, Outcome.Duplicate _ -> {
-          isUnknown = false;
-          // Some answers are lost, and the device retries, perhaps much later.
-          sequence += dice.chance(0.7) ? 1 : 0;
-          if (dice.chance(0.1) && sequence > 0) {
-            attempt(dice.below(sequence), new BatchSender(user, false));
-          }
-          if (dice.chance(0.9)) {
-            later(dice.scaled(millis(5), 4 * keptNanos), this::send);
-          }
-        }
-        case Outcome.OutOfSequence(int expected) -> {
-          restarts += expected == 0 ? 1 : 0;
-          isUnknown = keepsItsNumbers && expected == 0;
-          sequence = isUnknown ? sequence : expected;
-          later(dice.scaled(millis(1), millis(300)), this::send);
-        }
-        case Outcome.Refused _, Outcome.Unknown _ -> {
-          refusals +=
-              outcome.equals(new Outcome.Refused(Outcome.Reason.TOO_MANY_PRODUCERS)) ? 1 : 0;
-          if (dice.chance(0.85)) {
-            later(dice.scaled(millis(10), seconds(1)), this::send);
-          }
-        }
-      }
+    @Override
+    public long sleepNanos() {
+      return dice.chance(0.9) ? dice.scaled(millis(5), 4 * keptNanos) : NEVER;
+    }
+
+    @Override
+    public long backOffNanos() {
+      return dice.chance(0.85) ? dice.scaled(millis(10), seconds(1)) : NEVER;
+    }
+
+    @Override
+    public void onAnswer(Publish publish, Outcome outcome) {
+      refusals += outcome.equals(new Outcome.Refused(Outcome.Reason.TOO_MANY_PRODUCERS)) ? 1 : 0;
+      recalls += publish.wasDropped && outcome instanceof Outcome.Duplicate ? 1 : 0;
+      reuses += outcome instanceof Outcome.Reused ? 1 : 0;
+      restarts += outcome.equals(new Outcome.OutOfSequence(0)) ? 1 : 0;
     }
   }
 }

@@ -23,7 +23,7 @@ public final class SimProducer {
   /** A batch that was saved: when it was due, and how long after that its answer came. */
   public record Timing(long dueNanos, long waitNanos) {}
 
-  private record Batch(Sequence sequence, List<byte[]> values, long dueNanos) {}
+  private record Batch(Sequence sequence, List<byte[]> values, long dueNanos, long timeMillis) {}
 
   private final Simulation simulation;
   private final long partitionId;
@@ -109,7 +109,7 @@ public final class SimProducer {
   }
 
   public void send(List<byte[]> values) {
-    batches.add(new Batch(next, values, simulation.nanos()));
+    batches.add(new Batch(next, values, simulation.nanos(), simulation.wallMillis()));
     next = new Sequence(next.producer(), next.epoch(), next.first() + values.size());
     pump();
   }
@@ -168,6 +168,7 @@ public final class SimProducer {
 
   private Publish attempt(Batch batch, SimNode via) {
     var publish = new Publish(simulation, partitionId, batch.sequence, batch.values.size());
+    publish.timeMillis = batch.timeMillis;
     publish.send(via, batch.values);
     return publish;
   }

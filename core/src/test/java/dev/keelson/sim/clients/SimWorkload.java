@@ -68,6 +68,7 @@ public final class SimWorkload {
     for (int i = settings.compacts() ? 3 : 0; i > 0; i--) {
       tables.add(new TableConsumer(simulation, partitionId, route(partitionId)));
     }
+    new SimDevice(simulation, dice, new Habits(), partitionId, 0, true).send();
     clients.add(new Clients(partitionId, producers, readers, dice.chance(0.3)));
   }
 
@@ -116,10 +117,36 @@ public final class SimWorkload {
   private List<byte[]> someValues() {
     var values = new ArrayList<byte[]>();
     for (int count = dice.chance(0.8) ? 1 : dice.between(2, 4); count > 0; count--) {
-      byte[] value = dice.bytes((int) dice.scaled(1, settings.longestMessageBytes()));
-      values.add(settings.compacts() && dice.chance(0.98) ? withSomeKey(value) : value);
+      values.add(someValue());
     }
     return values;
+  }
+
+  private byte[] someValue() {
+    byte[] value = dice.bytes((int) dice.scaled(1, settings.longestMessageBytes()));
+    return settings.compacts() && dice.chance(0.98) ? withSomeKey(value) : value;
+  }
+
+  private final class Habits implements SimDevice.Fleet {
+    @Override
+    public boolean isStopped() {
+      return stopped;
+    }
+
+    @Override
+    public byte[] newValue() {
+      return someValue();
+    }
+
+    @Override
+    public long sleepNanos() {
+      return dice.scaled(millis(10), millis(300));
+    }
+
+    @Override
+    public long backOffNanos() {
+      return sleepNanos();
+    }
   }
 
   /** A few keys are busy, and most are seldom written. A quarter of all messages are tombstones. */

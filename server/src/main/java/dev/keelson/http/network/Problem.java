@@ -19,6 +19,8 @@ public final class Problem extends RuntimeException {
     NO_SUCH_NODE(404, "No such node"),
     METHOD_NOT_ALLOWED(405, "Not a method of this path"),
     SEQUENCE_GAP(409, "A sequence number was skipped"),
+    SEQUENCE_REUSED(409, "The sequence number belongs to a different message"),
+    SEQUENCE_USED(409, "The sequence number is used"),
     CONFLICT(409, "The cluster's state does not allow it"),
     TOO_LARGE(413, "The body is too large"),
     UNSUPPORTED_ENCODING(415, "The body is in a coding that is not unpacked here"),

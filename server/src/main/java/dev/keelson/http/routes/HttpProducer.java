@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.partition.BatchSender;
+import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.quota.Quotas;
 import dev.keelson.record.RecordBatches;
@@ -40,7 +41,7 @@ public record HttpProducer(long key, BatchSender sender, int sequence) {
         keyOf(user, id),
         user.equals(Quotas.ANONYMOUS)
             ? BatchSender.NOBODY
-            : new BatchSender(BatchSender.userOf(user), false),
+            : new BatchSender(BatchSender.userOf(user)),
         (int) Request.number("Sequence", sequence, 0, Integer.MAX_VALUE));
   }
 
@@ -54,6 +55,27 @@ public record HttpProducer(long key, BatchSender sender, int sequence) {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("Every Java runtime has SHA-256", e);
     }
+  }
+
+  /** It has no `expected`, which tells a device that its messages before that number are stored. */
+  static Problem problemFor(Outcome.Reused reused) {
+    return new Problem(
+            Problem.Kind.SEQUENCE_REUSED,
+            ("Not stored: this Producer-Id has used Sequence %d for a different message. Number new"
+                    + " messages from %d, or take a new Producer-Id.")
+                .formatted(reused.sequence(), reused.next()))
+        .with("sequence", reused.sequence())
+        .with("next", reused.next());
+  }
+
+  static Problem problemFor(Outcome.Used used) {
+    return new Problem(
+            Problem.Kind.SEQUENCE_USED,
+            ("This request stored nothing: its Producer-Id has used every Sequence before %d, and"
+                    + " those messages are gone or too far back to compare. Number new messages"
+                    + " from there.")
+                .formatted(used.next()))
+        .with("expected", used.next());
   }
 
   boolean isNameless() {

@@ -215,8 +215,12 @@ public final class PublishRoutes {
       }
       exchange.requireStillAllowed();
       spareBody(saved);
-      SequenceQuestion.about(partitionId, producer.key(), RecordBatches.view(packed.batch()))
-          .ask(partitions, answer -> exchange.attempt(() -> judge(answer, saved, refusal)));
+      SequenceQuestion.ask(
+          partitions,
+          partitionId,
+          producer.key(),
+          packed.batch(),
+          answer -> exchange.attempt(() -> judge(answer, saved, refusal)));
     }
 
     private void judge(Outcome answer, int saved, Problem refusal) {
@@ -232,6 +236,8 @@ public final class PublishRoutes {
                         .formatted(expected, refusal.getMessage()))
                 .with("expected", expected);
         case Outcome.OutOfSequence _ -> topics.refuseBySettings(exchange, topic, refusal);
+        case Outcome.Reused reused -> throw HttpProducer.problemFor(reused);
+        case Outcome.Used used -> throw HttpProducer.problemFor(used);
         case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
         case Outcome.Saved _, Outcome.Unknown _ ->
             throw Problem.unavailable(
@@ -283,6 +289,8 @@ public final class PublishRoutes {
         // In a second round, the offset is not that of the request's first message.
         case Outcome.Duplicate(long offset, _) -> acknowledge(saved == 0 ? offset : -1, messages);
         case Outcome.OutOfSequence(int expected) -> resumeAt(expected, saved);
+        case Outcome.Reused reused -> throw HttpProducer.problemFor(reused);
+        case Outcome.Used used -> throw HttpProducer.problemFor(used);
         case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
         case Outcome.Unknown() ->
             throw new Problem(
@@ -300,16 +308,14 @@ public final class PublishRoutes {
      */
     private void resumeAt(int expected, int saved) {
       long overlap = (long) expected - producer.sequence();
-      if (overlap >= messages) {
-        acknowledge(-1, messages);
-      } else if (overlap > saved) {
+      if (overlap > saved && overlap < messages) {
         sendFrom((int) overlap);
       } else {
         throw new Problem(
                 Problem.Kind.SEQUENCE_GAP,
                 expected == 0
                     ? "Not stored: the partition knows no message of this Producer-Id, so the next Sequence is 0."
-                        + " If you first sent this message over a day ago, it may have been stored then."
+                        + " If you first sent this message over a day ago, it may have been stored, and have expired."
                     : "Not stored: Sequence is %d, but the next is %d. Send again from there."
                         .formatted(producer.sequence(), expected))
             .with("expected", expected);
@@ -340,7 +346,6 @@ public final class PublishRoutes {
               Problem.Kind.DISK_FULL,
               "Not stored: the partition's disks are full. Shorten retention, or add a node.");
       case TOO_MANY_PRODUCERS -> Problem.unavailable("Not stored: " + ProducerLimits.NO_ROOM);
-      case PERHAPS_FORGOTTEN -> throw new AssertionError("no device's batch is marked as old");
       case FENCED ->
           new Problem(Problem.Kind.CONFLICT, "Not stored: another producer has this Producer-Id.");
     };

@@ -3,6 +3,7 @@ package dev.keelson.kafka.produce;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.ProducerIds;
 import dev.keelson.record.RecordBatches;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -10,7 +11,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Gives a producer a random ID, which takes no controller and no disk. Two IDs would have to be
- * equal, with one user and on one partition, to do harm; there are 2^63 of them.
+ * equal, with one user and on one partition, to do harm: see {@link ProducerIds}.
  */
 public final class InitProducerIdApi implements Api<InitProducerIdRequestData> {
   private final Loop loop;
@@ -28,7 +29,7 @@ public final class InitProducerIdApi implements Api<InitProducerIdRequestData> {
   public void handle(Call call, InitProducerIdRequestData request) {
     var response = new InitProducerIdResponseData();
     if (request.transactionalId() == null) {
-      response.setProducerId(loop.random().nextLong() >>> 1);
+      response.setProducerId(ProducerIds.issue(loop.wallMillis(), loop.random()));
     } else {
       response.setErrorCode(RecordBatches.NO_TRANSACTIONS.code()).setProducerEpoch((short) -1);
     }

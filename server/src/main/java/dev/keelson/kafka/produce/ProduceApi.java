@@ -338,7 +338,6 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       private int messages;
       private long position;
       private int resends;
-      private boolean mayStart;
       private boolean isRefusedBySettings;
 
       Part(TopicProduceData named, PartitionProduceData partition) {
@@ -465,17 +464,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             resends = producer.arrived(partitionId, position);
             open++;
             call.publishedTo(partitionId);
-            mayStart = producer.mayStartAnywhere();
-            boolean isOld =
-                mayStart
-                    && sound.maxTimeMillis()
-                        <= wallMillis.getAsLong() - ProducerLimits.KEPT_MILLIS / 2;
             long key = producer.keyOf(batch.producerId(), sha256);
-            boolean starts = mayStart && producer.hasGoneBack(resends);
-            boolean isNameUnused =
-                starts && !routing.metadata().mayHaveUsed(requireNonNull(topic).name());
-            partitions.publish(
-                partitionId, key, producer.sender(starts, isOld, isNameUnused), bytes, this);
+            partitions.publish(partitionId, key, producer.sender(), bytes, this);
             bytes = NO_BYTES;
           }
         }
@@ -544,11 +534,14 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           return;
         }
         long key = producer.keyOf(batch.producerId(), sha256);
-        var question = SequenceQuestion.about(partitionId, key, batch);
+        ByteBuffer asked = bytes;
         bytes = NO_BYTES;
         open++;
-        question.ask(
+        SequenceQuestion.ask(
             partitions,
+            partitionId,
+            key,
+            asked,
             outcome -> {
               judge(outcome, refusal);
               countDown();
@@ -558,11 +551,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       private void judge(Outcome outcome, Refusal refusal) {
         switch (outcome) {
           case Outcome.Duplicate(long offset, _) -> {
-            Errors error = producer.errorFor(outcome, partitionId, 0, 0, false, loop.nanos());
+            Errors error = producer.errorFor(outcome, partitionId, 0, 0, loop.nanos());
             call.published(false);
             answer.setErrorCode(error.code()).setBaseOffset(ofDuplicate(offset));
           }
-          case Outcome.OutOfSequence _ -> failBySettings(refusal);
+          case Outcome.OutOfSequence _, Outcome.Reused _, Outcome.Used _ -> failBySettings(refusal);
           // Its client has raised the epoch, and so has given the batch up or renumbered it.
           case Outcome.Refused(Outcome.Reason reason) when reason == Outcome.Reason.FENCED ->
               failBySettings(refusal);
@@ -597,8 +590,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
       @Override
       public void accept(Outcome outcome) {
-        Errors error =
-            producer.errorFor(outcome, partitionId, position, resends, mayStart, loop.nanos());
+        Errors error = producer.errorFor(outcome, partitionId, position, resends, loop.nanos());
         failed |= error != Errors.NONE;
         call.published(outcome instanceof Outcome.Refused);
         answer.setErrorCode(error.code());

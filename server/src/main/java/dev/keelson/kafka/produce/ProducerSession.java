@@ -22,23 +22,11 @@ public final class ProducerSession {
 
   /**
    * While the leader keeps changing, librdkafka may resend a batch to one node and the batch before
-   * it to another. That takes a change of leader each time, whereas a real gap comes back without
-   * end. It goes by many names, so this holds for every name but the Java client's.
+   * it to another. No node can tell that from a batch that was withdrawn, or lost in a recovery. So
+   * this many resends, about ten seconds' worth, decide only when the client gets an error. No
+   * count ever lets a batch be stored.
    */
-  private static final int RESENDS_OF_A_LASTING_GAP = 8;
-
-  /**
-   * A client has five batches in flight, and five more while those are being put back in its queue.
-   * It resends the oldest first, so one that has sent this many behind a gap has given up the batch
-   * that is missing.
-   */
-  private static final int BATCHES_BEHIND_A_LASTING_GAP = 10;
-
-  /**
-   * A program can also withdraw a message that librdkafka has numbered. The next batch then comes
-   * back without end, though the partition has lost nothing. This is about ten seconds of that.
-   */
-  private static final int RESENDS_BEHIND_A_WITHDRAWN_BATCH = 32;
+  private static final int RESENDS_BEFORE_AN_ERROR = 32;
 
   private static final AttributeKey<ProducerSession> KEY = AttributeKey.valueOf("producerSession");
 
@@ -78,31 +66,14 @@ public final class ProducerSession {
       sender =
           user.equals(ClientContext.ANONYMOUS)
               ? BatchSender.NOBODY
-              : new BatchSender(BatchSender.userOf(user), false);
+              : new BatchSender(BatchSender.userOf(user));
     }
     return key;
   }
 
   /** The sender of the batch for which {@link #keyOf} was last called. */
-  BatchSender sender(boolean startsAnywhere, boolean isOld, boolean isNameUnused) {
-    return startsAnywhere || isOld
-        ? new BatchSender(sender.user(), startsAnywhere, isOld, isNameUnused)
-        : sender;
-  }
-
-  /**
-   * Whether a partition that does not know the producer may take this batch as its first, once the
-   * client has gone back to it. Kafka does so, and librdkafka survives no other answer to a batch
-   * that it has retried. The Java client raises its epoch instead, and one that gives no name is
-   * not relied on to go back to its oldest batch.
-   */
-  boolean mayStartAnywhere() {
-    return client.mayBeLibrdkafka();
-  }
-
-  /** Whether so many resends of a batch are a sign that the client has no earlier one to send. */
-  boolean hasGoneBack(int resends) {
-    return resends >= (mayStartAnywhere() ? RESENDS_OF_A_LASTING_GAP : 1);
+  BatchSender sender() {
+    return sender;
   }
 
   /** The batch was refused before it reached its partition. The client may send it again. */
@@ -125,14 +96,7 @@ public final class ProducerSession {
     return retries.arrived(partitionId, position);
   }
 
-  /** {@code mayStart} as {@link #mayStartAnywhere} says, if the cluster's feature level allows. */
-  Errors errorFor(
-      Outcome outcome,
-      long partitionId,
-      long position,
-      int resends,
-      boolean mayStart,
-      long nowNanos) {
+  Errors errorFor(Outcome outcome, long partitionId, long position, int resends, long nowNanos) {
     Errors error =
         switch (outcome) {
           case Outcome.Saved _ -> Errors.NONE;
@@ -140,25 +104,19 @@ public final class ProducerSession {
               offset < 0 ? Errors.DUPLICATE_SEQUENCE_NUMBER : Errors.NONE;
           // librdkafka then starts again from 0, but only if it knows the batch to be no retry.
           case Outcome.OutOfSequence(int expected)
-              when expected == 0 && !mayStart && !client.isJava() && !isFailing(partitionId) ->
+              when expected == 0
+                  && !client.mayBeLibrdkafka()
+                  && !client.isJava()
+                  && !isFailing(partitionId) ->
               Errors.UNKNOWN_PRODUCER_ID;
-          // For a batch that may start anywhere, the leader says if it can have lost the others.
           case Outcome.OutOfSequence(int expected) ->
-              outOfSequence(
-                  partitionId,
-                  expected,
-                  position,
-                  mayStart && resends < RESENDS_BEHIND_A_WITHDRAWN_BATCH ? 0 : resends,
-                  nowNanos);
+              outOfSequence(partitionId, expected, position, resends, nowNanos);
+          case Outcome.Reused _, Outcome.Used _ -> Errors.INVALID_RECORD;
           case Outcome.Unknown _ -> maybeSaved();
           case Outcome.Refused(Outcome.Reason reason) ->
               switch (reason) {
                 case NO_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
                 case OVERLOADED, TOO_MANY_PRODUCERS -> TRY_AGAIN;
-                case PERHAPS_FORGOTTEN ->
-                    isFailing(partitionId)
-                        ? outOfSequence(partitionId, 0, position, resends, nowNanos)
-                        : Errors.UNKNOWN_PRODUCER_ID;
                 case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
                 // The Java client raises its epoch without waiting for the batches on their way.
                 // It has renumbered them, but would fail one that was told of its old epoch.
@@ -198,10 +156,14 @@ public final class ProducerSession {
    */
   private Errors outOfSequence(
       long partitionId, int expected, long position, int resends, long nowNanos) {
-    return hasGoneBack(resends)
-            || retries.foundGap(partitionId, expected, position, nowNanos)
-                >= BATCHES_BEHIND_A_LASTING_GAP
-        ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
-        : TRY_AGAIN;
+    retries.foundGap(partitionId, expected, position, nowNanos);
+    boolean mayBeLibrdkafka = client.mayBeLibrdkafka();
+    if (resends < (mayBeLibrdkafka ? RESENDS_BEFORE_AN_ERROR : 1)) {
+      return TRY_AGAIN;
+    }
+    // librdkafka dies of a sequence error, but after any other it fails the batch and goes on.
+    return mayBeLibrdkafka && retries.failsFirstBatch(partitionId)
+        ? Errors.INVALID_RECORD
+        : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
   }
 }

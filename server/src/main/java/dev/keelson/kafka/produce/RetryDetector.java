@@ -22,15 +22,14 @@ public final class RetryDetector {
   /** What has arrived for a partition since it had a gap. */
   private static final class Gap {
     long latest;
-    long wentBackTo;
-    int times;
+    int rounds;
+    boolean hasFailedABatch;
 
-    // The batches that were refused while the partition expected one and the same number.
-    int expected;
-    long highest;
-    int batches;
+    /** The batch that the partition expects. */
+    final long missing;
 
-    Gap(long position) {
+    Gap(long missing, long position) {
+      this.missing = missing;
       latest = position;
     }
   }
@@ -52,7 +51,7 @@ public final class RetryDetector {
 
   /**
    * Notes a batch's arrival. If the producer has gone back to it, returns how many times it has
-   * done so without going back to any other, and otherwise 0.
+   * gone back without sending the missing batch, and otherwise 0.
    */
   public int arrived(long partitionId, long position) {
     Gap gap = gaps == null ? null : gaps.get(partitionId);
@@ -61,44 +60,42 @@ public final class RetryDetector {
     }
     long previous = gap.latest;
     gap.latest = position;
-    if (!isSameEpoch(previous, position) || isAfter(position, previous)) {
-      return 0;
+    if (position == gap.missing) {
+      gap.rounds = 0;
+    } else if (isSameEpoch(previous, position) && !isAfter(position, previous)) {
+      return ++gap.rounds;
     }
-    gap.times = position == gap.wentBackTo ? gap.times + 1 : 1;
-    gap.wentBackTo = position;
-    return gap.times;
+    return 0;
   }
 
-  /**
-   * Notes that a batch was refused because the partition expects another number. Returns how many
-   * different batches it has refused for that reason, at least.
-   */
-  public int foundGap(long partitionId, int expected, long position, long nowNanos) {
+  /** Notes that a batch was refused because the partition expects another number. */
+  public void foundGap(long partitionId, int expected, long position, long nowNanos) {
     if (gaps == null) {
       gaps = new Long2ObjectHashMap<>();
     }
     Gap gap = gaps.get(partitionId);
-    if (gap == null) {
-      if (gaps.size() == MAX_PARTITIONS) {
-        if (nowNanos - foundAtNanos < staleNanos) {
-          return 0;
-        }
-        gaps.clear();
-        staleNanos *= 2;
+    if (gap == null && gaps.size() == MAX_PARTITIONS) {
+      if (nowNanos - foundAtNanos < staleNanos) {
+        return;
       }
-      gap = new Gap(position);
-      gaps.put(partitionId, gap);
+      gaps.clear();
+      staleNanos *= 2;
     }
     foundAtNanos = nowNanos;
-    if (expected != gap.expected || !isSameEpoch(gap.highest, position)) {
-      gap.expected = expected;
-      gap.batches = 0;
+    long missing = position((short) (position >>> 32), expected);
+    if (gap == null || gap.missing != missing) {
+      gaps.put(partitionId, new Gap(missing, gap == null ? position : gap.latest));
     }
-    if (gap.batches == 0 || isAfter(position, gap.highest)) {
-      gap.highest = position;
-      gap.batches++;
+  }
+
+  /** True only the first time for each gap. */
+  boolean failsFirstBatch(long partitionId) {
+    Gap gap = gaps == null ? null : gaps.get(partitionId);
+    if (gap == null || gap.hasFailedABatch) {
+      return false;
     }
-    return gap.batches;
+    gap.hasFailedABatch = true;
+    return true;
   }
 
   private static boolean isSameEpoch(long position, long other) {

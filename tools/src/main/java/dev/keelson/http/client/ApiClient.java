@@ -220,7 +220,7 @@ public final class ApiClient {
     if (status < 300) {
       return body;
     }
-    var refusal = new ApiException(status, body.path("detail").asText());
+    var refusal = new ApiException(status, body);
     if (refusal.isTransient()) {
       moveOn(node);
     }

@@ -1,5 +1,8 @@
 package dev.keelson.http.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.http.network.Problem;
 import java.io.IOException;
 
 /**
@@ -8,14 +11,29 @@ import java.io.IOException;
  */
 public final class ApiException extends IOException {
   private final int status;
+  private final transient JsonNode problem;
 
   ApiException(int status, String detail) {
-    super(detail);
+    this(status, JsonNodeFactory.instance.objectNode().put("detail", detail));
+  }
+
+  ApiException(int status, JsonNode problem) {
+    super(problem.path("detail").asText());
+    this.problem = problem;
     this.status = status;
   }
 
   static ApiException beforeSending(String detail) {
     return new ApiException(0, detail);
+  }
+
+  /** The answer's body. */
+  public JsonNode problem() {
+    return problem;
+  }
+
+  public boolean is(Problem.Kind kind) {
+    return problem.path("type").asText().equals(kind.type());
   }
 
   public boolean isTooLarge() {

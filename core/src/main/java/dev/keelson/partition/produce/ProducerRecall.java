@@ -1,0 +1,207 @@
+package dev.keelson.partition.produce;
+
+import dev.keelson.partition.ProducerLimits;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Read;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks in a leader's log for producers that have been dropped from memory, so that a producer is
+ * known for as long as its last batch is retained. It serves one term, and one kind of producer.
+ *
+ * <p>All who are waiting share one pass over the log below the offset at which their kind was
+ * dropped. A Kafka client's retry has the timestamps of its original, so that pass begins at its
+ * time. A self-named producer can be anywhere, so the first such pass also fills a {@link
+ * KeyFilter}, which spares later newcomers the wait.
+ */
+final class ProducerRecall implements LogScans.Scan {
+  private static final int MAX_QUESTIONS = 1_024;
+
+  /** How far before a Kafka batch's time the batch that it follows is looked for. */
+  private static final long LOOK_BACK_OFFSETS = 1_000_000;
+
+  /**
+   * What the log says of a producer.
+   *
+   * @param lastBatch the payload of its last batch, without the records; null if there is none
+   */
+  record Finding(@Nullable ByteBuffer lastBatch) {
+    static final Finding NOTHING = new Finding(null);
+  }
+
+  private record Question(long key, long timeMillis, boolean looksBack) {}
+
+  private final LogScans scans;
+  private final KeyFilter filter;
+  private final Replica replica;
+  private final boolean isForSelfNamed;
+  private final Runnable onFound;
+  private final long term;
+  private final Set<Question> waiting = new LinkedHashSet<>();
+  private final Map<Question, Finding> answered = new HashMap<>();
+
+  // The pass that is under way, if there are any such questions.
+  private final Set<Question> sought = new LinkedHashSet<>();
+  private final Map<Long, Finding> soFar = new HashMap<>();
+  private long cursor;
+
+  /** Where the last whole pass ended. */
+  private long answeredBelow;
+
+  /** The filter has every self-named producer with a batch below this offset. */
+  private long filteredBelow;
+
+  ProducerRecall(
+      LogScans scans, KeyFilter filter, Replica replica, boolean isForSelfNamed, Runnable onFound) {
+    this.scans = scans;
+    this.filter = filter;
+    this.replica = replica;
+    this.isForSelfNamed = isForSelfNamed;
+    this.onFound = onFound;
+    term = replica.raft().term();
+  }
+
+  /** Null until the log has been read. {@code onFound} then runs, and the caller asks again. */
+  @Nullable Finding find(ByteBuffer payload) {
+    Question question = questionOf(payload);
+    if (filteredBelow >= end() && !filter.mayHave(replica.partitionId(), question.key)) {
+      return Finding.NOTHING;
+    }
+    Finding finding = answeredBelow >= end() ? answered.get(question) : null;
+    if (finding == null && !sought.contains(question) && waiting.size() < MAX_QUESTIONS) {
+      waiting.add(question);
+      beginPass();
+    }
+    ByteBuffer last = finding == null ? null : finding.lastBatch;
+    boolean hasExpired =
+        last != null && Payload.baseOffset(last) + Payload.records(last) <= start();
+    return hasExpired ? Finding.NOTHING : finding;
+  }
+
+  private Question questionOf(ByteBuffer payload) {
+    long key = Payload.producerKey(payload);
+    // A batch that its leader stamped is stored under the leader's time, which may be earlier.
+    long skewMillis = Payload.wantsAppendTime(payload) ? ProducerLimits.KEPT_MILLIS / 2 : 0;
+    return isForSelfNamed
+        ? new Question(key, 0, false)
+        : new Question(
+            key, Payload.firstTimeMillis(payload) - skewMillis, Payload.sequence(payload) != 0);
+  }
+
+  private void beginPass() {
+    if (!sought.isEmpty()) {
+      return;
+    }
+    waiting.stream().filter(this::isOpen).forEach(sought::add);
+    waiting.clear();
+    sought.forEach(question -> soFar.put(question.key, Finding.NOTHING));
+    if (isForSelfNamed && !sought.isEmpty()) {
+      boolean mayBeEarlier =
+          soFar.keySet().stream().anyMatch(key -> filter.mayHave(replica.partitionId(), key));
+      readFrom(mayBeEarlier ? 0 : filteredBelow);
+    } else if (!sought.isEmpty()) {
+      long timeMillis = sought.stream().mapToLong(Question::timeMillis).min().orElseThrow();
+      log().findByTime(timeMillis, start(), this::readFromTime);
+    }
+  }
+
+  private boolean isOpen(Question question) {
+    return replica.state().isNewProducer(question.key)
+        && (filteredBelow < end() || filter.mayHave(replica.partitionId(), question.key));
+  }
+
+  private void readFromTime(Read read) {
+    if (read instanceof Read.Entries(long firstOffset, var entries) && isWanted()) {
+      long back = sought.stream().anyMatch(Question::looksBack) ? LOOK_BACK_OFFSETS : 0;
+      cursor = (entries.isEmpty() ? end() : Math.min(firstOffset, end())) - back;
+      goOn();
+    } else if (isWanted()) {
+      endPass();
+    }
+  }
+
+  @Override
+  public void accept(List<ByteBuffer> payloads) {
+    for (ByteBuffer stored : payloads) {
+      long key = Payload.producerKey(stored);
+      soFar.computeIfPresent(key, (_, _) -> new Finding(Payload.headerOf(stored)));
+      if (isForSelfNamed && Payload.isSelfNamed(stored)) {
+        filter.add(replica.partitionId(), key);
+      }
+      cursor = Payload.baseOffset(stored) + Payload.records(stored);
+    }
+    if (isForSelfNamed) {
+      filteredBelow = Math.max(filteredBelow, cursor);
+    }
+    if (payloads.isEmpty() && cursor >= start()) {
+      endPass(); // Damage. The producers will ask again, and a peer will repair it.
+    } else {
+      goOn();
+    }
+  }
+
+  private void goOn() {
+    if (Math.max(cursor, start()) >= end()) {
+      answerAll();
+    } else if (sought.stream().anyMatch(this::isOpen)) {
+      readFrom(cursor);
+    } else {
+      endPass();
+    }
+  }
+
+  private void readFrom(long offset) {
+    cursor = Math.max(offset, start());
+    scans.request(this);
+  }
+
+  private void answerAll() {
+    if (answeredBelow < end() || answered.size() > MAX_QUESTIONS) {
+      answered.clear();
+    }
+    answered.keySet().removeIf(question -> !isOpen(question));
+    answeredBelow = end();
+    sought.forEach(
+        question -> answered.put(question, soFar.getOrDefault(question.key, Finding.NOTHING)));
+    onFound.run();
+    endPass();
+  }
+
+  private void endPass() {
+    sought.clear();
+    soFar.clear();
+    beginPass();
+  }
+
+  private long start() {
+    return Math.max(log().startOffset(), replica.state().startOffset());
+  }
+
+  private long end() {
+    return Math.min(
+        replica.state().producersForgottenBelow().of(isForSelfNamed), replica.state().endOffset());
+  }
+
+  @Override
+  public StoredLog log() {
+    return replica.log();
+  }
+
+  @Override
+  public long cursor() {
+    return cursor;
+  }
+
+  @Override
+  public boolean isWanted() {
+    return !replica.isDeleted() && replica.raft().term() == term;
+  }
+}
