@@ -1,7 +1,7 @@
 package dev.keelson.partition.state;
 
 /**
- * Which producers a partition has dropped from memory: those whose last batch is below the offset
+ * Which producers a partition has dropped from memory: those whose last message is below the offset
  * for their kind. Their batches are still in the log until retention removes them.
  *
  * @param issued for producers whose ID a node gave out

@@ -291,8 +291,8 @@ final class ProducerStates {
     if (count <= kept) {
       return 0;
     }
-    long[] offsets = IntStream.range(0, count).mapToLong(this::lastOffset).sorted().toArray();
-    return offsets[count - 1 - kept] + 1;
+    long[] offsets = IntStream.range(0, count).mapToLong(this::endOffset).sorted().toArray();
+    return offsets[count - 1 - kept];
   }
 
   void forgetBelow(ForgottenBelow below) {
@@ -303,7 +303,7 @@ final class ProducerStates {
   }
 
   private boolean isKeptBy(ForgottenBelow below, int row) {
-    return lastOffset(row) >= below.of(cell(row, SPAN) != SPAN_OF_ISSUED);
+    return endOffset(row) > below.of(cell(row, SPAN) != SPAN_OF_ISSUED);
   }
 
   /** It leaves {@link #forgottenBelow} above 0, which says that somebody was forgotten. */
@@ -315,16 +315,21 @@ final class ProducerStates {
     }
   }
 
-  /** The offset below which every producer's last batch is over {@code idleMillis} old. */
+  /**
+   * The offset below which every producer's last batch is over {@code idleMillis} old. It is 0 until
+   * the oldest is well over that age, so that many are forgotten at once.
+   */
   long idleBelow(long idleMillis) {
     long idleSeconds = Math.ceilDiv(idleMillis, 1000);
     long below = Long.MAX_VALUE;
+    int oldestSeconds = nowSeconds;
     for (int row = 0; row < count; row++) {
+      oldestSeconds = Math.min(oldestSeconds, cell(row, SECONDS));
       if (cell(row, SECONDS) >= nowSeconds - idleSeconds) {
         below = Math.min(below, lastOffset(row));
       }
     }
-    return below;
+    return oldestSeconds < nowSeconds - idleSeconds - idleSeconds / 24 ? below : 0;
   }
 
   int countKeptBy(ForgottenBelow below) {
@@ -481,6 +486,11 @@ final class ProducerStates {
 
   private long lastOffset(int row) {
     return longAt(rows, row * ROW_INTS + OFFSET);
+  }
+
+  /** The offset after the last batch. An empty one, from a recovery, counts as one message. */
+  private long endOffset(int row) {
+    return lastOffset(row) + Math.max(cell(row, RECORDS), 1);
   }
 
   private static long longAt(int[] ints, int at) {

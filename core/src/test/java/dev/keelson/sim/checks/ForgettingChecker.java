@@ -66,7 +66,7 @@ final class ForgettingChecker {
               inMemory()
                   .filter(
                       last ->
-                          last.firstOffset() < below.of(requireNonNull(last.publish).isSelfNamed));
+                          last.endOffset <= below.of(requireNonNull(last.publish).isSelfNamed));
           case PartitionCommand.ForgetProducer(long key) ->
               inMemory().filter(last -> producerOf(last) == key);
           default -> Stream.empty();
