@@ -8,7 +8,6 @@ import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.node.Peers;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -53,7 +52,6 @@ public final class LeaderGossip {
 
   record Announcements(List<Announcement> all, long historyId) {}
 
-  private final Peers peers;
   private final int self;
   private final GossipPeers gossipPeers;
   private final MetadataCache cache;
@@ -73,9 +71,8 @@ public final class LeaderGossip {
   private boolean informed;
   private long historyId;
 
-  LeaderGossip(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
-    this.peers = peers;
-    self = peers.self();
+  LeaderGossip(Loop loop, int self, GossipPeers gossipPeers, MetadataCache cache) {
+    this.self = self;
     this.gossipPeers = gossipPeers;
     this.cache = cache;
     flood = new CoalescedTask(loop, FLOOD_GAP_NANOS, this::flood);

@@ -316,8 +316,8 @@ final class ProducerStates {
   }
 
   /**
-   * The offset below which every producer's last batch is over {@code idleMillis} old. It is 0 until
-   * the oldest is well over that age, so that many are forgotten at once.
+   * The offset below which every producer's last batch is over {@code idleMillis} old. It is 0
+   * until the oldest is well over that age, so that many are forgotten at once.
    */
   long idleBelow(long idleMillis) {
     long idleSeconds = Math.ceilDiv(idleMillis, 1000);

@@ -65,8 +65,7 @@ final class ForgettingChecker {
           case PartitionCommand.ForgetIdle(ForgottenBelow below) ->
               inMemory()
                   .filter(
-                      last ->
-                          last.endOffset <= below.of(requireNonNull(last.publish).isSelfNamed));
+                      last -> last.endOffset <= below.of(requireNonNull(last.publish).isSelfNamed));
           case PartitionCommand.ForgetProducer(long key) ->
               inMemory().filter(last -> producerOf(last) == key);
           default -> Stream.empty();
