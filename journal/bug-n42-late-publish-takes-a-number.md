@@ -1,5 +1,7 @@
 # N42: A late publish takes a new message's number in a stream that was made again
 
+The loss that this page leaves is closed by [comparing content](bug-g1-reused-number.md).
+
 **Found by** a tester of the clients, by reading. It was then shown in the simulator, and on real processes: 10 messages of 10 were lost, and none after the fix.
 
 **How it showed.** A device gave up an HTTP publish, and had it saved through another node. The stream was deleted and made again, and the device was told to number from 0.

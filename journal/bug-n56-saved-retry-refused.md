@@ -1,5 +1,7 @@
 # N56: The retry of a saved message is refused by the stream's settings
 
+The late attempt can still be stored, but [the next message is no longer lost](bug-g1-reused-number.md).
+
 **Found by** a tester of the core, on real processes.
 
 **How it showed.** A device's message was saved, and the answer was lost. By the time of the retry its timestamp was older than `message.timestamp.before.max.ms` allows, or `maxMessageBytes` had been lowered,

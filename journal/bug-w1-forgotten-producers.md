@@ -1,5 +1,7 @@
 # W1: A retry is stored twice once its producer is forgotten
 
+What this page leaves open is closed by [the search of the log](producers-in-the-log.md).
+
 **Found by** the outside audit.
 
 **How it showed.** With no fault. 30,000 devices wrote to ten streams each on three default nodes, and all 30,000 retries were stored again.

@@ -1,5 +1,7 @@
 # W9: librdkafka producers die of a gap that is not one
 
+[No producer begins anywhere](producers-in-the-log.md) any more, and only the count of 32 remains.
+
 **Found by** the outside audit.
 
 **How it showed.** Stock producers stopped with a fatal error: 7 of 24 after one node froze, and any that was forgotten twice, or was busy

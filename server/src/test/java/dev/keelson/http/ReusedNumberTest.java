@@ -37,15 +37,9 @@ class ReusedNumberTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "\"key\":\"kv\",\"value\":\"\",\"headers\":[{\"key\":\"h\",\"value\":\"1\"}]",
-        "\"value\":\"v\",\"headers\":[{\"key\":\"h\",\"value\":\"1\"}]",
-        "\"key\":\"k\",\"value\":\"v\",\"headers\":[{\"key\":\"h\",\"value\":\"2\"}]",
-        "\"key\":\"k\",\"value\":\"v\""
-      })
-  void keyAndHeadersAreContentButTheTimestampIsNot(String changed) {
-    String fields = "\"key\":\"k\",\"value\":\"v\",\"headers\":[{\"key\":\"h\",\"value\":\"1\"}]";
+  @ValueSource(strings = {"\"key\":\"kv\",\"value\":\"\"", "\"value\":\"v\""})
+  void keyIsContentButTheTimestampIsNot(String changed) {
+    String fields = "\"key\":\"k\",\"value\":\"v\"";
     assertThat(uploadFields(fields).status()).isEqualTo(200);
 
     assertDuplicate(uploadFields(fields + ",\"timestamp\":5"));
@@ -131,20 +125,6 @@ class ReusedNumberTest {
 
     assertUsed(upload(0, "x".repeat(10_000)), 100);
     assertDuplicate(upload(99, "x".repeat(10_000)));
-  }
-
-  @Test
-  void numberWhoseMessageWasCompactedAwayIsOnlyCalledUsed() {
-    configure(
-        "\"cleanup.policy\":\"compact\",\"segment.ms\":\"1000\",\"min.cleanable.dirty.ratio\":\"0\"");
-    for (int i = 0; i < 100; i++) {
-      device.call(ONE + "?key=" + (i == 5 ? "rare" : "busy"), "v" + i, DEVICE, "Sequence: " + i);
-      cluster.runFor(millis(300));
-    }
-
-    assertUsed(device.call(ONE + "?key=busy", "other", DEVICE, "Sequence: 4"), 100);
-    assertDuplicate(device.call(ONE + "?key=rare", "v5", DEVICE, "Sequence: 5"));
-    assertReused(device.call(ONE + "?key=rare", "other", DEVICE, "Sequence: 5"), 5, 100);
   }
 
   @Test

@@ -58,7 +58,7 @@ class OperatorIT {
         .isEqualTo("{\"saved\":5001,\"duplicates\":5000}\n");
     String changed = lines.replace("parcel 2500\n", "changed\n") + "one more\nand more";
     assertThat(piped("publish scans --producer-id import", changed))
-        .matches(ran -> ran.status() != 0 && ran.err().contains("message 2501 differs"));
+        .matches(ran -> ran.exitCode() != 0 && ran.err().contains("message 2501 differs"));
 
     assertThat(piped("tail scans -n 2", "").output()).isEqualTo("parcel 4999\none more\n");
     assertThat(piped("tail scans --from start", "").output()).isEqualTo(lines + "one more\n");

@@ -849,7 +849,7 @@ components:
       schema: {type: integer, minimum: 0, maximum: 2147483646}
 
   responses:
-    Gap: {description: "Not stored. `expected` is the next sequence number; all before it are saved.", content: *problem}
+    Gap: {description: "Not stored. A number was skipped, or is used and cannot be compared (go on from `expected`), or belongs to a different message (number this one `next`).", content: *problem}
     NotDone: {description: This request stored nothing. Send it again., content: *problem}
     Unknown: {description: It may or may not be stored. Send it again with the same Sequence., content: *problem}
     Problem: {description: "An error. Only 500 and 504 leave the outcome open.", content: *problem}
@@ -921,6 +921,8 @@ components:
         status: {type: integer}
         detail: {type: string, description: What happened and what to do.}
         expected: {type: integer}
+        sequence: {type: integer, description: The first number that a different message has.}
+        next: {type: integer, description: The first number that the producer has not used.}
         maxBytes: {type: integer}
         startOffset: {type: integer}
         endOffset: {type: integer}

@@ -1,0 +1,121 @@
+package dev.keelson.partition.produce;
+
+import static dev.keelson.cluster.metadata.SettingEdit.set;
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Outcome;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.Publish.Sequence;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** A self-named producer's used numbers, after compaction, a recovery, and during an upgrade. */
+class RetryComparisonTest {
+  private static final Release AT_WIRE_4 = new Release("old", new Range(4, 4), new Range(4, 4));
+  private static final NewTopic COMPACTED =
+      new NewTopic(
+          "scans",
+          1,
+          3,
+          TopicSettings.DEFAULT.with(
+              List.of(
+                  set(CLEANUP_POLICY, "compact"),
+                  set(SEGMENT_MS, 100),
+                  set(MIN_CLEANABLE_DIRTY_RATIO, 0))));
+
+  @Test
+  void numberWhoseMessageWasCompactedAwayIsOnlyCalledUsed() {
+    Simulation cluster = Simulation.ofNodes(3).withTopics(List.of(COMPACTED));
+    SimNode via = cluster.followersOf("scans").getFirst();
+    for (int i = 0; i < 100; i++) {
+      send(via, i, i == 5 ? "key:rare=5" : "key:busy=" + i);
+      cluster.runFor(millis(300));
+    }
+
+    assertThat(send(via, 4, "key:busy=other")).isEqualTo(new Outcome.Used(100));
+    assertThat(send(via, 4, "key:busy=4", "key:rare=5")).isEqualTo(new Outcome.Used(100));
+    assertThat(send(via, 5, "key:rare=5")).isEqualTo(new Outcome.Duplicate(-1));
+    assertThat(send(via, 4, "key:busy=4", "key:rare=other")).isEqualTo(new Outcome.Reused(5, 100));
+  }
+
+  @Test
+  void messageThatARecoveryGaveUpIsNoDuplicateOnceItsNumberIsTaken() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode survivor = cluster.replicasOf("scans").getFirst();
+    List<SimNode> others = cluster.replicasOf("scans").subList(1, 3);
+    send(survivor, 0, "a", "b");
+    cluster.runFor(seconds(2));
+    survivor.crash();
+    for (int sequence = 2; sequence < 14; sequence++) {
+      assertThat(send(cluster.leaderOf("scans"), sequence, "lost"))
+          .isInstanceOf(Outcome.Saved.class);
+    }
+    cluster.runFor(seconds(2));
+    others.forEach(SimNode::cutPower);
+    survivor.start();
+    cluster.runFor(seconds(2));
+    var operator = new Operator(cluster);
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    assertThat(send(survivor, 2, "c")).isInstanceOf(Outcome.Saved.class);
+
+    survivor.crash();
+    SimNode cutBack = cluster.leaderOf("scans");
+
+    assertThat(send(cutBack, 1, "b", "c")).isInstanceOf(Outcome.Duplicate.class);
+    assertThat(send(cutBack, 1, "b", "lost")).isEqualTo(new Outcome.Reused(2, 3));
+  }
+
+  @Test
+  void nodeOfWireVersion4GetsARefusalThatItKnows() {
+    Simulation cluster = Simulation.setup(3).releases(_ -> AT_WIRE_4).start().withStream("scans");
+    SimNode via = cluster.followersOf("scans").getFirst();
+    send(via, 0, "a");
+
+    assertThat(sendUnchecked(via, "b")).isEqualTo(new Outcome.Refused(Outcome.Reason.FENCED));
+    assertThat(send(cluster.leaderOf("scans"), 0, "b")).isEqualTo(new Outcome.Reused(0, 1));
+  }
+
+  private static Outcome send(SimNode via, int sequence, String... texts) {
+    Simulation cluster = via.simulation;
+    var publish =
+        new Publish(
+            cluster, cluster.partitionOf("scans"), new Sequence(9, 0, sequence), texts.length);
+    publish.isSelfNamed = true;
+    publish.send(via, Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList());
+    cluster.await("an answer", publish::isAnswered);
+    return requireNonNull(publish.outcome());
+  }
+
+  /** The simulator's checks take FENCED only for a producer that has raised its epoch. */
+  private static Outcome sendUnchecked(SimNode via, String text) {
+    long partitionId = via.simulation.partitionOf("scans");
+    var batch = RecordBatches.buildIdempotent(9, 0, new SimpleRecord(text.getBytes(UTF_8)));
+    var outcomes = new ArrayList<Outcome>();
+    via.<Outcome>request(
+        (core, reply) -> core.partitions().publish(partitionId, 9, batch, reply),
+        new Outcome.Unknown(),
+        outcomes::add);
+    via.simulation.await("an answer", () -> !outcomes.isEmpty());
+    return outcomes.getFirst();
+  }
+}

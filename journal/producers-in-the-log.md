@@ -1,0 +1,38 @@
+# The log is the memory of idle producers
+
+This closes [W1](bug-w1-forgotten-producers.md), and the loss in [W9](bug-w9-librdkafka-dies.md).
+
+**The problem.** A partition that had forgotten a producer stored its first message again. And since any unknown producer might be a forgotten one, librdkafka was let begin at any number after eight resends,
+which could lose the batch before. Keeping everybody in memory for as long as their messages are retained would refuse ordinary use: a job that starts each minute fills a partition in 139 days.
+
+| option | why not |
+|---|---|
+| A replicated index on disk | It is a second kind of stored data, to be copied, repaired, scrubbed and recovered. Every new producer would wait for a disk. |
+| A fingerprint and offset for each idle producer, 8 bytes in place of 37 | It moves the limit from 200,000 to a million, and no further. |
+| Idle producers written into the log as commands | Compaction keeps only batches, and finding one still needs an index. |
+| **Search the log** | It is slow for a device, so devices must seldom need it. |
+
+Only the last was built. A producer's last batch says all that its row did, and is retained for exactly as long as the promise lasts.
+
+**Kafka's producers** leave memory after a day, as before. A retry has its original's timestamps, so the time index says where to begin (`ProducerRecall`).
+A new producer that sends old timestamps, as a mirror does, would then read the whole log. So an ID says in which six hours it was given out (`ProducerIds`), and a recent one is never looked for.
+That leaves 51 random bits: 1,000 new producers of one partition in six hours share an ID with a chance of 2 in 10^10, and 200,000 with one of 9 in 10^6.
+
+**Devices** stamp a retry anew, so finding one means reading all that lies below the offset at which devices were dropped. The first plan dropped them like the others. A fleet that rests at weekends would then have caused
+that reading each Monday. So they stay while their last message is retained, and the oldest eighth go only when a node refuses new producers or a partition has 125,000.
+All who wait share one pass, which fills a Bloom filter, so that later newcomers do not wait.
+
+**No producer begins anywhere.** The rule "an ID older than the partition may" was considered. It narrows the race to old producers, and keeps the loss for them.
+Failing the batch loses nothing, but with no more than that each producer fails a message whenever its stream is made again.
+So the replicas of a deleted partition tell their peers where its producers stood (`InheritedPositions`). A batch at just that position has had its predecessors saved, which is a proof and needs no resend.
+Positions are not stored, since losing one costs only a failed batch. Any other gap that lasts for 32 resends fails one batch with `INVALID_RECORD`, after which librdkafka raises its epoch. A sequence error had killed it.
+
+**What failed.** Producers were first dropped by the offset at which their last batch begins. Seeds 42 and 143 of `--crowds` trimmed a log in the middle of a batch, and a device was lost with messages still retained.
+
+**Test.** `ForgottenProducerTest`, `InheritedPositionsTest`, `SequenceErrorsTest`. The simulator's checker now lets a producer go back only once its last batch is no longer retained, and lets none begin but at 0.
+
+**Left.**
+
+- No count tells a withdrawn batch from one that keeps going to another node. A race that repeats 33 times fails a batch, and can cause [N49](bug-n49-librdkafka-renumbers.md)'s second copy.
+- The search has been run only in the simulator, since on real nodes it takes a day to reach. A device that returns after it was dropped is told to try again until a pass has ended, which for a large log is minutes.
+- The search for a Kafka producer needs nodes' clocks to agree within half a day, and with `LogAppendTime` the client's too.
