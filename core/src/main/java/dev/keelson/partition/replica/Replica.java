@@ -657,6 +657,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   }
 
   @Override
+  @SuppressWarnings("ByteBufferBackingArray") // The state allocates it, at just this size.
   public Snapshot snapshot() {
     Membership membership = raft.committedMembership();
     ByteBuffer out = state.encode(1 + membership.encodedBytes(), 0).rewind();

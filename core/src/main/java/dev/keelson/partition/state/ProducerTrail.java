@@ -21,7 +21,7 @@ public record ProducerTrail(int next, long firstOffset, List<Batch> latest) {
 
   /** The message's offset, or -1 if it is not in one of the latest batches. */
   public long offsetOf(int sequence) {
-    long behind = (next - sequence) & Integer.MAX_VALUE;
+    long behind = ((long) next - sequence) & Integer.MAX_VALUE;
     for (Batch batch : latest) {
       behind -= batch.records;
       if (behind <= 0) {
@@ -43,7 +43,7 @@ public record ProducerTrail(int next, long firstOffset, List<Batch> latest) {
       return known;
     }
     // A recovery may leave an empty batch, whose offset can be that of the message before it.
-    long behind = next - sequence - latest.stream().mapToLong(Batch::records).sum();
+    long behind = (long) next - sequence - latest.stream().mapToLong(Batch::records).sum();
     return latest.getLast().offset() - behind + (latest.getLast().records() == 0 ? 1 : 0);
   }
 }

@@ -2,6 +2,7 @@ package dev.keelson.kafka.produce;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
@@ -88,7 +89,9 @@ public final class ProducerSession {
    * REQUEST_TIMED_OUT. Either way the client retries.
    */
   Errors maybeSaved() {
-    return client.isJava() ? Errors.NETWORK_EXCEPTION : Errors.REQUEST_TIMED_OUT;
+    return client.has(Quirk.RETRIES_NETWORK_ERROR)
+        ? Errors.NETWORK_EXCEPTION
+        : Errors.REQUEST_TIMED_OUT;
   }
 
   /** See {@link RetryDetector#arrived}. To be called as each batch is published, in their order. */
@@ -105,8 +108,8 @@ public final class ProducerSession {
           // librdkafka then starts again from 0, but only if it knows the batch to be no retry.
           case Outcome.OutOfSequence(int expected)
               when expected == 0
-                  && !client.mayBeLibrdkafka()
-                  && !client.isJava()
+                  && !client.has(Quirk.INSISTS_ON_OLDEST_BATCH)
+                  && !client.has(Quirk.RENUMBERS_AFTER_GAP)
                   && !isFailing(partitionId) ->
               Errors.UNKNOWN_PRODUCER_ID;
           case Outcome.OutOfSequence(int expected) ->
@@ -120,7 +123,10 @@ public final class ProducerSession {
                 case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
                 // The Java client raises its epoch without waiting for the batches on their way.
                 // It has renumbered them, but would fail one that was told of its old epoch.
-                case FENCED -> client.isJava() ? TRY_AGAIN : Errors.INVALID_PRODUCER_EPOCH;
+                case FENCED ->
+                    client.has(Quirk.RENUMBERS_AFTER_GAP)
+                        ? TRY_AGAIN
+                        : Errors.INVALID_PRODUCER_EPOCH;
               };
         };
     if (error == Errors.NONE) {
@@ -157,12 +163,12 @@ public final class ProducerSession {
   private Errors outOfSequence(
       long partitionId, int expected, long position, int resends, long nowNanos) {
     retries.foundGap(partitionId, expected, position, nowNanos);
-    boolean mayBeLibrdkafka = client.mayBeLibrdkafka();
-    if (resends < (mayBeLibrdkafka ? RESENDS_BEFORE_AN_ERROR : 1)) {
+    boolean insists = client.has(Quirk.INSISTS_ON_OLDEST_BATCH);
+    if (resends < (insists ? RESENDS_BEFORE_AN_ERROR : 1)) {
       return TRY_AGAIN;
     }
     // librdkafka dies of a sequence error, but after any other it fails the batch and goes on.
-    return mayBeLibrdkafka && retries.failsFirstBatch(partitionId)
+    return insists && retries.failsFirstBatch(partitionId)
         ? Errors.INVALID_RECORD
         : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
   }
