@@ -22,6 +22,8 @@ Only the last was built, since each of the others fails a case that was required
 - `LogScans` gives all searches of a shard 256 KiB a turn, and one read on the disk. A recent original is in memory, so a frozen disk does not delay its retry.
 - A mismatch has `next` and no `expected`. A device written for 0.3.0 takes `expected` to mean that its earlier messages are stored, and would drop them.
 
+**What failed.** A replica that was deleted during a comparison seemed to have expired its messages, and called their numbers used. A crowded seed found that.
+
 **Test.** `ReusedNumberTest`, `RetryComparisonTest`, `OperatorIT`. Every random run has a `SimDevice` for each partition, which cuts its retries differently and reuses numbers, and `ContentChecker` judges the answers.
 
 **Left.** A true retry whose original has expired, was compacted away, or takes over 256 MiB of reading to find, gets 409 with `expected`, where it got 200.

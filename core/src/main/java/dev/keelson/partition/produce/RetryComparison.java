@@ -200,9 +200,12 @@ final class RetryComparison implements LogScans.Scan {
     return digests;
   }
 
-  /** What was committed before a pause may have been given up during it. */
+  /**
+   * What was committed before a pause may have been given up during it, and a deleted log seems to
+   * have expired.
+   */
   private void answer(Outcome outcome) {
-    if (replica.mayCommit()) {
+    if (replica.mayCommit() && !replica.isDeleted()) {
       publish.answer(outcome);
     } else {
       publish.refuse(Outcome.Reason.NO_LEADER);
