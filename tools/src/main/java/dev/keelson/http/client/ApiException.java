@@ -36,6 +36,14 @@ public final class ApiException extends IOException {
     return problem.path("type").asText().equals(kind.type());
   }
 
+  public boolean isForbidden() {
+    return status == 403;
+  }
+
+  public boolean isNotFound() {
+    return status == 404;
+  }
+
   public boolean isTooLarge() {
     return status == 413;
   }
