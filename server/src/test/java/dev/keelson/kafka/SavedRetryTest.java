@@ -67,7 +67,7 @@ class SavedRetryTest {
   }
 
   @Test
-  void soIsASingleMessageAndARefusedOneLeavesItsNumberFree() {
+  void savedMessageIsADuplicateAndARefusedOneLeavesItsNumberFree() {
     assertThat(device.call(ONE, LARGE, DEVICE, "Sequence: 0").status()).isEqualTo(200);
     configure(SIZE);
 
@@ -105,7 +105,7 @@ class SavedRetryTest {
 
   @ParameterizedTest
   @ValueSource(strings = {SIZE, KEYS, AGE, CONVERTED})
-  void overKafka(String settings) {
+  void savedBatchIsADuplicateOverKafka(String settings) {
     KafkaListener atLeader = SimKafka.listenerOn(leader);
     KafkaListener atFollower = SimKafka.listenerOn(follower);
     assertThat(errorOf(publish(leader, atLeader, 0))).isEqualTo(Errors.NONE);
@@ -138,6 +138,19 @@ class SavedRetryTest {
   @Test
   @KnownBug(id = "N56", failsWith = "refused, yet stored")
   void attemptThatIsStillOnItsWayIsNotStoredAfterARefusal() {
+    assertThat(refuseWhileAnAttemptIsOnItsWay() == 413 && cluster.readAll("scans").contains(LARGE))
+        .as("refused, yet stored")
+        .isFalse();
+  }
+
+  @Test
+  void nextMessageIsNotCalledADuplicateOfAnAttemptThatWasStoredAfterItsRefusal() {
+    assertThat(refuseWhileAnAttemptIsOnItsWay()).isEqualTo(413);
+
+    assertThat(device.call(ONE, "c", DEVICE, "Sequence: 2").text("/next")).isEqualTo("3");
+  }
+
+  private int refuseWhileAnAttemptIsOnItsWay() {
     SimHttpClient operator = http.connect(leader);
     upload(operator, 0, "a");
     http.connect(leader).send(SimHttpClient.request(ONE, LARGE, DEVICE, "Sequence: 2"));
@@ -146,10 +159,7 @@ class SavedRetryTest {
     int status = operator.call(ONE, LARGE, DEVICE, "Sequence: 2").status();
     upload(operator, 1, "b");
     cluster.runFor(seconds(1));
-
-    assertThat(status == 413 && cluster.readAll("scans").contains(LARGE))
-        .as("refused, yet stored")
-        .isFalse();
+    return status;
   }
 
   private void configure(String settings) {

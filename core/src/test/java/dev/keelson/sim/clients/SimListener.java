@@ -75,7 +75,7 @@ public final class SimListener {
             }
 
             @Override
-            protected BatchSender onSend(DefaultRecordBatch header, long maxTimeMillis) {
+            protected BatchSender onSend(DefaultRecordBatch header) {
               return publish.sender;
             }
 
