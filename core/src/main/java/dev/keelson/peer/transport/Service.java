@@ -35,6 +35,7 @@ public enum Service {
   ADDRESSES,
   MOVING_PRODUCERS(0),
   MESSAGE_AGES(0),
+  RETURNED,
   INHERITED_POSITIONS;
 
   private final int partitionIdAt;
