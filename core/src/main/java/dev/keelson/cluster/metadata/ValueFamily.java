@@ -121,6 +121,10 @@ public final class ValueFamily<V> {
   public static final ValueFamily<Long> PAUSE_HISTORY =
       of("paused-cleanup-history", Codec.LONG, MergeRule.OF_ONE_HISTORY);
 
+  /** {@code ID}: a {@code MergeReport} that the operator has yet to dismiss. */
+  public static final ValueFamily<ByteBuffer> MERGE_REPORTS =
+      of("merge/", Codec.BYTES, MergeRule.NOTE);
+
   /** {@code PARTITION ID}: a revision, and which of the partition's messages have been returned. */
   public static final ValueFamily<ByteBuffer> LEDGERS =
       of("returned/", Codec.BYTES, MergeRule.OF_ONE_HISTORY);
@@ -131,10 +135,6 @@ public final class ValueFamily<V> {
           "append-returned/",
           Codec.of((id, out) -> out.uuid(id).end(), in -> in.end(in.uuid())),
           MergeRule.OF_ONE_HISTORY);
-
-  /** {@code ID}: a {@code MergeReport} that the operator has yet to dismiss. */
-  public static final ValueFamily<ByteBuffer> MERGE_REPORTS =
-      of("merge/", Codec.BYTES, MergeRule.NOTE);
 
   private static final int PERMISSION_FIELD = 4;
 

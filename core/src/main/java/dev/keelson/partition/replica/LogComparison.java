@@ -193,7 +193,7 @@ public final class LogComparison {
   }
 
   void endDoubt() {
-    replica.become(Standing.TRUSTED);
+    replica.become(new Standing.Trusted());
     links.trust(replica.partitionId(), replica.log().generation());
   }
 

@@ -12,8 +12,6 @@ import dev.keelson.partition.replica.LogReport.End;
  * </pre>
  */
 sealed interface Standing {
-  Standing TRUSTED = new Trusted();
-
   /** Its disk may have gone back. */
   sealed interface InDoubt extends Standing {
     LogComparison comparison();

@@ -7,12 +7,13 @@ import static org.apache.kafka.common.acl.AclOperation.WRITE;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.OfferedBatch;
 import dev.keelson.door.Publication;
-import dev.keelson.door.PublishLine;
+import dev.keelson.http.etag.StreamTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ProducerLimits;
@@ -75,6 +76,7 @@ public final class PublishRoutes {
     private final boolean batchForm;
     private final Batch batch;
     private int messages;
+    private boolean hasConfirmed;
 
     /** How many of the messages are known to have been saved by an earlier request. */
     private int saved;
@@ -118,7 +120,7 @@ public final class PublishRoutes {
       }
 
       @Override
-      protected BatchSender onSend(DefaultRecordBatch header, long maxTimeMillis) {
+      protected BatchSender onSend(DefaultRecordBatch header) {
         return producer.sender();
       }
 
@@ -151,11 +153,22 @@ public final class PublishRoutes {
     protected void onLookedUp() {
       if (batch.partitionId() < 0) {
         publishAll();
+      } else if (!StreamTag.allows(exchange.request(), requireNonNull(batch.topic()))) {
+        refuseOtherStream();
       } else if (producer.isNameless()) {
         build();
       } else {
         exchange.unlessOlderThan(batch.partitionId(), this::build);
       }
+    }
+
+    /** It may be this node that has yet to hear of the stream that If-Match names. */
+    private void refuseOtherStream() {
+      if (hasConfirmed) {
+        throw Problem.changedSinceRead(exchange.request().name());
+      }
+      hasConfirmed = true;
+      exchange.requireConfirmation(this::start);
     }
 
     private void build() {
@@ -181,7 +194,7 @@ public final class PublishRoutes {
      */
     private void send(int messagesInBody) {
       messages = messagesInBody;
-      PublishLine line = exchange.session().door().lines().get();
+      WaitingLine line = exchange.session().door().lines().get();
       if (line.isClosed()) {
         line.join(() -> attempt(this::publishAll));
       } else {
@@ -268,6 +281,8 @@ public final class PublishRoutes {
         // In a second round, the offset is not that of the request's first message.
         case Outcome.Duplicate(long offset, _) -> acknowledge(saved == 0 ? offset : -1, messages);
         case Outcome.OutOfSequence(int expected) -> resumeAt(expected);
+        case Outcome.Reused reused -> throw HttpProducer.problemFor(reused);
+        case Outcome.Used used -> throw HttpProducer.problemFor(used);
         case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
         case Outcome.Unknown() ->
             throw new Problem(
@@ -285,9 +300,7 @@ public final class PublishRoutes {
      */
     private void resumeAt(int expected) {
       long overlap = (long) expected - producer.sequence();
-      if (overlap >= messages) {
-        acknowledge(-1, messages);
-      } else if (overlap > saved) {
+      if (overlap > saved && overlap < messages) {
         saved = (int) overlap;
         build();
       } else {
@@ -295,7 +308,7 @@ public final class PublishRoutes {
                 Problem.Kind.SEQUENCE_GAP,
                 expected == 0
                     ? "Not stored: the partition knows no message of this Producer-Id, so the next Sequence is 0."
-                        + " If you first sent this message over a day ago, it may have been stored then."
+                        + " If you first sent this message over a day ago, it may have been stored, and have expired."
                     : "Not stored: Sequence is %d, but the next is %d. Send again from there."
                         .formatted(producer.sequence(), expected))
             .with("expected", expected);
@@ -326,7 +339,6 @@ public final class PublishRoutes {
               Problem.Kind.DISK_FULL,
               "Not stored: the partition's disks are full. Shorten retention, or add a node.");
       case TOO_MANY_PRODUCERS -> Problem.unavailable("Not stored: " + ProducerLimits.NO_ROOM);
-      case PERHAPS_FORGOTTEN -> throw new AssertionError("no device's batch is marked as old");
       case FENCED ->
           new Problem(Problem.Kind.CONFLICT, "Not stored: another producer has this Producer-Id.");
     };

@@ -1,18 +1,18 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.door.FrontDoor;
-import dev.keelson.door.PublishLine;
 import dev.keelson.kafka.budget.ReadSizes;
 import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestHeap;
 import dev.keelson.kafka.budget.RequestThrottle;
 import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.budget.ShardSeats;
-import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
+import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Partitions;
 import dev.keelson.socket.Poller;
 import io.netty.channel.Channel;
@@ -56,15 +56,16 @@ public final class Connections {
       Dispatcher dispatcher,
       FrontDoor door,
       long limitBytes,
-      HeapAccount account) {
+      MemoryAccount account,
+      MemoryAccount direct) {
     this.control = control;
     this.pollers = pollers;
     this.partitions = partitions;
     this.dispatcher = dispatcher;
     this.door = door;
     Loops loops = control.loops();
-    requestBudget = new RequestBudget(control, limitBytes);
-    responseBudget = new ResponseBudget(control, limitBytes, open);
+    requestBudget = new RequestBudget(control, direct.share(limitBytes));
+    responseBudget = new ResponseBudget(control, direct.share(limitBytes), open);
     heap = new RequestHeap(control, account.share(limitBytes));
     throttles =
         loops.each(
@@ -146,7 +147,7 @@ public final class Connections {
   public int waiting() {
     return requestBudget.waitingConnections()
         + heap.waitingConnections()
-        + door.lines().all().stream().mapToInt(PublishLine::length).sum();
+        + door.lines().all().stream().mapToInt(WaitingLine::length).sum();
   }
 
   public long requestBytes() {
@@ -163,7 +164,6 @@ public final class Connections {
         () -> {
           open.remove(connection);
           throttles.get().forget(connection);
-          responseBudget.forget(connection);
         });
   }
 }
