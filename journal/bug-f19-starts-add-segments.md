@@ -26,6 +26,6 @@ The answer is the first batch of a later epoch that is still there, or the start
 **Still open.** Nothing bounds the packed terms, until retention passes them (`RoomTest.electionsDoNotAddUpOnTheHeap`). With 10,500 partitions that keep all their messages, each restart of the cluster takes about 40 kB of heap.
 A bound would mean reading old terms from the segments, and Raft and recoveries both need them at once. A repair even needs the term of an entry that its segment has lost. Remembering fewer would keep a replica from noticing that its log has diverged.
 
-**Test.** `RoomTest.startsAddNoSegments`, `damageThatASnapshotCovers...`, `norDoesItWhenPartsOfTheIndexAreLost` and `electionsTakeOnly...`; `LeaderEpochsTest`; `EpochSearchTest`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
+**Test.** `RoomTest.startsAddNoSegments`, `damageThatASnapshotCovers...`, `coveredDamageWithAPartlyLostIndexDoesNotCostWhatAStartAddsToTheLog` and `electionsTakeOnly...`; `LeaderEpochsTest`; `EpochSearchTest`; `RealFilesTest.startGoesOnInTheLastSegmentUnlessItHasBeenSetAside`; `StoreModelTest`, whose disk can now lose a truncation.
 
 **Cost.** A start looks at each log's last segment and index, and syncs each index that it cuts or goes on in. OffsetForLeaderEpoch reads the disk for an epoch that may have been forgotten: once if it was not, and otherwise once for each halving of the range. While that part of the log cannot be read, the client must retry. A run of 500 forgotten epochs looks like a recovery's jump, and keeps 16 bytes of state. If a node dies within a flush interval of the first message after a long pause, the start appends that to the old segment, whose earlier messages then stay for as long as it does. No format changes.

@@ -18,7 +18,7 @@ To keep the old replica alive until the new ones vote was not taken: the new rep
 
 **Cost.** Such a request steps through a file's headers on the maintenance thread. Compacted data needs feature level 4 at the time of the recovery.
 
-**Still open.** The repair stops at an offset that the survivor cannot read, and that compaction has removed from the other copies. A read steps over a damaged entry whose length is intact (`soDoesWhatTheDamageOnlyHides`).
+**Still open.** The repair stops at an offset that the survivor cannot read, and that compaction has removed from the other copies. A read steps over a damaged entry whose length is intact (`whatDamageOnlyHidesOutlivesARepairFromCompactedReplicas`).
 Otherwise the survivor cannot read up to the next slot of the segment's index: to search for the next entry would let a message pose as one.
 For a damaged record no fix is safe in general. If a saved message replaced it, nothing is lost by going on. If only a given-up message did, it was its key's last value or tombstone, and an older value would pass for the latest.
 Its key is on no disk, so the two cases look the same. Going on was tried, and broke the simulator's `LATEST_VALUE_SURVIVES`. Reads stop with an error instead, and the partition gets no new voters.

@@ -8,6 +8,6 @@
 
 **Fix.** An offset keeps the longer of the two. A shorter one is still not honoured: an offset may go late, but never early.
 
-**Test.** `CommittedOffsetsTest.offsetIsKeptForAsLongAsItsCommitAskedAlsoAtTheNextCoordinator`.
+**Test.** `CommittedOffsetsTest.nextCoordinatorKeepsAnOffsetForAsLongAsItsCommitAsked`.
 
 **Cost.** A tagged field in such an offset's record, from feature level 3. Below that level the next coordinator goes back to 7 days. An offset can now keep its room for as long as its user likes, within [that user's share](bug-x11-group-room.md).

@@ -10,6 +10,6 @@
 A tester of this fix read that librdkafka draws an ID for every consumer, so that one which only uses `assign()` could never have committed. The ID is therefore ignored for named clients other than Java's.
 So is the instance ID, which a second tester found to be needed. That one tried librdkafka 2.15, whose departed members were refused in six cases of six.
 
-**Test.** `GroupApisTest.idOnACommitWithNoEpochMeansAFormerMemberOnlyForJava`, and `ConsumerProtocolTest.memberThatHasLeftCannotCommitInAnEmptyGroupEither`.
+**Test.** `GroupApisTest.idOnACommitWithNoEpochMeansAFormerMemberOnlyForJava`, and `ConsumerProtocolTest.memberThatHasLeftCannotCommitInAnEmptyGroup`.
 
 **Cost.** A Java consumer of that protocol that unsubscribes and then uses `assign()` sends the same request, and is refused too. Kafka accepts both.

@@ -13,4 +13,4 @@
 **Cost.** A restart no longer wipes out a peer's noise, so a fault soon afterwards is found as late as it would have been without the restart.
 
 **Still open.** The check of the promises found it again where the noise begins while the node is away, since there is then no earlier report to keep. It costs a hand-off, and no data.
-A returning peer could count as new, which excuses stalls for 5 s. But a peer that keeps restarting would then hide a node that really stalls, so that was not built. `norDoesItIfTheNoiseBeganWhileTheNodeWasAway` is expected to fail.
+A returning peer could count as new, which excuses stalls for 5 s. But a peer that keeps restarting would then hide a node that really stalls, so that was not built. `restartMakesNoPeerSickIfEqualNoiseBeganWhileTheNodeWasAway` is expected to fail.

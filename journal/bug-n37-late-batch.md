@@ -15,7 +15,7 @@ Only numbers can tell such a batch from a new one with the same bytes.
 Over HTTP the same look would drop the message of a device that sends and hangs up, since no request says whether it wants its answer. [The guarantees](../docs/guarantees.md) promise no order there either.
 
 **A rest.** At first a connection outlived its client only once it had started a request with `acks=0`, so its very first such message was dropped with the late batch before it.
-Now it also does so while it looks for its client. `LateBatchTest.soIsTheFirstOfItsConnectionThatWantsNoAnswer` shows it.
+Now it also does so while it looks for its client. `LateBatchTest.connectionsFirstBatchThatWantsNoAnswerIsStoredBehindALateBatch` shows it.
 In a tester's 1,200 racing closes, 4 still lost that message, where 810 did before. The client probably closed just after the look. Nothing is promised of a message with `acks=0`.
 
 **Test.** `LateBatchTest`.

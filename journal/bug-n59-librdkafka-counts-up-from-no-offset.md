@@ -8,6 +8,6 @@ Found by: a tester of the clients, on real processes.
 
 **Fix.** Any client but Java's gets the offset -2³¹, from which no batch counts up to 0. So does the duplicate that [N56](bug-n56-saved-retry-refused.md)'s question finds.
 
-**Test.** `ProduceTest.duplicateWhoseOffsetIsForgottenIsNotGivenTheOffsetsOfOthers` and `norIsOneThatTheSettingsNoLongerAdmit`. On real processes, librdkafka's Python client now reports no offset for those messages.
+**Test.** `ProduceTest.duplicateWhoseOffsetIsForgottenIsNotGivenTheOffsetsOfOthers` and `duplicateThatTheSettingsNoLongerAdmitIsNotGivenTheOffsetsOfOthers`. On real processes, librdkafka's Python client now reports no offset for those messages.
 
 **Cost.** A program must take any negative offset as unknown, and not only -1. Java's clients before 2.4 give no name, so they report that offset as one that they know.

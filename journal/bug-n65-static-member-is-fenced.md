@@ -10,8 +10,8 @@
 That is one from whom this coordinator has had no heartbeat, or whose heartbeats have been silent for three fifths of its session, or have only just resumed.
 The first fix spared every such commit, and no heartbeat. A tester saw a replaced member then fence its successor, and a lone one still die. The second spared only a member that had never been heard, and another tester saw lone ones die when all disks stalled. The third took a commit that was sent again for a sign of life.
 
-**Test.** `RebalanceTest.staticMemberThatHasDroppedItsIdIsNotFenced`, `norIsOneThatResendsAnOldCommitFirst`, `norIsOneWhoseHeartbeatWasHeld` and `butItIsFencedOnceItHasBeenReplaced`.
+**Test.** `RebalanceTest.staticMemberThatHasDroppedItsIdIsNotFenced`, `staticMemberThatResendsAnOldCommitAndDropsItsIdIsNotFenced`, `staticMemberThatDropsItsIdAfterAHeldHeartbeatIsNotFenced` and `staticMemberThatHasDroppedItsIdIsFencedOnceItHasBeenReplaced`.
 
 **What is left.** A request with no ID does not say whose it is, so the fix has a price. A librdkafka member that really was replaced, and whose session has ended, joins again and fences its successor in three new cases:
 if it reaches a new coordinator before its successor's first heartbeat there; if it wakes during or just after a silence of its successor; and if that one's heartbeats are over three fifths of a session apart.
-One without auto-commit always did. The fix is kept, since the bug took only an outage, and these take two live members with one instance ID. `RebalanceTest.soItIsAtANewCoordinator` is expected to fail.
+One without auto-commit always did. The fix is kept, since the bug took only an outage, and these take two live members with one instance ID. `RebalanceTest.newCoordinatorFencesAReplacedStaticMemberThatHasDroppedItsId` is expected to fail.

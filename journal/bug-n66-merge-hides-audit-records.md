@@ -9,6 +9,6 @@
 **Fix.** A merge with a side that has the topic moves such records to the end, marked as copies.
 At first only the merge that brought the topic did so. A tester found them still hidden if the topic was older, or the nodes came back in two steps.
 
-**Test.** `AuditLogTest.soIsWhatTheSurvivorRecordedWhileTheOthersWentOn`.
+**Test.** `AuditLogTest.whatASurvivorRecordedWhileTheOthersWentOnIsRead`.
 
 **Cost.** A reader can see both the record and its marked copy.

@@ -31,14 +31,14 @@ It is now told `SAFE BELOW`, or the start of the survivor's last epoch if that i
 
 Testers of that fix found four more readers that it missed. All are fixed.
 
-- One was sent back to before the start of the log, where Java's default is to go on from the end. It now goes no further back than the start (`LastCopyTest.butNotToBeforeTheStartOfTheLog`).
+- One was sent back to before the start of the log, where Java's default is to go on from the end. It now goes no further back than the start (`LastCopyTest.aReaderWithALostEpochIsNotSentToBeforeTheStartOfTheLog`).
 - One had stayed away through a further recovery, or `SAFE BELOW` was 0. Only the last recovery's offset was kept, and 0 stood for none. A partition's placement now lists the cut of every recovery
-  (`soIsOneThatStayedAwayThroughASecondRecovery`, `soIsOneIfTheSurvivorKnewOfNoSavedMessage`).
+  (`aReaderThatStayedAwayThroughTwoRecoveriesIsSentBackToWhatOnlyTheSurvivorHad`, `aReaderWithALostEpochIsSentBackThoughTheSurvivorKnewOfNoSavedMessage`).
 - One had the survivor's last epoch. A leader that lost unsynced messages and was elected again kept its epoch, so a surviving follower could hold others under the same one.
   A leader now keeps its epoch only if it has neither restarted nor lost an entry (`aLeaderThatHasLostMessagesDoesNotKeepItsEpoch`).
 - One had stopped at the survivor's end, and came back when retention or DeleteRecords had passed the jump. It was out of range though it had missed nothing, and Java's default skipped to the end: 0 of 10 new messages.
   If only jumps lie between a read and the start of the log, it now gets an empty batch like those that were deleted
-  (`aReaderThatHadReadEverythingGoesOnOnceTheJumpIsDeleted`, `soDoesOneThatStayedAwayThroughTwoJumpsUnlessAMessageLayBetweenThem`).
+  (`aReaderThatHadReadEverythingGoesOnOnceTheJumpIsDeleted`, `aReaderThatStayedAwayThroughTwoDeletedJumpsGoesOnUnlessAMessageLayBetweenThem`).
 
 **Cost.** About 15 bytes of metadata for each recovery of a partition. The list is ignorable, so a controller of an earlier release drops it, and then only the last recovery is known. A restart may add a leader epoch.
 

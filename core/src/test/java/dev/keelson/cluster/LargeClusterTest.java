@@ -16,9 +16,11 @@ import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** For the full size: {@code mvn test -Dtest=LargeClusterTest -Dnodes=1000 -Dtest.heap=40g}. */
+@Tag("long")
 class LargeClusterTest {
   private static final int NODES = Integer.getInteger("nodes", 120);
 
@@ -32,7 +34,7 @@ class LargeClusterTest {
           .startUnformed();
 
   @Test
-  void itFormsKeepsFewLinksAndLosesTenNodesWithoutAStorm() {
+  void largeClusterFormsKeepsFewLinksAndLosesTenNodesWithoutAStorm() {
     cluster.awaitReady();
     report("formed after %d ms".formatted(Nanos.toMillis(cluster.nanos())));
     cluster.withStreams("s", 16 * NODES);

@@ -10,6 +10,7 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Many nodes fail together under load. The processors are slow, so that this small load keeps them
  * busy. For 120 nodes, add {@code -Dnodes=120}.
  */
+@Tag("long")
 class ManyFailuresTest {
   private static final int NODES = Integer.getInteger("nodes", 30);
 

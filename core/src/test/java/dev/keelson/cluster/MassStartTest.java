@@ -36,7 +36,7 @@ class MassStartTest {
   }
 
   @Test
-  void theyAlsoComeBackTogether() {
+  void smallMachinesThatAllRestartAtOnceComeBackAndCostTheSeedsLittle() {
     cluster.awaitReady().runFor(seconds(1));
 
     startAllAtOnce();

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A member that has started on the old release must never be overtaken by the level, and a start
  * that is refused must change nothing. {@code -Dupgrade.seeds=N} tries more runs.
  */
+@Tag("long")
 class RandomUpgradeTest {
   private static final int STEPS = 60;
   private static final int MAX_NODES = 6;

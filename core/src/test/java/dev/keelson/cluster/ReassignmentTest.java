@@ -16,10 +16,12 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("long")
 class ReassignmentTest {
   @Test
   void aBalancedHealthyClusterMovesNothingThroughARollingRestart() {

@@ -14,10 +14,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("long")
 class CommittedOffsetsTest {
   private final GroupCluster rig = new GroupCluster();
   private final ScriptedConsumer consumer = rig.consumer();
@@ -109,7 +111,7 @@ class CommittedOffsetsTest {
   }
 
   @Test
-  void offsetIsKeptForAsLongAsItsCommitAskedAlsoAtTheNextCoordinator() {
+  void nextCoordinatorKeepsAnOffsetForAsLongAsItsCommitAsked() {
     deleteFirstTenMessages(0);
     consumer.commitVersion = 4;
     consumer.retentionMillis = Duration.ofDays(30).toMillis();

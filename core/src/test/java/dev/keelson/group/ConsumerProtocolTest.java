@@ -119,7 +119,7 @@ class ConsumerProtocolTest {
 
   /** Java's consumer leaves when it has not been polled in time, and then commits with no epoch. */
   @Test
-  void memberThatHasLeftCannotCommitInAnEmptyGroupEither() {
+  void memberThatHasLeftCannotCommitInAnEmptyGroup() {
     ada.join();
     PartitionKey partition = ada.first();
     ada.send(ada.plain().setMemberEpoch(-1));

@@ -43,9 +43,11 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Members whose subscriptions, which are opaque bytes to the listener, are meant to do harm. */
+@Tag("long")
 class HostileMembersTest {
   private static final String TOO_LONG = "\ufffd".repeat(11_000);
 
@@ -74,7 +76,7 @@ class HostileMembersTest {
   }
 
   @Test
-  void clusterThatHasSavedSuchAMemberStartsAndDescribesIt() {
+  void clusterThatHasSavedAMemberWithOverlongNamesStartsAndDescribesIt() {
     saveAndRestart(new Subscription(List.of(TOO_LONG, "scans"), "", "", TOO_LONG));
 
     assertThat(rig.describe().members()).hasSize(1);

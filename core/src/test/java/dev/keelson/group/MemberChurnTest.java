@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * that no partition ever has two owners, that no acknowledged offset is lost, and that no member is
  * put out. At the end the partitions must be shared evenly. Search further with -Dseeds=1000.
  */
+@Tag("long")
 class MemberChurnTest {
   static final int PARTITIONS = 12;
 

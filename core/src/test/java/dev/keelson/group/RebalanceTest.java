@@ -152,7 +152,7 @@ class RebalanceTest {
   }
 
   @Test
-  void norIsOneThatResendsAnOldCommitFirst() {
+  void staticMemberThatResendsAnOldCommitAndDropsItsIdIsNotFenced() {
     north.instance = "north";
     rig.form(north);
     north.via = rig.otherNodes().getFirst();
@@ -165,7 +165,7 @@ class RebalanceTest {
   }
 
   @Test
-  void norIsOneWhoseHeartbeatWasHeld() {
+  void staticMemberThatDropsItsIdAfterAHeldHeartbeatIsNotFenced() {
     north.instance = "north";
     rig.form(north);
     assertThat(rig.await(north.heartbeat())).isEqualTo(Errors.NONE);
@@ -177,7 +177,7 @@ class RebalanceTest {
   }
 
   @Test
-  void butItIsFencedOnceItHasBeenReplaced() {
+  void staticMemberThatHasDroppedItsIdIsFencedOnceItHasBeenReplaced() {
     north.instance = "north";
     south.instance = "north";
     rig.form(north);
@@ -190,7 +190,7 @@ class RebalanceTest {
 
   @Test
   @KnownBug(id = "N65", failsWith = "the answer to the member that was replaced")
-  void soItIsAtANewCoordinator() {
+  void newCoordinatorFencesAReplacedStaticMemberThatHasDroppedItsId() {
     north.instance = "north";
     south.instance = "north";
     rig.form(north);

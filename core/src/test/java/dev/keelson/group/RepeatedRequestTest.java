@@ -74,7 +74,7 @@ class RepeatedRequestTest {
   }
 
   @Test
-  void soItDoesIfTheOldCoordinatorWasKnownToBeDown() {
+  void refusalStandsIfTheOldCoordinatorWasKnownToBeDown() {
     assertThat(rig.await(delete())).isEqualTo(Errors.GROUP_ID_NOT_FOUND);
     first.crash();
     rig.cluster.runFor(seconds(3));

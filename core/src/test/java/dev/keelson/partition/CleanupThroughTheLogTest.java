@@ -30,11 +30,13 @@ import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No replica deletes by its own clock or its own copy of the settings. */
+@Tag("long")
 class CleanupThroughTheLogTest {
   private static final int KEYS = 100;
   private static final String PADDING = " ".repeat(200);

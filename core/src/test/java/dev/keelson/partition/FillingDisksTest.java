@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * may stop or fail to start for lack of room, and a shorter retention must mend it all. More seeds:
  * -Dfilling.seeds=N.
  */
+@Tag("long")
 class FillingDisksTest {
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("filling.seeds", 4));
@@ -88,7 +90,7 @@ class FillingDisksTest {
   /** Here there are more partitions, inodes run out too, and nodes die while they start. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void soTheyDoWithManyPartitionsAndHarderFaults(long seed) {
+  void nodesKeepTheRoomToRunWithManyPartitionsAndHardFaults(long seed) {
     Setup setup = Simulation.setup(seed % 2 == 0 ? 3 : 5).seed(seed);
     Simulation cluster = setup.store(FillingDisksTest::withLargerFiles).start();
     RandomGenerator random = cluster.scheduler.newRandom();

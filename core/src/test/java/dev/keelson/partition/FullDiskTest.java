@@ -17,11 +17,13 @@ import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.SimDisk;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that fill. The store's reserve here is a little over 2 MiB. */
+@Tag("long")
 class FullDiskTest {
   private static final long CAPACITY_BYTES = 5 << 20;
   private static final String MESSAGE = "x".repeat(2_000);

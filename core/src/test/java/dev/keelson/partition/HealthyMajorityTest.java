@@ -14,11 +14,13 @@ import dev.keelson.sim.network.SimNetwork;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A partition with a healthy, connected majority takes writes, whatever is wrong elsewhere. */
+@Tag("long")
 class HealthyMajorityTest {
   private static final long RESUME_WITHIN_NANOS = seconds(2);
 
@@ -37,7 +39,7 @@ class HealthyMajorityTest {
   }
 
   @Test
-  void writesResumeWhenEveryNewDataConnectionOfTheLeaderStallsToo() {
+  void writesResumeWhenEveryOldAndNewDataConnectionOfTheLeaderStalls() {
     SimProducer producer = writeThrough(cluster.followersOf("scans").getFirst());
 
     cluster.leaderOf("scans").blockDataConnections();

@@ -16,6 +16,7 @@ import dev.keelson.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
  * proportion to what it sends, at a price that makes these 12,000 weigh about as much as 50,000 do
  * on a JVM that has just started.
  */
+@Tag("long")
 class ManyPartitionsTest {
   private static final int PARTITIONS = 12_000;
   private static final long CPU_NANOS_PER_BYTE = micros(1);

@@ -19,6 +19,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * One message is saved at 0 s, and another at 30 s. From 45 s to 85 s something happens to every
  * replica. Each limit is 100 s, so it must act on neither by 98 s, and on the first alone by 118 s.
  */
+@Tag("long")
 class MessageAgeTest {
   private static final String FIRST = keyed("a") + "first";
   private static final String SECOND = keyed("b") + "second";

@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * has been admitted is trusted, and may make a node stop, but never hang or allocate without bound.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here wraps a whole array.
+@Tag("long")
 public class PeerFuzzTest extends PortFuzzing {
   // An input's first byte says which node gets it (the low bit) and how (the rest).
   private static final int UNAUTHENTICATED = 0;

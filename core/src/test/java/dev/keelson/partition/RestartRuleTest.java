@@ -24,11 +24,13 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk goes back, and no peer remembers enough of it to say so. Only the logs can tell. */
+@Tag("long")
 class RestartRuleTest extends OnePartition {
   /** The leader dies before it has saved how far the suspect had come. */
   @Test
@@ -305,7 +307,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   @KnownBug(id = "L2", failsWith = "in doubt with no clone")
-  void norDoesItIfTheLimitIsRemovedBeforeItHasReachedTheController() {
+  void rebootedNodeFindsNoCloneIfTheLimitOnTheWaitIsRemovedBeforeItReachesTheController() {
     rebootWithALimitAndRemoveIt(0);
   }
 
@@ -342,7 +344,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   @KnownBug(id = "L2", failsWith = "answered before the thaw")
-  void norDoesARebootJustAsItFreezes() {
+  void rebootJustAsTheControllersMajorityFreezesDoesNotSilenceIt() {
     rebootAfterAFreezeOf(0);
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A disk is rolled back, and only the leader can detect that. While the restart wait lasts, no
  * fault of the other nodes may let them go on before the leader returns.
  */
+@Tag("long")
 class RollbackWithAbsentPeerTest extends OnePartition {
 
   static IntStream seeds() {
@@ -92,7 +94,7 @@ class RollbackWithAbsentPeerTest extends OnePartition {
   }
 
   @Test
-  void backupFromBeforeTheNodeHadAnyReplicaWaitsToo() {
+  void nodeRestoredToBeforeItHadAnyReplicaWaitsForTheAbsentPeer() {
     cluster = Simulation.setup(6).restartWaitNanos(FOR_EVER_NANOS).start();
     leader = cluster.node(4);
     suspect = cluster.node(6);

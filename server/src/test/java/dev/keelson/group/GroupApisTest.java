@@ -79,11 +79,13 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The group APIs as bytes, through the Kafka listener of the coordinator's node. */
+@Tag("long")
 class GroupApisTest {
   private final GroupCluster rig = new GroupCluster();
   private final SimNode node = rig.coordinator();
@@ -288,7 +290,7 @@ class GroupApisTest {
   }
 
   @Test
-  void norDoesAnInstanceIdBesideIt() {
+  void instanceIdOnLibrdkafkasCommitWithNoEpochMeansNoFormerMember() {
     version = 10;
     var hello = new ApiVersionsRequestData().setClientSoftwareName("librdkafka");
     ApiVersionsResponseData _ = ask(hello.setClientSoftwareVersion("2"));
@@ -309,7 +311,7 @@ class GroupApisTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"confluent-kafka-python", "karafka"})
-  void soAreItsWrappers(String software) {
+  void wrappersOfLibrdkafkaAreToldToFetchOffsetsAgainWhileThereIsNoCoordinator(String software) {
     version = 7;
     assertThat(fetchErrorWithNoCoordinator(software))
         .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);

@@ -24,7 +24,7 @@ class BusyWorkersTest {
   }
 
   @Test
-  void soIsARecovery() {
+  void recoveryIsAnsweredThoughTooManyAnswersWait() {
     cluster.node(2).crash();
     cluster.node(3).crash();
     cluster.runFor(seconds(10));

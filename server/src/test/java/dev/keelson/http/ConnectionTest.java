@@ -92,7 +92,7 @@ class ConnectionTest {
   }
 
   @Test
-  void aChunkedBodyIsHeldToTheLimitToo() {
+  void aChunkedBodyThatIsTooLargeIsRefused() {
     client.send("PUT /v1/streams/t HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
     client.send(("400\r\n" + " ".repeat(0x400) + "\r\n").repeat(5));
 

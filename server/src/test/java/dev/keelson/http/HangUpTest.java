@@ -11,6 +11,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Clients of every route hang up at every stage, whatever their requests are waiting for. A step
  * that throws outside {@link Exchange#attempt} stops the node, and so fails the simulation.
  */
+@Tag("long")
 class HangUpTest {
   /** What keeps requests waiting. */
   enum Wait {

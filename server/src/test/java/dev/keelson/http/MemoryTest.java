@@ -36,7 +36,7 @@ class MemoryTest {
   }
 
   @Test
-  void manyTinyParametersAndTrailersAreRefusedToo() {
+  void manyTinyParametersAndTrailersAreRefused() {
     assertThat(client.get("/healthz?" + "a&".repeat(1000)).status()).isEqualTo(400);
 
     SimHttpClient other = http.connect(node);

@@ -128,7 +128,7 @@ class ReusedNumberTest {
   }
 
   @Test
-  void messageThatTheSettingsRefuseIsComparedToo() {
+  void retryThatTheSettingsRefuseIsComparedWithTheLog() {
     upload(0, "x".repeat(2_000));
     configure("\"max.message.bytes\":\"1000\"");
 

@@ -55,7 +55,7 @@ class HeavyRequestsTest {
   }
 
   @Test
-  void aRequestThatIsRefusedIsChargedToo() {
+  void aHeavyRequestThatIsRefusedIsCharged() {
     node.allowOnly();
     List<TestKafkaListener.Wire> crowd = Stream.generate(node::connect).limit(20).toList();
 

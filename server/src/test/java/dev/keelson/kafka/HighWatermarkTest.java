@@ -85,7 +85,7 @@ class HighWatermarkTest {
   }
 
   @Test
-  void messagesAndTheirEndComeAlsoWhereEveryRoundIsSlow() {
+  void messagesAndTheirEndComeThoughEveryRoundIsSlow() {
     var scans = node.lead("scans");
     int session = ask(fetch("scans", 0).setMaxWaitMs(10).setSessionEpoch(0)).sessionId();
     scans.rounds = rounds;

@@ -279,7 +279,7 @@ class HostileClientsTest {
   }
 
   @Test
-  void thousandsOfUnfinishedSmallRequestsAreBoundedToo() {
+  void thousandsOfUnfinishedSmallRequestsAreBounded() {
     scans.save(batch("parcel 7 left the depot"));
     byte[] unfinished = ByteBuffer.allocate(8_000).putInt(8_100).array();
 

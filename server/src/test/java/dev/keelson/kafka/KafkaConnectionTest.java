@@ -258,7 +258,7 @@ class KafkaConnectionTest {
   }
 
   @Test
-  void butNotOneThatTakesOverHalfAMinute() {
+  void nodeThatKeepsComingBackHangsUpOnAChangeThatTakesOverHalfAMinute() {
     var admin = node.connect();
     node.cluster.verdictAfterNanos = Nanos.seconds(40);
     admin.send(7, creation("parcels"));

@@ -57,7 +57,7 @@ class LateBatchTest {
   }
 
   @Test
-  void soIsTheFirstOfItsConnectionThatWantsNoAnswer() {
+  void connectionsFirstBatchThatWantsNoAnswerIsStoredBehindALateBatch() {
     send(batch("old"), -1);
     send(batch("unanswered"), 0);
     node.runMillis(ROUND_TRIP_MILLIS);

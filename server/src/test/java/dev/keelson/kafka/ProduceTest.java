@@ -245,7 +245,7 @@ class ProduceTest {
   }
 
   @Test
-  void norIsOneThatTheSettingsNoLongerAdmit() {
+  void duplicateThatTheSettingsNoLongerAdmitIsNotGivenTheOffsetsOfOthers() {
     var producer = node.connect();
     var hello = new ApiVersionsRequestData().setClientSoftwareName("librdkafka");
     producer.ask(3, hello, ApiVersionsResponseData.class);

@@ -119,7 +119,7 @@ class QuotaTest {
   }
 
   @Test
-  void aFloodOfRequestsIsHeldToItsShareOfTimeInVersionsWithNoThrottleTimeToo() {
+  void aFloodOfRequestsIsHeldToItsShareOfTimeInVersionsWithNoThrottleTime() {
     set(Quotas.ANONYMOUS, Quota.REQUEST_PERCENTAGE, 0.1);
     int answers = 0;
     client.send(1, metadata("scans"));

@@ -42,12 +42,14 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Sends hostile requests to every API that a node offers, in its oldest and newest version, and
  * counts the node's work in {@link Steps}. A million steps take about a millisecond.
  */
+@Tag("long")
 class RequestCostTest {
   private static final int ITEMS = 4_000;
 

@@ -195,7 +195,7 @@ class SequenceErrorsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norIsItsProducerCalledUnknownAtAnEarlierFeatureLevel(boolean isDenied) {
+  void producerWhoseRefusalWasInDoubtIsNotCalledUnknownAtAnEarlierFeatureLevel(boolean isDenied) {
     node.cluster.apply(new Change.FeatureLevel(1, 1, 0));
     refuseInDoubt(0, isDenied);
 

@@ -19,7 +19,7 @@ class LostOutputIT {
   }
 
   @Test
-  void butNotIfItsReaderHasHadEnough() {
+  void commandSucceedsIfTheReaderOfItsOutputHasHadEnough() {
     Ran ran = Ran.program("", "bash", "-o", "pipefail", "-c", VERSION + " | true");
 
     assertThat(ran.exitCode()).isZero();

@@ -31,10 +31,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("long")
 class AuditLogTest {
   private static final Actor ANN = new Actor("ann", "10.0.0.7", "kafka", 1);
   private static final List<Item> DENIED = List.of(new Item("payroll", "", Result.DENIED));
@@ -135,7 +137,7 @@ class AuditLogTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soIsWhatTheSurvivorRecordedWhileTheOthersWentOn(boolean topicIsOlder) {
+  void whatASurvivorRecordedWhileTheOthersWentOnIsRead(boolean topicIsOlder) {
     SimNode survivor = topicIsOlder ? nodeWithNoReplicaOfTheTopic() : cluster.node(3);
     cluster.history.mayHaveRivals = true;
     cluster.cutOff(List.of(survivor));

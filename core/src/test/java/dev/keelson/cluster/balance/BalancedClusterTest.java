@@ -15,12 +15,14 @@ import dev.keelson.store.disk.SimDisk;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Whole nodes under Zipf traffic, with the rate and the nodes' capacity scaled down together. For
  * the full size: {@code -Dnodes=120 -Dstreams=2000 -Drate=1000 -Dtest.heap=8g}.
  */
+@Tag("long")
 class BalancedClusterTest {
   private static final int NODES = Integer.getInteger("nodes", 9);
   private static final int STREAMS = Integer.getInteger("streams", 200);

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The policy, over hours. {@code -Dseeds=20} tries more deals of the traffic. */
+@Tag("long")
 class TrafficBalancerTest {
   private static final int SEEDS = Integer.getInteger("seeds", 1);
   private static final double PROMISED = 1.25;
@@ -79,7 +81,7 @@ class TrafficBalancerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 12, 120})
-  void itFollowsTrafficThatChanges(int nodes) {
+  void balancerFollowsTrafficThatChanges(int nodes) {
     for (int seed = 1; seed <= SEEDS; seed++) {
       var model = new BalanceModel(nodes, seed);
       for (int deal = 0; deal < 4; deal++) {

@@ -36,7 +36,7 @@ class PlacementTest {
   }
 
   @Test
-  void partitionsCreatedOneAtATimeAreSpreadAsWell() {
+  void partitionsCreatedOneAtATimeAreSpreadEvenly() {
     var model = PlacementModel.of(12);
     for (int i = 0; i < 240; i++) {
       model.create(1);

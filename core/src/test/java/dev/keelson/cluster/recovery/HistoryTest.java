@@ -48,12 +48,14 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that meet after a recovery of the controller, each with a history of its own. */
+@Tag("long")
 class HistoryTest {
   private static final String EVE = "u/eve/1";
   private static final String EVE_MAY = "a/eve/2/3/3/3/scans";
@@ -1543,7 +1545,7 @@ class HistoryTest {
 
   /** The recovery gives node 1 back its slot in the controller, whose log it has deleted. */
   @Test
-  void norDoesItWaitForOneThatHoldsBackWithNoReplicaOfTheController() {
+  void aLoneSurvivorDoesNotWaitForANodeThatHoldsBackWithNoReplicaOfTheController() {
     cluster = Simulation.setup(5).rebuildAfterNanos(seconds(5)).start();
     operator = new Operator(cluster);
     cluster.runFor(seconds(3));

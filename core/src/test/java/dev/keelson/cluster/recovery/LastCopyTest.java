@@ -47,12 +47,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that return after a recovery, and may hold the last good copy of saved messages. */
+@Tag("long")
 class LastCopyTest {
   private static final List<String> SHARED = texts("shared", 100);
   private static final List<String> AHEAD = texts("ahead", 30);
@@ -336,7 +338,7 @@ class LastCopyTest {
   /** A lost message has replaced the second, which only the survivor still has. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whatIsSoundOnTheSurvivorOutlivesSuchARepair(boolean survivorHasCompacted) {
+  void whatIsSoundOnTheSurvivorOutlivesARepairFromCompactedReplicas(boolean survivorHasCompacted) {
     List<String> shared = keyedTexts(0, 20);
     loseTheOthersAfterTheyCompact(shared, keyedTexts(1, 2), survivorHasCompacted);
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
@@ -352,7 +354,7 @@ class LastCopyTest {
   /** The fifth lies just after the damage, and a lost message has replaced it on the others. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soDoesWhatTheDamageOnlyHides(boolean survivorHasCompacted) {
+  void whatDamageOnlyHidesOutlivesARepairFromCompactedReplicas(boolean survivorHasCompacted) {
     List<String> shared = keyedTexts(0, 20);
     loseTheOthersAfterTheyCompact(shared, keyedTexts(4, 5), survivorHasCompacted);
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
@@ -560,7 +562,7 @@ class LastCopyTest {
 
   /** It would be out of range there, and by default would go on from the end. */
   @Test
-  void butNotToBeforeTheStartOfTheLog() {
+  void aReaderWithALostEpochIsNotSentToBeforeTheStartOfTheLog() {
     int lostEpoch = recoverFromALeaderThatWasCutOff();
     operator.save("scans", "new");
     cluster.trimBefore(cluster.partitionOf("scans"), 2);
@@ -570,7 +572,7 @@ class LastCopyTest {
   }
 
   @Test
-  void soIsOneThatStayedAwayThroughASecondRecovery() {
+  void aReaderThatStayedAwayThroughTwoRecoveriesIsSentBackToWhatOnlyTheSurvivorHad() {
     int lostEpoch = recoverFromALeaderThatWasCutOff();
     operator.save("scans", "new");
     recoverAgain();
@@ -580,7 +582,7 @@ class LastCopyTest {
   }
 
   @Test
-  void soIsOneIfTheSurvivorKnewOfNoSavedMessage() {
+  void aReaderWithALostEpochIsSentBackThoughTheSurvivorKnewOfNoSavedMessage() {
     int lostEpoch = recoverFromALeaderThatWasCutOffAfter(List.of());
     operator.save("scans", "new");
     assertThat(operator.readByOffset("scans")).containsEntry(0L, "unsaved");
@@ -604,7 +606,7 @@ class LastCopyTest {
   }
 
   @Test
-  void soDoesOneThatStayedAwayThroughTwoJumpsUnlessAMessageLayBetweenThem() {
+  void aReaderThatStayedAwayThroughTwoDeletedJumpsGoesOnUnlessAMessageLayBetweenThem() {
     recoverFromALeaderThatWasCutOff();
     recoverAgain();
     operator.save("scans", "between");

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Time after time a few nodes run while all others are off, and are recovered by themselves. In the
  * end all meet, and the operator chooses among the rivals. No disk is lost.
  */
+@Tag("long")
 class RandomRivalsTest {
   private final List<String> saved = new ArrayList<>();
   private final List<String> deleted = new ArrayList<>();

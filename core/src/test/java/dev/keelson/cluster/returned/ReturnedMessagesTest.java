@@ -33,11 +33,13 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A stream is on nodes 1, 4 and 5. The last two get ahead, and a recovery gives them up. */
+@Tag("long")
 class ReturnedMessagesTest {
   private static final TopicSettings COMPACTED =
       TopicSettings.DEFAULT.with(

@@ -39,7 +39,7 @@ class EpochSearchTest {
   }
 
   @Test
-  void soItDoesBetweenWhatCompactionHasLeft() {
+  void forgottenEpochEndsBetweenTheMessagesThatCompactionHasLeft() {
     electAndForget(
         TopicSettings.DEFAULT.with(
             List.of(
@@ -52,7 +52,7 @@ class EpochSearchTest {
   }
 
   @Test
-  void oneThatHasBeenDeletedEndsAtTheStartOfTheLog() {
+  void forgottenEpochThatHasBeenDeletedEndsAtTheStartOfTheLog() {
     electAndForget(TopicSettings.DEFAULT);
     long startOffset = ends.floorEntry(10).getValue();
     cluster.trimBefore(cluster.partitionOf("parcels"), startOffset);

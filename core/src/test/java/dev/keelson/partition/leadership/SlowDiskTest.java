@@ -14,9 +14,11 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The reason that Keelson exists. All limits are in simulated time. */
+@Tag("long")
 class SlowDiskTest {
   @Test
   void readThatWaitsForAFrozenDiskEndsWithTheHandOff() {

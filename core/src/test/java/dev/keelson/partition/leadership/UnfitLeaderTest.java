@@ -14,11 +14,13 @@ import dev.keelson.sim.clients.OpenLoad;
 import dev.keelson.sim.clients.Publish;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Leaders whose fsyncs and heartbeats are mostly quick, and that should not lead all the same. */
+@Tag("long")
 class UnfitLeaderTest {
   @ParameterizedTest
   @CsvSource({"pause, 1000, 10", "pause, 500, 8", "cut, 1000, 10", "cut, 1000, 30"})

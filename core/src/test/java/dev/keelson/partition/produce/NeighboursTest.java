@@ -63,7 +63,7 @@ class NeighboursTest {
   }
 
   @Test
-  void nodeThatForwardsToSuchAPartitionIsNotHeldUpEither() {
+  void nodeThatForwardsToABusyPartitionWithTwoSlowDisksIsNotHeldUp() {
     bad.forEach(node -> node.disk().setSyncNanos(millis(400)));
     crowdOn("s0", bad.getFirst());
 

@@ -12,11 +12,13 @@ import dev.keelson.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** More is offered than can be saved. The simulator checks the bounds on memory all along. */
+@Tag("long")
 class OverloadTest {
   private static final int STREAMS = 18;
 
@@ -26,7 +28,7 @@ class OverloadTest {
   }
 
   @Test
-  void disksThatTakeSecondsRefuseNobodyEither() {
+  void disksThatTakeSecondsMakeProducersWaitAndRefuseNobody() {
     assertOnlyWaiting(millis(1_500), 20_000);
   }
 

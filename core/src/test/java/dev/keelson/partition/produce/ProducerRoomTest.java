@@ -21,11 +21,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with room for 100 producers in all. */
+@Tag("long")
 class ProducerRoomTest {
   private static final Outcome NO_ROOM = new Outcome.Refused(Outcome.Reason.TOO_MANY_PRODUCERS);
   private static final long KEPT_NANOS = seconds(60);

@@ -36,7 +36,7 @@ class LeaderEpochsTest {
 
   /** A consumer that read beyond it must be told, and producers who wrote before it go together. */
   @Test
-  void itStillKnowsWhereTheLastRecoveryCutTheLog() {
+  void crowdedNodeRemembersWhereTheLastRecoveryCutTheLog() {
     elect(500);
 
     epochs.keepShareAmong(10_000, 7);
@@ -48,7 +48,7 @@ class LeaderEpochsTest {
   }
 
   @Test
-  void soItDoesAfterAThousandElections() {
+  void lastRecoverysCutIsRememberedAfterAThousandElections() {
     elect(1_100);
 
     epochs.keepShareAmong(100, 7);
@@ -58,7 +58,7 @@ class LeaderEpochsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 10_000})
-  void andWhereEachEarlierRecoveryDid(int replicas) {
+  void cutOfEachEarlierRecoveryIsRemembered(int replicas) {
     var cuts = new TreeMap<Integer, Long>();
     int recoveryEpoch = 0;
     for (long offset = 1; offset <= 6_000; offset++) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The detector is judged on both of its failures: too timid, and too eager. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("long")
 class SickNodeTest {
   enum Fault {
     LOSS,
@@ -287,7 +289,7 @@ class SickNodeTest {
   }
 
   @Test
-  void idleNodeIsFoundSickToo() {
+  void idleNodeThatBecomesDistantIsFoundSick() {
     Simulation cluster = Simulation.ofNodes(3).withStreams("s", 3);
     cluster.runFor(seconds(16));
 
@@ -526,7 +528,7 @@ class SickNodeTest {
 
   @Test
   @KnownBug(id = "N24", failsWith = "nodes that were found sick")
-  void norDoesItIfTheNoiseBeganWhileTheNodeWasAway() {
+  void restartMakesNoPeerSickIfEqualNoiseBeganWhileTheNodeWasAway() {
     Simulation cluster = Simulation.ofNodes(3).withStream("scans");
     cluster.runFor(seconds(60));
 

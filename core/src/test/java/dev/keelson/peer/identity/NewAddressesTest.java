@@ -8,12 +8,14 @@ import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node starts at a new address, with its disk. */
+@Tag("long")
 class NewAddressesTest {
   /** Where the first seed is above 3, no seed has a replica of the controller. */
   @ParameterizedTest
@@ -91,7 +93,7 @@ class NewAddressesTest {
   /** Each takes over the address of the next, as pods may. */
   @ParameterizedTest
   @CsvSource({"3,0", "6,0", "3,2", "6,1"})
-  void soItDoesIfTheyExchangeAddresses(int nodes, int staysDown) {
+  void nodesThatExchangeAddressesAreFound(int nodes, int staysDown) {
     var cluster = Simulation.ofNodes(nodes).withStream("scans");
     cluster.await("the publish", cluster.publish("scans", "parcel")::isSaved);
     cluster.runFor(seconds(3));

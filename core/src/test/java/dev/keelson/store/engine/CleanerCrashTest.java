@@ -49,7 +49,7 @@ class CleanerCrashTest {
   /** The first batch stays whole, and so holds the old value of a key that has been deleted. */
   @ParameterizedTest
   @EnumSource(Stop.class)
-  void soDoesCompactionRoundABatchThatCannotBeWrittenAgain(Stop stop) {
+  void compactionRoundABatchThatCannotBeWrittenAgainSurvivesAStopAtEveryStep(Stop stop) {
     SimDisk.Backup folder =
         folderWith(
             keyed -> {

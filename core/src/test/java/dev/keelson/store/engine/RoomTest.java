@@ -123,7 +123,7 @@ class RoomTest {
   /** The index is what lets a replay enter the segment beyond the damage. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoesItWhenPartsOfTheIndexAreLost(boolean byPowerCut) {
+  void coveredDamageWithAPartlyLostIndexDoesNotCostWhatAStartAddsToTheLog(boolean byPowerCut) {
     for (int slot = 7; slot < 40; slot++) {
       rig.disk.wipe();
       useLargeFiles();

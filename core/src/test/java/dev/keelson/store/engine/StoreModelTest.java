@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
  * incarnation if that position is below what was durable. More seeds: -Dstore.seeds=N
  * -Dstore.firstSeed=N.
  */
+@Tag("long")
 class StoreModelTest {
   private static final int LIVES = 6;
 
@@ -32,7 +34,7 @@ class StoreModelTest {
 
   /** Starts then go on in segments that have an index, and replay what several flushes wrote. */
   @Test
-  void soItDoesWithLargeSegments() {
+  void everyStartWithLargeSegmentsFindsAPrefixOfWhatWasWritten() {
     runSeeds(150, true);
   }
 

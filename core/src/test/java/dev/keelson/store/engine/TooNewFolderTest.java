@@ -58,7 +58,7 @@ class TooNewFolderTest {
   }
 
   @Test
-  void aLevelThatIsNoLongerSupportedIsRefusedToo() {
+  void aLevelThatIsNoLongerSupportedIsRefused() {
     mark(1);
     rig.disk.cutPower();
 

@@ -79,7 +79,7 @@ class QuotaRoutesTest {
   }
 
   @Test
-  void aBodyInChunksIsChargedToo() {
+  void aBodyInChunksIsChargedToTheQuota() {
     set("*", "{\"producer_byte_rate\":1000}");
     String head =
         "POST " + MESSAGES + " HTTP/1.1\r\nHost: keelson\r\nTransfer-Encoding: chunked\r\n\r\n";

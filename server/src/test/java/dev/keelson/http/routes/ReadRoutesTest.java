@@ -130,7 +130,7 @@ class ReadRoutesTest {
 
   /** An EventSource comes back when its events end, but gives up at any status other than 200. */
   @Test
-  void butABrowserIsToldInAnEventSoThatItComesBack() {
+  void aNodeThatIsCutOffTellsABrowserInAnEventSoThatItComesBack() {
     follower.host().isolate();
     cluster.runFor(seconds(5));
 
@@ -148,7 +148,7 @@ class ReadRoutesTest {
   }
 
   @Test
-  void soIsOneWhoseSignInMustWait() {
+  void aBrowserWhoseSignInMustWaitIsToldInAnEvent() {
     HttpAuthorizer busy = (_, _, done) -> done.accept(new HttpAuthorizer.Busy());
 
     assertThat(http.connect(follower, busy).get(MESSAGES, EVENTS, BROWSER).status()).isEqualTo(200);

@@ -49,7 +49,7 @@ class ConnectionBudgetTest {
   }
 
   @Test
-  void thoseThatHoldMoreThanIsOrdinaryGoBeforeOlderOnes() {
+  void connectionsThatHoldMoreThanIsOrdinaryGoBeforeOlderOnes() {
     Channel ordinary = holding(100);
 
     List<Channel> greedy = Stream.generate(() -> holding(400)).limit(50).toList();

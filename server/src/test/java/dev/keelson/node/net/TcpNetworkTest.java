@@ -85,7 +85,7 @@ class TcpNetworkTest {
   }
 
   @Test
-  void norMayItSendOneAfterItsGreeting() {
+  void anUnauthenticatedPeerMayNotSendALargeFrameAfterItsGreeting() {
     network.listen(_ -> called);
     var connection = network.dial(address, caller);
 

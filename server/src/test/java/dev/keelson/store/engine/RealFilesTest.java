@@ -31,12 +31,14 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The store on real files and real threads, with the settings of a server. */
 @Timeout(300)
+@Tag("long")
 class RealFilesTest {
   private static final int LOGS = 20;
   private static final StoreSettings SETTINGS = StoreSettings.of(1, 32 << 20);

@@ -35,6 +35,7 @@ import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
@@ -44,6 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Real connections whose ends keep moving between shards, which keep moving between threads. */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
+@Tag("long")
 class LoopSocketTest {
   private static final int SHARDS = 4;
 

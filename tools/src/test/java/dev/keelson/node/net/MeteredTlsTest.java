@@ -135,7 +135,7 @@ class MeteredTlsTest {
   }
 
   @Test
-  void soAreThoseOfAClientThatHasSignedIn() {
+  void tinyRecordsOfAClientThatHasSignedInAreDecodedAFewAtATime() {
     exchange();
     account.moveTo(ConnectionBudget.forAuthenticated(MemoryAccount.unlimited(), 1 << 20));
 
