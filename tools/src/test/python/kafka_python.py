@@ -1,12 +1,38 @@
 """Uses a cluster through kafka-python at its default settings. PythonClientsIT runs this."""
 
 import sys
+import time
 
-from kafka import KafkaAdminClient, KafkaConsumer, KafkaProducer, TopicPartition
+from kafka import KafkaAdminClient, KafkaConsumer, KafkaProducer, TopicPartition, errors
 from kafka.admin import ConfigResource, ConfigResourceType, NewPartitions, NewTopic
 
 servers = sys.argv[1].split(",")
 admin = KafkaAdminClient(bootstrap_servers=servers)
+
+
+def ask(call, argument, if_done=()):
+    """This admin client leaves retries to its program. A repeat may raise `if_done`."""
+    accepted = ()
+    while True:
+        try:
+            return call(argument)
+        except accepted:
+            return None
+        except (
+            errors.KafkaConnectionError,
+            errors.NotControllerError,
+            errors.RequestTimedOutError,
+        ) as error:
+            print("asking again after", repr(error))
+            accepted = if_done
+            time.sleep(0.1)
+
+
+def alter(resource):
+    code, message = admin.alter_configs([resource]).resources[0][:2]
+    if code != 0:
+        raise errors.for_code(code)(message)
+
 
 # A topic is created by its first message, and read in a group.
 producer = KafkaProducer(bootstrap_servers=servers)
@@ -19,17 +45,18 @@ consumer = KafkaConsumer(
 assert [next(consumer).value for _ in sent] == sent
 consumer.commit()
 consumer.close()
-assert admin.list_consumer_group_offsets("py")[TopicPartition("py-scans", 0)].offset == 100
+assert ask(admin.list_consumer_group_offsets, "py")[TopicPartition("py-scans", 0)].offset == 100
 
 # AlterConfigs replaces all of a topic's settings.
-admin.create_topics([NewTopic("py-depots", 1, 3, topic_configs={"retention.bytes": "1000000"})])
+depots = NewTopic("py-depots", 1, 3, topic_configs={"retention.bytes": "1000000"})
+ask(admin.create_topics, [depots], errors.TopicAlreadyExistsError)
 wanted = ConfigResource(ConfigResourceType.TOPIC, "py-depots", {"retention.ms": "3600000"})
-assert admin.alter_configs([wanted]).resources[0][0] == 0
+ask(alter, wanted)
 
 
 def settings():
     asked = ConfigResource(ConfigResourceType.TOPIC, "py-depots")
-    entries = admin.describe_configs([asked])[0].resources[0][4]
+    entries = ask(admin.describe_configs, [asked])[0].resources[0][4]
     return {entry[0]: entry[1] for entry in entries}
 
 
@@ -37,6 +64,6 @@ while settings()["retention.ms"] != "3600000":
     pass  # The node that was asked has yet to hear of the change.
 assert settings()["retention.bytes"] == "-1"
 
-admin.create_partitions({"py-depots": NewPartitions(2)})
-admin.delete_topics(["py-depots"])
+ask(admin.create_partitions, {"py-depots": NewPartitions(2)}, errors.InvalidPartitionsError)
+ask(admin.delete_topics, ["py-depots"], errors.UnknownTopicOrPartitionError)
 print("done")

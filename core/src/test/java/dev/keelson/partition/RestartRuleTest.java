@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import dev.keelson.cluster.Actor;
 import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -51,6 +52,203 @@ class RestartRuleTest extends OnePartition {
     leader.start();
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
   }
+
+  /** The frozen node can neither campaign, nor vote in the terms that follow a restart. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void frozenPeerDoesNotHoldUpTheOtherTwoAfterAReboot(boolean suspectIsBehind) {
+    formWithScansInTheOrderOfIds();
+    cluster.runFor(seconds(2));
+    suspect.cutPower();
+    if (suspectIsBehind) {
+      saveParcelVia(leader);
+    }
+    cluster.runFor(seconds(1));
+    leader.disk().freeze();
+    cluster.runFor(seconds(1));
+    stale.restart();
+    cluster.runFor(seconds(4));
+
+    suspect.start();
+    cluster.runFor(seconds(4));
+
+    assertThat(suspect.replicas().isAnyInDoubt()).isFalse();
+    new Operator(cluster).save("scans", "later");
+    assertThat(cluster.readAll("scans")).hasSize(suspectIsBehind ? 2 : 1);
+  }
+
+  /** The frozen node's own term is above its ceiling, so it grants nothing. All logs are equal. */
+  @Test
+  void frozenPeerThatHasFollowedInALaterTermHoldsUpNobody() {
+    formWithScansInTheOrderOfIds();
+    SimNode frozen = leader;
+    cluster.runFor(seconds(2));
+    frozen.disk().freeze();
+    cluster.runFor(seconds(1));
+    stale.restart();
+    cluster.runFor(seconds(4));
+    saveParcelVia(stale);
+    cluster.runFor(seconds(1));
+    assertThat(leaderNow()).isEqualTo(suspect);
+
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(15));
+
+    SimNode beforeTheThaw = leaderNow();
+    frozen.disk().thaw();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+    assertThat(beforeTheThaw).as("a leader before the thaw").isNotNull();
+  }
+
+  /** The controller is on nodes 1 to 3. Node 3 hears both of the stream's other replicas. */
+  @Test
+  void rebootedReplicaThatIsBehindTakesPartWithoutTheController() {
+    var scans = new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(4, 5, 3)));
+    cluster = Simulation.ofNodes(5).withTopics(List.of(scans));
+    cluster.runFor(seconds(2));
+    assertThat(cluster.votersOf(CONTROLLER_PARTITION)).containsExactly(List.of(1, 2, 3));
+    cluster.node(3).cutPower();
+    saveParcelVia(cluster.node(4));
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    cluster.node(3).start();
+    cluster.runFor(seconds(10));
+    assertThat(cluster.node(3).core().isWaitingAfterRestart(partitionId())).isFalse();
+
+    cluster.node(5).crash();
+    boolean isSaved =
+        cluster.runUntil(cluster.publish(cluster.node(4), "scans", "later")::isSaved, seconds(15));
+
+    cluster.node(1).start();
+    cluster.node(2).start();
+    assertThat(cluster.readAll("scans")).startsWith(PARCEL);
+    assertThat(isSaved).as("saved without the controller").isTrue();
+  }
+
+  /**
+   * The controller has a leader, but can answer nothing until the suspect saves its last change.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void controllerThatNeedsARebootedReplicaWhichIsBehindGetsIt(int frozen) {
+    formWithScansInTheOrderOfIds();
+    cluster.runFor(seconds(2));
+    suspect.cutPower();
+    cluster.submit(leader, new Command.CreateTopics(List.of(NewTopic.named("late"))));
+    saveParcelVia(leader);
+    cluster.node(frozen).disk().freeze();
+    cluster.runFor(seconds(3));
+    var create = new Command.CreateTopics(List.of(NewTopic.named("later")));
+    leader.core().cluster().submit(Actor.KEELSON, create, _ -> {});
+    cluster.runFor(millis(100));
+
+    suspect.start();
+
+    assertThat(cluster.runUntil(() -> suspect.metadata().topic("later") != null, seconds(2)))
+        .isTrue();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  /** The suspect's peers are a leader and its follower, or have no leader, or one has no data. */
+  @ParameterizedTest
+  @ValueSource(strings = {"run on", "restart", "lose a disk"})
+  void rebootSoonEndsInNoDoubtOnceBothPeersRun(String peers) {
+    formWithScansInTheOrderOfIds();
+    saveParcelVia(leader);
+    cluster.runFor(seconds(2));
+    suspect.cutPower();
+    if (!peers.equals("run on")) {
+      leader.restart();
+      stale.crash();
+      if (peers.equals("lose a disk")) {
+        stale.wipe();
+      }
+      stale.start();
+    }
+
+    suspect.start();
+
+    assertThat(cluster.runUntil(() -> !suspect.replicas().isAnyInDoubt(), seconds(2))).isTrue();
+    new Operator(cluster).awaitWhole();
+    leader.crash();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 90, 120})
+  void slowPeerDoesNotHideFromAnOldDiskThatThePartitionHasMoved(int lagMillis) {
+    formWithScansInTheOrderOfIds();
+
+    goBackToBeforeAMove(partitionId(), () -> saveParcelVia(cluster.node(4)), millis(lagMillis));
+
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @Test
+  void slowPeerDoesNotHideFromAnOldDiskThatTheControllerHasMoved() {
+    var create = new Command.CreateTopics(List.of(NewTopic.named("late")));
+    for (int lagMillis : List.of(60, 90, 120)) {
+      formWithScansInTheOrderOfIds();
+
+      goBackToBeforeAMove(
+          CONTROLLER_PARTITION, () -> cluster.submit(cluster.node(4), create), millis(lagMillis));
+
+      assertThat(cluster.metadata().topic("late")).isNotNull();
+    }
+  }
+
+  /**
+   * The partition moves from node 2 to node 4, and only nodes 3 and 4 get the write. Node 3 goes
+   * back while node 4 is away. Over a slow link, node 1's answer then outruns its metadata.
+   */
+  private void goBackToBeforeAMove(long partitionId, Runnable write, long lagNanos) {
+    SimNode newcomer = cluster.addNode();
+    cluster.awaitReady();
+    cluster.runFor(seconds(3));
+    stale.crash();
+    SimDisk.Backup backup = suspect.disk().backup();
+    List<Integer> moved = List.of(1, 3, 4);
+    cluster.submit(
+        partitionId == CONTROLLER_PARTITION
+            ? new Command.DrainNode(stale.id())
+            : new Command.Reassign(List.of(new Command.Reassignment(partitionId, moved))));
+    // From as late as can be, so that node 1 has saved no later position of this disk.
+    while (requireNonNull(cluster.metadata().placement(partitionId)).slotOf(4) == null) {
+      backup = suspect.disk().backup();
+      cluster.runFor(millis(10));
+    }
+    cluster.await("the move", () -> cluster.votersOf(partitionId).equals(List.of(moved)));
+    cluster.runFor(millis(20));
+    leader.crash();
+    cluster.runFor(seconds(3));
+    write.run();
+    newcomer.crash();
+    leader.host().isolate();
+    leader.start();
+    stale.start();
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(seconds(3));
+
+    leader.host().setLagNanos(lagNanos);
+    leader.host().rejoin();
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.currentLeaderOf(partitionId)).isNull();
+    leader.host().setLagNanos(0);
+    newcomer.start();
+    cluster.runFor(seconds(5));
+  }
+
+  private void formWithScansInTheOrderOfIds() {
+    cluster = Simulation.ofNodes(3);
+    cluster.withTopics(
+        List.of(new NewTopic("scans", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)))));
+    leader = cluster.node(1);
+    stale = cluster.node(2);
+    suspect = cluster.node(3);
+  }
+
 
   @Test
   void replicaThatHasComparedLogsButNotCaughtUpVotesForNoShorterLog() {

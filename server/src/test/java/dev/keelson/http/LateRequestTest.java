@@ -74,6 +74,8 @@ class LateRequestTest {
 
     assertThat(answer.status()).isEqualTo(409);
     assertThat(answer.text("/next")).isEqualTo("1");
+    assertThat(http.connect(cluster.node(2)).send(scan(1, "new")).answer().status()).isEqualTo(200);
+    assertThat(cluster.readAll("scans")).containsExactly("old", "new");
   }
 
   /** Returns the answer to the new message that has the late one's number. */

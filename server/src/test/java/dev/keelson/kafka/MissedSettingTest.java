@@ -103,6 +103,23 @@ class MissedSettingTest {
   }
 
   @Test
+  void nodeWhoseOnlyPeerKeepsPausingRefusesNothingForGood() {
+    Simulation cluster = withStreamOnNodes4And5();
+    var http = new SimHttp(cluster);
+    cluster.cutOff(List.of(cluster.node(4), cluster.node(5)));
+    cluster.runFor(seconds(10));
+    assertThat(http.connect(cluster.node(5)).call(PUBLISH, LARGE).status()).isEqualTo(503);
+    for (int pause = 0; pause < 3; pause++) {
+      cluster.runFor(seconds(2));
+      cluster.node(4).pause();
+      cluster.runFor(seconds(2));
+      cluster.node(4).resume();
+    }
+
+    assertThat(http.connect(cluster.node(5)).call(PUBLISH, LARGE).status()).isEqualTo(503);
+  }
+
+  @Test
   void nodesThatAreCutOffTogetherDoNotRefuseByAnOldLimit() {
     Simulation cluster = withStreamOnNodes4And5();
     var http = new SimHttp(cluster);

@@ -167,6 +167,16 @@ class SequenceErrorsTest {
     }
   }
 
+  /** librdkafka survives no other answer to a batch that it has retried. */
+  @Test
+  void secondBatchOfANewProducerIsRetriedWhileItsFirstGoesToAnotherNode() {
+    TestKafkaListener.Wire elsewhere = node.connect();
+    for (int resend = 0; resend < 20; resend++) {
+      answer(elsewhere, 0, 0, new Outcome.Unknown());
+      assertThat(answer(other, 0, 1, UNKNOWN)).isEqualTo(NOT_ENOUGH_REPLICAS);
+    }
+  }
+
   @Test
   void missingBatchThatShowsItselfStartsTheCountAgain() {
     for (int round = 0; round < 40; round++) {

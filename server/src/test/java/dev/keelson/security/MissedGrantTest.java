@@ -68,6 +68,9 @@ class MissedGrantTest {
       new Accounts(node.core().cluster(), Administrator.of("admin", "secret"));
   private byte[] lastAnswer = {};
 
+  /** Only a refusal on a node that is cut off may wait for the controller, for two seconds. */
+  private boolean mayWait;
+
   @BeforeEach
   void addAnn() {
     addUser("ann");
@@ -95,12 +98,16 @@ class MissedGrantTest {
 
   @Test
   void nodeThatWakesFromAPauseRefusesNobodyUntilItHasCaughtUp() {
+    for (String user : List.of("bob", "cy", "di")) {
     node.pause();
-    addUser("bob");
+    addUser(user);
     cluster.runFor(millis(1_500));
     node.resume();
 
-    assertThat(get(READ, "bob")).isIn(403, 503);
+    assertThat(get(READ, user)).isIn(403, 503);
+    cluster.runFor(seconds(4));
+    assertThat(get(READ, user)).isEqualTo(403);
+    }
   }
 
   @Test
@@ -153,6 +160,7 @@ class MissedGrantTest {
 
     assertThat(errorOfMetadata(listener, "scans")).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
     assertThat(answersTo(listener, 11, fetch)).isZero();
+    mayWait = false;
     assertThat(errorOfMetadata(listener, "lone")).isEqualTo(Errors.NONE);
   }
 
@@ -272,6 +280,7 @@ class MissedGrantTest {
   }
 
   private void cutOff() {
+    mayWait = true;
     cluster.cutOff(List.of(node));
     cluster.runFor(seconds(4));
   }
@@ -341,7 +350,7 @@ class MissedGrantTest {
           RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
       var frame = Unpooled.buffer().writeInt(body.remaining()).writeBytes(body);
       node.loop().execute(() -> channel.writeInbound(frame));
-      cluster.runFor(millis(2_500));
+      cluster.runFor(millis(mayWait ? 2_500 : 500));
       if (channel.outboundMessages().peek() instanceof ByteBuf answer) {
         lastAnswer = ByteBufUtil.getBytes(answer);
       }

@@ -1,5 +1,6 @@
 package dev.keelson.status;
 
+import dev.keelson.cluster.Operator;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
@@ -45,6 +46,11 @@ class DivergenceTest {
     follower.disk().thaw();
     cluster.runFor(seconds(10));
     assertThat(http.metric(follower, "partitions_diverged")).isZero();
+    assertThat(reason()).doesNotContain("disagree");
+    assertThat(Operator.setAsideOn(follower)).containsExactly("parcel 7 left the depot");
+
+    leader.cutPower();
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 7 left the depot");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.keelson.clients;
 
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.local.LocalCluster;
@@ -21,7 +22,17 @@ class PythonClientsIT {
   @ValueSource(strings = {"kafka_python.py", "confluent.py"})
   void publishesReadsAndAdministers(String script) throws Exception {
     var command = List.of(PYTHON, "tools/src/test/python/" + script, cluster.bootstrapServers());
+    long stallsBefore = stalls();
 
-    assertThat(Program.run(command, List.of()).lines()).contains("done");
+    String printed = Program.run(command, List.of());
+
+    assertThat(printed.lines()).contains("done");
+    if (stalls() == stallsBefore) {
+      assertThat(printed).as("with no stall of a node").doesNotContain("asking again");
+    }
+  }
+
+  private long stalls() {
+    return Pattern.compile("stood still|gone silent|too sick").matcher(cluster.logs()).results().count();
   }
 }

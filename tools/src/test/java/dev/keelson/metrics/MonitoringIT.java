@@ -1,5 +1,6 @@
 package dev.keelson.metrics;
 
+import dev.keelson.local.LocalNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cli.Ran;
@@ -22,6 +23,7 @@ class MonitoringIT {
   private static final Path RULES = Path.of("deploy/prometheus/rules.yml");
   private static final Path DASHBOARD = Path.of("deploy/grafana/keelson.json");
   private static final Pattern METRIC = Pattern.compile("(?<![:\\w])keelson_\\w+");
+  private static final Pattern LATE = Pattern.compile("none of its peers|standing still|losing packets|further away");
 
   @Test
   void aNodeWithAFrozenDiskServesEveryMetricThatIsUsed() throws IOException {
@@ -33,15 +35,15 @@ class MonitoringIT {
       String fromStart = "auto.offset.reset=earliest";
       Ran.program("", "kcat", "-b", brokers, "-X", fromStart, "-e", "-G", "dispatch", "scans")
           .output();
-      for (int node = 1; node <= 3; node++) {
-        api.stallDisk(node);
+      for (var node : cluster.nodes()) {
+        new ApiClient(node.httpUri("/")).stallDisk(node.id());
       }
 
       var all = new StringBuilder();
       for (var node : cluster.nodes()) {
         String metrics = get(node.httpUri("/metrics").toString());
         Ran.program(metrics, "promtool", "check", "metrics").output();
-        assertThat(get(node.httpUri("/readyz").toString())).isEqualTo("ready\n");
+        assertThat(readinessOnceOnTime(node)).isEqualTo("ready\n200");
         all.append(metrics);
       }
 
@@ -81,6 +83,16 @@ class MonitoringIT {
 
     assertThat(Ran.program("", "promtool", "check", "rules", file.toString()).output())
         .contains(group.size() + " rules found");
+  }
+
+  /** A stall makes a node unready for a while. If its frozen disk did, this would never return. */
+  private static String readinessOnceOnTime(LocalNode node) {
+    String url = node.httpUri("/readyz").toString();
+    String answer;
+    do {
+      answer = Ran.program("", "curl", "-sS", "-w", "%{http_code}", url).output();
+    } while (LATE.matcher(answer).find());
+    return answer;
   }
 
   private static String get(String url) {

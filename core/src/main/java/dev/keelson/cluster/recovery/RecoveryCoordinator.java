@@ -1,5 +1,6 @@
 package dev.keelson.cluster.recovery;
 
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -310,15 +311,34 @@ public final class RecoveryCoordinator implements Recoveries {
     return cluster.metadata().isDeleted(order.partitionId());
   }
 
+  /** An order comes again if its answer was lost. Its term is drawn at random, and so names it. */
+  private boolean isCarriedOut(RecoveryOrder order) {
+    Placement placement = cluster.metadata().placement(order.partitionId());
+    return placement != null && placement.recovery().term() == order.point().term();
+  }
+
   static Encoder request(Kind kind) {
     return new Encoder().constant(kind);
   }
 
   private <T> void call(
       int node, Encoder request, Function<ByteBuffer, T> decoder, Consumer<@Nullable T> done) {
-    peers
-        .rpc()
-        .call(node, Service.RECOVERY, request.end().written(), CALL_TIMEOUT_NANOS, decoder, done);
+    long deadlineNanos = controllerRecovery.loop().nanos() + CALL_TIMEOUT_NANOS;
+    call(node, request.end().written(), deadlineNanos, decoder, done);
+  }
+
+  /** A stall ends a link and its calls. The node is absent only if no new link comes either. */
+  private <T> void call(int node, ByteBuffer request, long deadlineNanos, Function<ByteBuffer, T> decoder, Consumer<@Nullable T> done) {
+    boolean wasLinked = peers.isUp(node);
+    Consumer<@Nullable T> answered =
+        answer -> {
+          if (answer == null && wasLinked && controllerRecovery.loop().nanos() < deadlineNanos) {
+            call(node, request, deadlineNanos, decoder, done);
+          } else {
+            done.accept(answer);
+          }
+        };
+    peers.rpc().call(node, Service.RECOVERY, request, CALL_TIMEOUT_NANOS, decoder, answered);
   }
 
   private static PeerRequest decode(ByteBuffer request) {
@@ -382,7 +402,7 @@ public final class RecoveryCoordinator implements Recoveries {
               actor,
               start,
               order,
-              recovered -> reply.accept(new Encoder().flag(recovered).end().written()));
+              recovered -> reply.accept(new Encoder().flag(recovered || isCarriedOut(order)).end().written()));
     }
   }
 }

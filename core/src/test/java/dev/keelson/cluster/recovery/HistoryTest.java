@@ -952,6 +952,28 @@ class HistoryTest {
   }
 
   @Test
+  void aStreamThatAnOldCopyVouchedForDoesNotServeAPartitionThatWasAddedToAnother() {
+    Runnable addAndSave =
+        () -> {
+          SimNode via = cluster.node(4);
+          Topic first = requireNonNull(via.metadata().topic("first"));
+          cluster.submit(
+              via, new Command.AddPartitions(first.id(), 2, List.of(List.of(4, 5, 6)), false));
+          long added = requireNonNull(via.metadata().topic("first")).partitionId(1);
+          var producer = cluster.producer(added).via(() -> via);
+          producer.send("salary");
+          cluster.await("the message", () -> producer.unsaved() == 0);
+        };
+    recoverFromALogThatCreatesPublicOn(List.of(4, 5, 6), addAndSave, true);
+    startTheRestAndRecover();
+
+    if (cluster.metadata().topic("public") != null) {
+      assertThat(cluster.readAll("public")).isEmpty();
+    }
+    assertThat(operator.readAll(topic("first").partitionId(1))).containsExactly("salary");
+  }
+
+  @Test
   void aStreamWhoseVotersTookPartInTheRecoveryKeepsWhatItHasSavedSince() {
     ofNodes(7);
     create("other", List.of(7, 6, 4));

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.recovery;
 
+import dev.keelson.cluster.ReturnedStreams;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.loop.Nanos.millis;
@@ -47,7 +48,7 @@ class RandomRivalsTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void everySavedMessageIsKeptOrSetAside(long seed) {
+  void everySavedMessageIsKeptOrReturned(long seed) {
     random = new SplittableRandom(seed);
     cluster.history.mayHaveRivals = true;
     cluster.runFor(seconds(5));
@@ -71,7 +72,10 @@ class RandomRivalsTest {
     operator.awaitWhole();
 
     var found = new HashSet<String>();
-    cluster.nodes().forEach(node -> found.addAll(Operator.setAsideOn(node)));
+    operator.awaitReturns();
+    for (Topic returned : ReturnedStreams.allIn(cluster.metadata())) {
+      found.addAll(operator.readAll(returned.partitionId(0)));
+    }
     for (Topic topic : streamsIn(cluster.metadata())) {
       operator.save(topic.name(), "the end");
       List<String> read = cluster.readAll(topic.name());

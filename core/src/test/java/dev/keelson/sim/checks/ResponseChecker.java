@@ -157,7 +157,13 @@ public final class ResponseChecker {
     int from = mayGoOnHere ? sequence.first() : 0;
     for (Sequence old : List.copyOf(stored.keySet())) {
       if (old.producer() == producer && old.first() >= from) {
-        expired.add(Objects.requireNonNull(stored.remove(old)));
+        Publish earlier = Objects.requireNonNull(stored.remove(old));
+        if (!LongStream.range(earlier.storedAt, earlier.storedAt + earlier.records)
+            .allMatch(forgetting::mayBeGone)) {
+          throw NO_DUPLICATE.broken(
+              "%s of %s goes back past %s, which is retained".formatted(sequence, partition, earlier));
+        }
+        expired.add(earlier);
       }
     }
     next.put(producer, new Sequence(producer, sequence.epoch(), from));
@@ -298,11 +304,11 @@ public final class ResponseChecker {
     boolean isOutOfSequence =
         overlap < 0
             || (publish.isSelfNamed
-                ? overlap > 0 && overlap < publish.records && contents.hasSaved(publish, overlap)
+                ? overlap < publish.records && contents.hasSaved(publish, overlap)
                 : original == null
                     ? forgetting.mayBeLostDuring(publish)
                     : forgetting.isOld(original));
-    return isOutOfSequence && isTrueNext(publish, sequence, expected);
+    return overlap != 0 && isOutOfSequence && isTrueNext(publish, sequence, expected);
   }
 
   /**

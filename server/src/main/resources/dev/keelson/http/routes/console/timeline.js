@@ -79,6 +79,6 @@ function entry(line) {
   const [tone, say] = KINDS[line.kind] ?? ['plain', () => `reported: ${words(line.kind)}`];
   const date = new Date(line.at);
   const when = line.ageMillis < DAY_MILLIS ? clock(line.at) : date.toLocaleDateString('en-GB', { day: 'numeric', month: 'short' });
-  const what = line.nodes.size > 1 ? say(line).replace('its disk', 'their disks') : say(line);
+  const what = line.nodes.size > 1 ? say(line).replace('its disk', 'their disks').replace('its peers', 'their peers').replace(/^is /, 'are ').replace(/^was /, 'were ') : say(line);
   return h('li', { class: tone }, h('time', { title: date.toString() }, when), h('span', {}, h('b', {}, who(line.nodes)), ` ${what}`));
 }

@@ -1,0 +1,47 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.loop.Nanos.micros;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.Recoveries.Outcome;
+import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every folder has been moved. A node then stands still for long enough to lose its links. */
+class StallDuringRecoveryTest {
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "2, 1", "2, 2", "2, 3"})
+  void recoveryIsDoneWheneverANodeBrieflyStandsStill(int asked, int stalled) {
+    for (int afterMicros = 0; afterMicros <= 1_000; afterMicros += 100) {
+      Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+      var operator = new Operator(cluster);
+      operator.save("scans", "parcel");
+      cluster.runFor(seconds(1));
+      cluster.nodes().forEach(SimNode::crash);
+      cluster.nodes().forEach(node -> node.restartOnCopyOf(node.disk().backup()));
+      cluster.runFor(seconds(5));
+      SimNode via = cluster.node(asked);
+
+      List<Outcome> outcomes = operator.begin(via, Scope.ALL, operator.plan(via));
+      cluster.runFor(micros(afterMicros));
+      cluster.node(stalled).pause();
+      cluster.runFor(millis(700));
+      cluster.node(stalled).resume();
+      cluster.await("the recovery to end", () -> !outcomes.isEmpty());
+
+      assertThat(outcomes.getFirst())
+          .as("with a stall after %d µs", afterMicros)
+          .isInstanceOf(Recoveries.Done.class);
+      operator.awaitWhole();
+      assertThat(cluster.readAll("scans")).containsExactly("parcel");
+    }
+  }
+}
