@@ -11,15 +11,15 @@ public sealed interface ReadResult {
    *
    * @param mayKeep whether the buffers stay valid after the callback has returned
    */
-  record Batches(List<ByteBuffer> batches, long startOffset, long endOffset, boolean mayKeep)
+  record Batches(List<ByteBuffer> batches, long startOffset, long endOffset, boolean mayKeep, ReadHistory history)
       implements ReadResult {
     public Batches(List<ByteBuffer> batches, long startOffset, long endOffset) {
-      this(batches, startOffset, endOffset, false);
+      this(batches, startOffset, endOffset, false, ReadHistory.UNTOLD);
     }
   }
 
   /** The offset is certainly not in the partition. */
-  record OutOfRange(long startOffset, long endOffset) implements ReadResult {}
+  record OutOfRange(long startOffset, long endOffset, ReadHistory history) implements ReadResult {}
 
   /**
    * Not now: the leader has changed, its disk is frozen, or the data is being repaired. Try again.

@@ -8,6 +8,7 @@ import java.util.Arrays;
  */
 public enum Feature {
   PRODUCER_DIGESTS(5, "a retry is told from a new message by its content"),
+  READ_POSITIONS(5, "an HTTP reader's position names its stream and its history"),
   RETURNED_STREAMS(5, "messages that a recovery gave up come back with their disks");
 
   /** The level of the oldest data folders. */

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
@@ -213,11 +214,11 @@ final class MemoryPartitions implements Partitions {
         return;
       }
       if (offset < startOffset || offset > endOffset) {
-        done.accept(new ReadResult.OutOfRange(startOffset, endOffset));
+        done.accept(new ReadResult.OutOfRange(startOffset, endOffset, ReadHistory.UNTOLD));
         return;
       }
       List<ByteBuffer> found = find(offset, maxBytes);
-      var result = new ReadResult.Batches(found, startOffset, endOffset, onDisk);
+      var result = new ReadResult.Batches(found, startOffset, endOffset, onDisk, ReadHistory.UNTOLD);
       if (onDisk) {
         diskReads.add(() -> done.accept(result));
       } else {

@@ -65,7 +65,7 @@ final class TailCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "WHERE",
-      description = "Begin at 'start', an offset, or a time such as 2027-01-05T09:30:00Z.")
+      description = "Begin at 'start', an offset, a position, or a time such as 2027-01-05T09:30:00Z.")
   @Nullable String from;
 
   @Option(
@@ -96,7 +96,7 @@ final class TailCommand implements Callable<Integer> {
         partition != null
             ? List.of(partition)
             : IntStream.range(0, countPartitions(client)).boxed().toList();
-    if (numbers.size() > 1 && first.matches("\\d+")) {
+    if (numbers.size() > 1 && first.matches("\\d+|-?\\d+\\..*")) {
       throw api.misuse("Each partition has its own offsets. Add --partition");
     }
     int limit = Math.max(MIN_PAGE_MESSAGES, MESSAGES_HELD / numbers.size());
@@ -351,7 +351,8 @@ final class TailCommand implements Callable<Integer> {
         count +=
             page.path("messages")
                 .valueStream()
-                .filter(m -> m.path("offset").asLong() < end)
+                .map(m -> m.path("offset").asLong())
+                .filter(each -> first <= each && each < end)
                 .count();
         offset = page.path("next").asLong();
       }
@@ -378,7 +379,16 @@ final class TailCommand implements Callable<Integer> {
         }
       }
       nextOffset = page.path("next").asLong();
-      position = Long.toString(nextOffset);
+      position = page.path("position").asText(Long.toString(nextOffset));
+      if (page.has("recovered")) {
+        api.err()
+            .printf(
+                "keelson: partition %d was recovered. What was read of it before, from offset %d"
+                    + " on, may be lost.%s%n",
+                number,
+                page.at("/recovered/safeOffset").asLong(),
+                page.at("/recovered/rewound").asBoolean() ? " Going on from there." : "");
+      }
       firstEndOffset = firstEndOffset < 0 ? page.path("endOffset").asLong() : firstEndOffset;
     }
   }

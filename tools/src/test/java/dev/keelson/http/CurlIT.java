@@ -81,12 +81,12 @@ class CurlIT {
     command.command().addAll(List.of("-H", "Accept: text/event-stream", "-H", "Last-Event-ID: 0"));
     Process listener = command.start();
     try (var events = listener.inputReader()) {
-      assertThat(events.readLine()).isEqualTo("id: 0");
+      assertThat(events.readLine()).startsWith("id: 0.");
       assertThat(events.readLine()).isEmpty();
 
       post(3, "/v1/streams/live/messages", 1, "news");
 
-      assertThat(events.readLine()).isEqualTo("id: 1");
+      assertThat(events.readLine()).startsWith("id: 1.");
       assertThat(events.readLine()).startsWith("data: {\"offset\":1,").endsWith("\"news\"}");
     } finally {
       listener.destroy();

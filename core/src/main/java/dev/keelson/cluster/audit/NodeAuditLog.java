@@ -149,7 +149,7 @@ public final class NodeAuditLog implements AuditLog {
           1,
           0,
           result -> {
-            if (result instanceof ReadResult.OutOfRange(long _, long end)) {
+            if (result instanceof ReadResult.OutOfRange(_, long end, _)) {
               endOffset = end;
               partitions.findByTime(
                   partitionId,

@@ -1,5 +1,6 @@
 package dev.keelson.partition.fetch;
 
+import dev.keelson.schema.Feature;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
@@ -135,7 +136,7 @@ public final class FetchRouter {
             Service.READ,
             out,
             timeoutNanos,
-            FetchRouter::decode,
+            ReadResultCodec::decode,
             result -> done.accept(result == null ? new Unavailable() : result));
   }
 
@@ -310,33 +311,7 @@ public final class FetchRouter {
     }
   }
 
-  private static ByteBuffer encode(ReadResult result) {
-    return switch (result) {
-      case Batches(var batches, long start, long end, _) -> {
-        int bytes = batches.stream().mapToInt(batch -> 4 + batch.remaining()).sum();
-        var out = ByteBuffer.allocate(17 + bytes).put((byte) 0).putLong(start).putLong(end);
-        batches.forEach(batch -> out.putInt(batch.remaining()).put(batch.duplicate()));
-        yield out.flip();
-      }
-      case OutOfRange(long start, long end) ->
-          ByteBuffer.allocate(17).put((byte) 1).putLong(start).putLong(end).flip();
-      case Unavailable _ -> ByteBuffer.allocate(0);
-    };
-  }
-
-  private static ReadResult decode(ByteBuffer in) {
-    if (!in.hasRemaining()) {
-      return new Unavailable();
-    }
-    if (in.get() != 0) {
-      return new OutOfRange(in.getLong(), in.getLong());
-    }
-    var result = new Batches(new ArrayList<>(), in.getLong(), in.getLong());
-    while (in.hasRemaining()) {
-      ByteBuffer batch = RaftCodec.sized(in);
-      Payload.requireValidBatch(batch);
-      result.batches().add(batch);
-    }
-    return result;
+  private ByteBuffer encode(ReadResult result) {
+    return ReadResultCodec.encode(result, directory.isOn(Feature.READ_POSITIONS));
   }
 }

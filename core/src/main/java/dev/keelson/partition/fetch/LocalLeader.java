@@ -1,5 +1,6 @@
 package dev.keelson.partition.fetch;
 
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
@@ -50,6 +51,7 @@ public final class LocalLeader implements LeaderHandle {
   private final int epoch;
   private final LeaderEpochs epochs;
   private final List<RecoveryPoint.Cut> cuts;
+  private final ReadHistory history;
   private final StoredLog.Recent recent;
   private final Queue<Runnable> watchers = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<PendingReadIndex> pendingReadIndexes = new ArrayDeque<>(0);
@@ -83,6 +85,7 @@ public final class LocalLeader implements LeaderHandle {
     this.cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
     this.epoch = replica.state().logEpoch().number();
     onCommit();
+    this.history = epochs.history(endOffset, cuts);
     watchedOffset = endOffset;
     leaseEndNanos = loop.nanos();
   }
@@ -145,7 +148,7 @@ public final class LocalLeader implements LeaderHandle {
     } else if (offset > endOffset()) {
       readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
     } else if (offset == endOffset()) {
-      done.accept(new ReadResult.Batches(List.of(), startOffset(), endOffset()));
+      done.accept(new ReadResult.Batches(List.of(), startOffset(), endOffset(), false, history));
     } else if (needsLease()) {
       long askedNanos = loop.nanos();
       readIndex(
@@ -159,7 +162,7 @@ public final class LocalLeader implements LeaderHandle {
       var batches = new ArrayList<ByteBuffer>();
       BatchSink sink = (memory, position, length) -> batches.add(memory.slice(position, length));
       if (readRecent(offset, maxBytes, sink) > offset) {
-        done.accept(new ReadResult.Batches(batches, startOffset(), endOffset()));
+        done.accept(new ReadResult.Batches(batches, startOffset(), endOffset(), false, history));
       } else {
         fromDisk(maxBytes, (bytes, then) -> readLog(offset, bytes, then), done);
       }
@@ -171,11 +174,11 @@ public final class LocalLeader implements LeaderHandle {
    * gets an empty batch like those that were deleted.
    */
   private ReadResult readBefore(long start, long offset) {
-    if (epochs.afterJumps(offset, endOffset(), cuts) < start) {
-      return new ReadResult.OutOfRange(start, endOffset());
+    if (history.afterJumps(offset) < start) {
+      return new ReadResult.OutOfRange(start, endOffset(), history);
     }
     ByteBuffer gap = Payload.batch(BatchFilter.gap(offset, start));
-    return new ReadResult.Batches(List.of(gap), start, endOffset());
+    return new ReadResult.Batches(List.of(gap), start, endOffset(), false, history);
   }
 
   /** Runs on the partition's shard. */
@@ -258,7 +261,7 @@ public final class LocalLeader implements LeaderHandle {
     if (!confirmed) {
       done.accept(new ReadResult.Unavailable());
     } else if (offset > endOffset()) {
-      done.accept(new ReadResult.OutOfRange(startOffset(), endOffset()));
+      done.accept(new ReadResult.OutOfRange(startOffset(), endOffset(), history));
     } else {
       read(offset, maxBytes, done);
     }
@@ -295,7 +298,7 @@ public final class LocalLeader implements LeaderHandle {
       }
     }
     traffic().fetched(batches.stream().mapToLong(ByteBuffer::remaining).sum());
-    return new ReadResult.Batches(batches, startOffset(), endOffset(), true);
+    return new ReadResult.Batches(batches, startOffset(), endOffset(), true, history);
   }
 
   @Override

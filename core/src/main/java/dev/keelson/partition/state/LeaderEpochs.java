@@ -1,5 +1,6 @@
 package dev.keelson.partition.state;
 
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.RecoveryPoint.Cut;
@@ -161,15 +162,19 @@ public final class LeaderEpochs {
     return index;
   }
 
-  /** The first offset from {@code offset} on that no recovery has jumped over. */
-  public long afterJumps(long offset, long endOffset, List<Cut> cuts) {
-    long after = offset;
+  /** What readers are told of the recoveries that this log has been through. */
+  public ReadHistory history(long endOffset, List<Cut> cuts) {
+    var recoveries = new ArrayList<ReadHistory.Recovery>();
     for (Cut cut : cuts) {
-      if (cut.epoch() <= last().number && endOf(cut.epoch() - 1, endOffset).endOffset() <= after) {
-        after = Math.max(after, cut.resumeOffset());
+      if (cut.epoch() <= last().number) {
+        EpochEnd kept = endOf(cut.epoch() - 1, endOffset);
+        long safeOffset = endForConsumer(cut.epoch() - 1, 0, endOffset, cuts).endOffset();
+        recoveries.add(
+            new ReadHistory.Recovery(
+                kept.epoch(), safeOffset, kept.endOffset(), cut.resumeOffset()));
       }
     }
-    return after;
+    return new ReadHistory(last().number, List.copyOf(recoveries));
   }
 
   int encodedBytes() {

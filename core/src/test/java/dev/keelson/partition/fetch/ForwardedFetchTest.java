@@ -1,5 +1,6 @@
 package dev.keelson.partition.fetch;
 
+import dev.keelson.partition.ReadHistory;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +35,7 @@ class ForwardedFetchTest {
     cluster.read(follower, partitionId, 1, 1, 0, results::add);
     cluster.runFor(millis(100));
 
-    assertThat(results).containsExactly(new ReadResult.Batches(List.of(), 0, 1));
+    assertThat(results).containsExactly(nothingUpTo(1));
   }
 
   @Test
@@ -114,6 +115,10 @@ class ForwardedFetchTest {
 
     cluster.runFor(seconds(121));
 
-    assertThat(results).containsExactly(new ReadResult.Batches(List.of(), 0, 0));
+    assertThat(results).containsExactly(nothingUpTo(0));
+  }
+
+  private static ReadResult nothingUpTo(long endOffset) {
+    return new ReadResult.Batches(List.of(), 0, endOffset, false, new ReadHistory(1, List.of()));
   }
 }

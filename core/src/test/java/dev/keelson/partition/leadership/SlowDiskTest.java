@@ -1,5 +1,6 @@
 package dev.keelson.partition.leadership;
 
+import dev.keelson.partition.ReadHistory;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,7 +30,7 @@ class SlowDiskTest {
     leader.disk().freeze();
     leader.<ReadResult>request(
         (core, done) -> core.partitions().read(cluster.partitionOf("scans"), 0, 1024, 0, done),
-        new ReadResult.OutOfRange(-1, -1),
+        new ReadResult.OutOfRange(-1, -1, ReadHistory.UNTOLD),
         results::add);
     cluster.runFor(seconds(10));
 

@@ -295,7 +295,7 @@ public final class ResponseChecker {
   /** {@code endAtCall} is where the partition ended when the read was asked for. */
   public void checkRead(long offset, long endAtCall, ReadResult result) {
     switch (result) {
-      case ReadResult.Batches(var batches, long startOffset, long endOffset, _) -> {
+      case ReadResult.Batches(var batches, long startOffset, long endOffset, _, _) -> {
         checkRange(startOffset, endOffset);
         long nextOffset = offset;
         for (ByteBuffer batch : batches) {
@@ -307,7 +307,7 @@ public final class ResponseChecker {
               isMadeUp ? checkDeletedJump(nextOffset, batch) : checkBatch(nextOffset, batch);
         }
       }
-      case ReadResult.OutOfRange(long startOffset, long endOffset) -> {
+      case ReadResult.OutOfRange(long startOffset, long endOffset, _) -> {
         checkRange(startOffset, endOffset);
         if (offset >= startOffset && offset <= endAtCall) {
           throw NOTHING_VANISHES.broken(
@@ -330,7 +330,7 @@ public final class ResponseChecker {
 
   /** A search by time must skip no batch that is late enough and still kept. */
   public void checkSearch(long timeMillis, long endAtCall, ReadResult result) {
-    if (result instanceof ReadResult.Batches(var batches, long startOffset, _, _)) {
+    if (result instanceof ReadResult.Batches(var batches, long startOffset, _, _, _)) {
       long found = batches.isEmpty() ? endAtCall : SimBatches.offsetOf(batches.getFirst());
       checkRead(found, endAtCall, result);
       for (long offset = startOffset;

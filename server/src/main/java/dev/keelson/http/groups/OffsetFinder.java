@@ -33,7 +33,7 @@ record OffsetFinder(Partitions partitions, BatchValidator scanner) {
         0,
         result ->
             done.accept(
-                result instanceof ReadResult.OutOfRange(long start, long end)
+                result instanceof ReadResult.OutOfRange(long start, long end, _)
                     ? OptionalLong.of(request.offsetWithin(start, end))
                     : OptionalLong.empty()));
   }

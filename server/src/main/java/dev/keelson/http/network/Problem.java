@@ -20,6 +20,7 @@ public final class Problem extends RuntimeException {
     METHOD_NOT_ALLOWED(405, "Not a method of this path"),
     SEQUENCE_GAP(409, "A sequence number was skipped"),
     CONFLICT(409, "The cluster's state does not allow it"),
+    OTHER_STREAM(410, "The position is not of this stream"),
     TOO_LARGE(413, "The body is too large"),
     UNSUPPORTED_ENCODING(415, "The body is in a coding that is not unpacked here"),
     OUT_OF_RANGE(416, "The offset is not in the partition"),

@@ -1,5 +1,8 @@
 package dev.keelson.http.network;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.Arrays;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Request(
     Route route, String name, Map<String, List<String>> query, HttpHeaders headers) {
+  private static final Pattern EVENTS =
+      Pattern.compile("(?i)text/event-stream(?!.*;\\s*q=0(\\.0*)?\\s*(;|$))\\s*(;.*)?");
+
   Permission needed() {
     return route.needs().apply(name);
   }
@@ -51,6 +57,17 @@ public record Request(
 
   public @Nullable String header(String key) {
     return single(key, headers.getAll(key));
+  }
+
+  public boolean wantsEvents() {
+    return acceptsEvents(headers);
+  }
+
+  /** Whether Accept names the type of server-sent events, with a weight above 0. */
+  static boolean acceptsEvents(HttpHeaders headers) {
+    return headers.getAll(HttpHeaderNames.ACCEPT).stream()
+        .flatMap(value -> Arrays.stream(value.split(",")))
+        .anyMatch(range -> EVENTS.matcher(range.strip()).matches());
   }
 
   public static long number(String what, String text, long min, long max) {

@@ -1,5 +1,6 @@
 package dev.keelson.http.routes;
 
+import dev.keelson.partition.ReadHistory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -34,8 +35,11 @@ public final class MessagePage {
   private static final int QUICK_BYTES = 16 << 10;
 
   /** More than the JSON around one message, or around a page's messages. */
-  private static final int FRAMING_BYTES = 128;
+  private static final int FRAMING_BYTES = 256;
 
+  private final ReadHistory history;
+  private final long endOffset;
+  private final Position from;
   private final long notBeforeMillis;
   private final int limit;
   private final boolean events;
@@ -46,8 +50,11 @@ public final class MessagePage {
   private int longestUnpackedBytes;
 
   private MessagePage(
-      long fromOffset, long notBeforeMillis, int limit, boolean events, long roomBytes) {
-    this.nextOffset = fromOffset;
+      ReadResult.Batches copy, Position from, long notBeforeMillis, int limit, boolean events, long roomBytes) {
+    this.history = copy.history();
+    this.endOffset = copy.endOffset();
+    this.from = from;
+    this.nextOffset = from.offset();
     this.notBeforeMillis = notBeforeMillis;
     this.limit = limit;
     this.events = events;
@@ -60,7 +67,7 @@ public final class MessagePage {
    * tiny.
    */
   static long usualRoomFor(int storedBytes) {
-    return 2L * storedBytes + 4 * FRAMING_BYTES;
+    return 2L * storedBytes + 2 * FRAMING_BYTES;
   }
 
   /** Whether a shard may render the batches itself: they are short, and none is compressed. */
@@ -74,18 +81,24 @@ public final class MessagePage {
 
   /**
    * {@code copy} has its batches in one heap buffer. {@code events} asks for server-sent events.
-   * The page begins with the first message from {@code fromOffset} on whose timestamp is {@code
+   * The page begins with the first message from {@code from} on whose timestamp is {@code
    * notBeforeMillis} or later.
    */
   public static MessagePage of(
       ReadResult.Batches copy,
-      long fromOffset,
+      Position from,
+      @Nullable RecoveryNotice notice,
       long notBeforeMillis,
       int limit,
       boolean events,
       long roomBytes) {
-    var page = new MessagePage(fromOffset, notBeforeMillis, limit, events, roomBytes);
-    page.write(events ? "" : "{\"messages\":[");
+    var page = new MessagePage(copy, from, notBeforeMillis, limit, events, roomBytes);
+    if (!events) {
+      page.write(notice == null ? "{" : "{\"recovered\":" + notice.json() + ",");
+      page.write("\"messages\":[");
+    } else if (notice != null) {
+      page.write("event: recovered\nid: " + from.eventId() + "\ndata: " + notice.json() + "\n\n");
+    }
     ByteBuffer batches = copy.batches().getFirst().slice();
     int at = 0;
     for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
@@ -96,18 +109,23 @@ public final class MessagePage {
       }
     }
     if (!events) {
-      page.write("],\"next\":" + page.nextOffset() + ",\"startOffset\":" + copy.startOffset());
+      page.write("],\"position\":\"" + from.at(page.nextOffset()).text());
+      page.write("\",\"next\":" + page.nextOffset() + ",\"startOffset\":" + copy.startOffset());
       page.write(",\"endOffset\":" + copy.endOffset() + "}");
     } else if (page.messages == 0) {
       // An empty page still sends an event id, from which a client that reconnects can resume.
-      page.write("id: " + (page.nextOffset() - 1) + "\n\n");
+      page.write("id: " + from.at(page.nextOffset()).eventId() + "\n\n");
     }
     return page;
   }
 
-  /** Where the next page begins. Compaction may have removed offsets before it, and after it. */
+  /** Where the next page begins. Compaction may have removed offsets before it, and after it. It is beyond a recovery's jump, so that an offset within one is known to be from before. */
   public long nextOffset() {
-    return nextOffset;
+    return afterJumps(nextOffset);
+  }
+
+  private long afterJumps(long offset) {
+    return Math.max(offset, Math.min(history.afterJumps(offset), endOffset));
   }
 
   /** If this is more than the room that the page was given, the page has no text. */
@@ -163,7 +181,7 @@ public final class MessagePage {
               "HTTP cannot serve the batch at offset %d: %s. Read it with a Kafka client, or go on"
                       .formatted(batch.baseOffset(), e.getMessage())
                   + " from the offset after it.")
-          .with("next", batch.nextOffset());
+          .with("next", afterJumps(batch.nextOffset()));
     }
   }
 
@@ -182,7 +200,7 @@ public final class MessagePage {
   }
 
   private void render(long offset, long timeMillis, RecordReader.Fields fields) {
-    write(events ? "id: " + offset + "\ndata: " : messages > 0 ? "," : "");
+    write(events ? "id: " + from.at(offset + 1).eventId() + "\ndata: " : messages > 0 ? "," : "");
     try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
       json.writeStartObject();
       json.writeNumberField("offset", offset);

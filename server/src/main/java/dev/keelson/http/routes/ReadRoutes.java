@@ -1,5 +1,10 @@
 package dev.keelson.http.routes;
 
+import dev.keelson.schema.Feature;
+import dev.keelson.partition.ReadHistory;
+import dev.keelson.cluster.metadata.Topic;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import static org.apache.kafka.common.acl.AclOperation.READ;
 
 import dev.keelson.http.network.Exchange;
@@ -31,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * shard.
  */
 public final class ReadRoutes {
+  private static final String LAST_EVENT = "Last-Event-ID";
+  private static final Pattern RELATIVE = Pattern.compile("start|end|-.*|[^T]*T.*");
   private static final int MAX_LIMIT = 10_000;
   private static final long DEFAULT_WAIT_SECONDS = 20;
   private static final long MAX_WAIT_SECONDS = 60;
@@ -70,9 +77,46 @@ public final class ReadRoutes {
     if (readers.incrementAndGet() > MAX_READERS) {
       throw Problem.unavailable("This node has too many readers. Try another.");
     }
+    Request request = exchange.request();
+    Position given = givenPosition(request);
+    int number = (int) request.parameter("partition", 0, Integer.MAX_VALUE, 0);
+    Predicate<Topic> isExpected =
+        topic ->
+            given == null
+                || given.isBare()
+                || given.partition() == Position.tagOf(topic, topic.partitionId(number));
     topics.find(
         exchange,
-        topic -> new Reader(exchange, topics.partitionOf(topic, exchange.request())).begin());
+        isExpected,
+        topic -> {
+          var reader = new Reader(exchange, topic);
+          if (!isExpected.test(topic)) {
+            throw new Problem(
+                Problem.Kind.OTHER_STREAM,
+                "That position is of another partition, or of an earlier stream with this name."
+                    + " Read this one from=start.");
+          }
+          reader.begin(given);
+        });
+  }
+
+  private static boolean resumesEvents(Request request) {
+    return request.wantsEvents() && request.header(LAST_EVENT) != null;
+  }
+
+  /** Null if the request names a relative place, such as the start or a time. */
+  private static @Nullable Position givenPosition(Request request) {
+    boolean resumes = resumesEvents(request);
+    String what = resumes ? LAST_EVENT : "from";
+    String text = resumes ? request.header(what) : request.parameter(what);
+    if (text != null && text.contains(".") && !text.contains("T")) {
+      return Position.parse(what, text);
+    } else if (text != null && resumes) {
+      return Position.bare(Request.number(what, text, -1, Long.MAX_VALUE - 1) + 1);
+    }
+    return text == null || RELATIVE.matcher(text).matches()
+        ? null
+        : Position.bare(Request.number(what, text, 0, Long.MAX_VALUE));
   }
 
   private static long parseTime(String text) {
@@ -90,10 +134,16 @@ public final class ReadRoutes {
     private final Loop loop;
     private final TailWaiters tails = tailsByLoop.get();
     private final long partitionId;
+    private final long partitionTag;
     private final boolean events;
     private final int limit;
     private final long waitUntilNanos;
-    private long offset;
+    private Position position = Position.bare(0);
+
+    /** Whether the position has been held against a history, or has none behind it. */
+    private boolean isChecked;
+
+    private @Nullable RecoveryNotice notice;
     private long failingSinceNanos = NOT_FAILING;
     private Loop.Timer waitTimer = () -> {};
     private final TailWaiters.Waiter waiter = this::woken;
@@ -116,24 +166,25 @@ public final class ReadRoutes {
     /** Until a message has been sent, those with an earlier timestamp are passed over. */
     private long notBeforeMillis = Long.MIN_VALUE;
 
-    Reader(Exchange exchange, long partitionId) {
+    Reader(Exchange exchange, Topic topic) {
       Request request = exchange.request();
       this.exchange = exchange;
       loop = exchange.loop();
-      this.partitionId = partitionId;
-      events = request.headers().getAll("Accept").toString().contains("text/event-stream");
+      partitionId = topics.partitionOf(topic, request);
+      partitionTag = Position.tagOf(topic, partitionId);
+      events = request.wantsEvents();
       limit = (int) request.parameter("limit", 1, MAX_LIMIT, MAX_LIMIT);
       long waitSeconds = request.parameter("wait", 0, MAX_WAIT_SECONDS, DEFAULT_WAIT_SECONDS);
       waitUntilNanos = loop.nanos() + Nanos.seconds(waitSeconds);
     }
 
-    void begin() {
+    void begin(@Nullable Position given) {
       exchange.whenAnswered(this::end);
       exchange.whenAbandoned(this::stopWaiting);
-      String lastEvent = exchange.request().header("Last-Event-ID");
       String from = exchange.request().parameter("from");
-      if (events && lastEvent != null) {
-        offset = Request.number("Last-Event-ID", lastEvent, -1, Long.MAX_VALUE - 1) + 1;
+      isChecked = given == null;
+      if (given != null) {
+        position = given;
         read();
       } else if (from == null || from.equals("start")) {
         approximate = true;
@@ -143,11 +194,8 @@ public final class ReadRoutes {
       } else if (from.contains("T")) {
         notBeforeMillis = parseTime(from);
         beginAtTime();
-      } else if (from.startsWith("-")) {
-        beginBeforeEnd(-Request.number("from", from, -Long.MAX_VALUE, -1));
       } else {
-        offset = Request.number("from", from, 0, Long.MAX_VALUE);
-        read();
+        beginBeforeEnd(-Request.number("from", from, -Long.MAX_VALUE, -1));
       }
     }
 
@@ -159,8 +207,8 @@ public final class ReadRoutes {
       ask(
           Long.MAX_VALUE,
           result -> {
-            if (result instanceof ReadResult.OutOfRange(long start, long end)) {
-              offset = Math.max(start, end - messages);
+            if (result instanceof ReadResult.OutOfRange(long start, long end, var history)) {
+              position = positionIn(history, Math.max(start, end - messages));
               approximate = true;
               read();
             } else {
@@ -180,13 +228,13 @@ public final class ReadRoutes {
         retry(this::beginAtTime);
         return;
       }
-      offset = found.getAsLong();
+      position = Position.bare(found.getAsLong());
       approximate = true;
       read();
     }
 
     private void read() {
-      ask(offset, this::received);
+      ask(position.offset(), this::received);
     }
 
     private void ask(long at, Consumer<ReadResult> then) {
@@ -205,13 +253,13 @@ public final class ReadRoutes {
       if (!events) {
         Runnable giveUp =
             () -> {
-              if (tails.cancel(partitionId, offset, waiter)) {
+              if (tails.cancel(partitionId, position.offset(), waiter)) {
                 exchange.attempt(this::read);
               }
             };
         waitTimer = loop.schedule(waitUntilNanos - loop.nanos(), giveUp);
       }
-      tails.await(partitionId, offset, waiter);
+      tails.await(partitionId, position.offset(), waiter);
     }
 
     private void woken(ReadResult result, Runnable done) {
@@ -223,7 +271,7 @@ public final class ReadRoutes {
             if (!(result instanceof ReadResult.Batches copy)) {
               leaveTail();
               retry(this::read);
-            } else if (!keepsPolling(copy) && reserveFor(copy, () -> render(copy))) {
+            } else if (holdsIn(copy) && !keepsPolling(copy) && reserveFor(copy, () -> render(copy))) {
               render(copy);
             }
           });
@@ -232,22 +280,63 @@ public final class ReadRoutes {
     private void received(ReadResult result) {
       switch (result) {
         case ReadResult.Batches found -> {
-          if (!keepsPolling(found) && reserveFor(found, this::read)) {
+          if (holdsIn(found) && !keepsPolling(found) && reserveFor(found, this::read)) {
             render(TailWaiters.copyOf(found));
           }
         }
         case ReadResult.Unavailable _ -> retry(this::read);
-        case ReadResult.OutOfRange(long start, long _) when approximate && offset < start -> {
-          offset = start;
-          read();
+        case ReadResult.OutOfRange(long start, long end, var history) -> {
+          if (holdsIn(history, start, end)) {
+            outOfRange(start, end);
+          }
         }
-        case ReadResult.OutOfRange(long start, long end) ->
-            throw new Problem(
-                    Problem.Kind.OUT_OF_RANGE,
-                    "There is no offset %d. Read from %d to %d.".formatted(offset, start, end))
-                .with("startOffset", start)
-                .with("endOffset", end);
       }
+    }
+
+    private void outOfRange(long start, long end) {
+      long offset = position.offset();
+      if (!approximate || offset >= start) {
+        throw new Problem(
+                Problem.Kind.OUT_OF_RANGE,
+                "There is no offset %d. Read from %d to %d.".formatted(offset, start, end))
+            .with("startOffset", start)
+            .with("endOffset", end);
+      }
+      position = position.at(start);
+      read();
+    }
+
+    private boolean holdsIn(ReadResult.Batches found) {
+      return holdsIn(found.history(), found.startOffset(), found.endOffset());
+    }
+
+    /** Moves the position into the history of a read. If that read is of no use, begins another. */
+    private boolean holdsIn(ReadHistory history, long start, long end) {
+      if (history.equals(ReadHistory.UNTOLD) && !position.isBare()) {
+        leaveTail();
+        retry(this::read); // The leader has yet to hear that the feature level was raised.
+        return false;
+      }
+      long offset = position.offset();
+      RecoveryNotice news =
+          isChecked && position.isBare()
+              ? null
+              : RecoveryNotice.of(position, resumesEvents(exchange.request()), history, start, end);
+      isChecked = true;
+      notice = news == null ? notice : news;
+      position = positionIn(history, news != null && news.rewound() ? news.safeOffset() : offset);
+      if (position.offset() == offset) {
+        return true;
+      }
+      leaveTail();
+      read();
+      return false;
+    }
+
+    private Position positionIn(ReadHistory history, long offset) {
+      return position.isBare() && !topics.isOn(Feature.READ_POSITIONS)
+          ? Position.bare(offset)
+          : new Position(offset, partitionTag, history.epoch(), history.id());
     }
 
     /**
@@ -301,11 +390,12 @@ public final class ReadRoutes {
 
     private void render(ReadResult.Batches copy) {
       leaveTail();
-      long from = offset;
+      Position from = position;
+      RecoveryNotice told = notice;
       long notBefore = notBeforeMillis;
       long roomBytes = Objects.requireNonNull(room).bytes() - TailWaiters.sizeOf(copy);
       Supplier<MessagePage> work =
-          () -> MessagePage.of(copy, from, notBefore, limit, events, roomBytes);
+          () -> MessagePage.of(copy, from, told, notBefore, limit, events, roomBytes);
       Consumer<MessagePage> then =
           page -> {
             if (page.neededBytes() <= roomBytes) {
@@ -336,13 +426,14 @@ public final class ReadRoutes {
         exchange.reply(new Response(HttpResponseStatus.OK, Response.JSON, page.text()), pageRoom);
         return;
       }
-      offset = page.nextOffset();
+      position = position.at(page.nextOffset());
+      notice = null;
       approximate = false;
       notBeforeMillis = page.isEmpty() ? notBeforeMillis : Long.MIN_VALUE;
       failingSinceNanos = NOT_FAILING;
       maxReadBytes = TailWaiters.READ_BYTES;
       renderBytes = 0;
-      exchange.sendEvents(page.text(), pageRoom, offset < endOffset ? this::read : this::awaitMore);
+      exchange.sendEvents(page.text(), pageRoom, page.nextOffset() < endOffset ? this::read : this::awaitMore);
     }
 
     /**
@@ -350,7 +441,7 @@ public final class ReadRoutes {
      * other wait ends soon, and the reader then finds the client gone.
      */
     private void stopWaiting() {
-      if (queuedWait != null || tails.cancel(partitionId, offset, waiter)) {
+      if (queuedWait != null || tails.cancel(partitionId, position.offset(), waiter)) {
         throw Problem.clientGone();
       }
     }
@@ -393,7 +484,7 @@ public final class ReadRoutes {
       if (exchange.isAbandoned()) {
         throw Problem.clientGone();
       }
-      if (!topics.exists(partitionId)) {
+      if (!topics.hasName(partitionId, exchange.request().name())) {
         throw TopicLookup.noSuchStream(exchange.request().name());
       }
     }

@@ -28,7 +28,7 @@ final class TailWaiters {
 
   static final int READ_BYTES = 256 << 10;
 
-  private record Position(long partitionId, long offset) {}
+  private record Place(long partitionId, long offset) {}
 
   /** A reader at the end of a partition. */
   interface Waiter {
@@ -42,7 +42,7 @@ final class TailWaiters {
   private final Partitions partitions;
   private final HttpBudget copies;
   private final AdmissionQueue wakeUps;
-  private final Map<Position, Set<Waiter>> waiting = new HashMap<>();
+  private final Map<Place, Set<Waiter>> waiting = new HashMap<>();
 
   TailWaiters(Loop loop, Partitions partitions, HttpBudget copies) {
     this.partitions = partitions;
@@ -51,12 +51,12 @@ final class TailWaiters {
   }
 
   void await(long partitionId, long offset, Waiter waiter) {
-    var position = new Position(partitionId, offset);
-    boolean first = !waiting.containsKey(position);
-    waiting.computeIfAbsent(position, _ -> new LinkedHashSet<>()).add(waiter);
+    var place = new Place(partitionId, offset);
+    boolean first = !waiting.containsKey(place);
+    waiting.computeIfAbsent(place, _ -> new LinkedHashSet<>()).add(waiter);
     if (first) {
       partitions.read(
-          partitionId, offset, READ_BYTES, WAIT_NANOS, result -> wake(position, result));
+          partitionId, offset, READ_BYTES, WAIT_NANOS, result -> wake(place, result));
     }
   }
 
@@ -64,7 +64,7 @@ final class TailWaiters {
    * Removes a waiter. Returns false if it is not waiting, as when its wake-up is already queued.
    */
   boolean cancel(long partitionId, long offset, Waiter waiter) {
-    Set<Waiter> waiters = waiting.get(new Position(partitionId, offset));
+    Set<Waiter> waiters = waiting.get(new Place(partitionId, offset));
     return waiters != null && waiters.remove(waiter);
   }
 
@@ -72,15 +72,15 @@ final class TailWaiters {
   static ReadResult.Batches copyOf(ReadResult.Batches found) {
     var joined = ByteBuffer.allocate(sizeOf(found));
     found.batches().forEach(batch -> joined.put(batch.duplicate()));
-    return new ReadResult.Batches(List.of(joined.flip()), found.startOffset(), found.endOffset());
+    return new ReadResult.Batches(List.of(joined.flip()), found.startOffset(), found.endOffset(), true, found.history());
   }
 
   static int sizeOf(ReadResult.Batches found) {
     return found.batches().stream().mapToInt(ByteBuffer::remaining).sum();
   }
 
-  private void wake(Position position, ReadResult result) {
-    Set<Waiter> waiters = waiting.remove(position);
+  private void wake(Place place, ReadResult result) {
+    Set<Waiter> waiters = waiting.remove(place);
     if (waiters == null || waiters.isEmpty()) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.keelson.store.engine;
 
+import dev.keelson.http.routes.Position;
 import static dev.keelson.store.engine.KeyedLog.FOR_EVER;
 import static dev.keelson.store.engine.KeyedLog.eager;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -209,7 +210,7 @@ public class StoredBatchFuzzTest extends PortFuzzing {
 
   private static List<Message> page(ByteBuffer batch, long offset, long notBeforeMillis) {
     var read = new ReadResult.Batches(List.of(batch), 0, 0);
-    var page = MessagePage.of(read, offset, notBeforeMillis, 10_000, false, 2 << 20);
+    var page = MessagePage.of(read, Position.bare(offset), null, notBeforeMillis, 10_000, false, 2 << 20);
     var messages = new ArrayList<Message>();
     if (page.neededBytes() <= 2 << 20) {
       for (JsonNode json :

@@ -19,6 +19,9 @@ class Cursor {
   /** Going forward, the next `from`. Going backward, the lowest offset read so far, once there is one. */
   #position;
 
+  /** The API's position after the newest page that was read. */
+  #furthest;
+
   /** Going backward, how many offsets to step over. It grows while that brings few messages, and small ones. */
   #stride;
 
@@ -30,16 +33,19 @@ class Cursor {
     this.#stride = Math.min(pageMessages, FIRST_STRIDE);
   }
 
-  async #get(from) {
-    const query = new URLSearchParams({ partition: this.partition, from, limit: this.#pageMessages, wait: 0 });
+  /** Fails if a position no longer holds, because the stream was made again or recovered. */
+  async #get(from, limit = this.#pageMessages) {
+    const query = new URLSearchParams({ partition: this.partition, from, limit, wait: 0 });
     const page = await call('GET', `${streamPath(this.#stream)}/messages?${query}`);
+    if (page.recovered?.rewound && from === this.#furthest) throw new Error('It has been recovered since. Search again.');
+    this.#furthest ??= page.position;
     return { ...page, messages: page.messages.map(message => ({ ...message, partition: this.partition })) };
   }
 
   async readForward() {
     const page = await this.#get(this.#position);
     this.unread = page.messages;
-    this.#position = page.next;
+    this.#position = this.#furthest = page.position;
     this.exhausted = page.next >= page.endOffset;
   }
 
@@ -56,11 +62,13 @@ class Cursor {
     while (page.next < high) {
       // What is dropped here is read again in a later step.
       if (charsIn(messages) > MAX_HELD_CHARS) [messages, low] = [[], page.next];
-      page = await this.#get(page.next);
+      page = await this.#get(page.position);
       messages = messages.concat(page.messages);
       if (page.endOffset < high) throw new Error('The partition has become shorter.');
     }
-    this.unread = messages.filter(message => message.offset < high).reverse();
+    // A step back names only an offset, which another stream of this name has too.
+    if (this.#position !== undefined) await this.#get(this.#furthest, 1);
+    this.unread = messages.filter(({ offset }) => low <= offset && offset < high).reverse();
     this.#position = low;
     this.exhausted = low <= page.startOffset;
     const hasRoom = 2 * this.unread.length <= this.#pageMessages && 4 * charsIn(this.unread) <= MAX_HELD_CHARS;
