@@ -1,5 +1,7 @@
 package dev.keelson.http.routes;
 
+import dev.keelson.schema.Feature;
+import java.util.function.Predicate;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.http.network.ConfirmedMetadata;
@@ -35,6 +37,20 @@ public final class TopicLookup {
     } else {
       awaitReady(exchange, found, control.nanos() + READY_WAIT_NANOS);
     }
+  }
+
+  /** A topic that is not the one expected is passed on only from confirmed metadata. */
+  void find(Exchange exchange, Predicate<Topic> isExpected, Consumer<Topic> found) {
+    find(
+        exchange,
+        topic -> {
+          if (isExpected.test(topic)) {
+            found.accept(topic);
+          } else {
+            ConfirmedMetadata.require(
+                cluster, exchange, () -> found.accept(confirmed(exchange.request())));
+          }
+        });
   }
 
   /** Only the control loop knows whether the node is ready. */
@@ -95,8 +111,13 @@ public final class TopicLookup {
     return Problem.unavailable("This node has not yet caught up with the cluster.");
   }
 
-  boolean exists(long partitionId) {
-    return cluster.metadata().topicOf(partitionId) != null;
+  boolean hasName(long partitionId, String name) {
+    Topic topic = cluster.metadata().topicOf(partitionId);
+    return topic != null && topic.name().equals(name);
+  }
+
+  boolean isOn(Feature feature) {
+    return cluster.metadata().isOn(feature);
   }
 
   /**

@@ -1,0 +1,188 @@
+package dev.keelson.http.routes;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Operator;
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
+import dev.keelson.http.SimHttpClient;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Readers that go on in a stream that was made again, or in a partition that was recovered. */
+class PositionTest {
+  private static final String MESSAGES = "/v1/streams/scans/messages";
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final Operator operator = new Operator(cluster);
+  private final SimHttp http = new SimHttp(cluster);
+  private final SimNode survivor = cluster.leaderOf("scans");
+  private final List<SimNode> others = cluster.followersOf("scans");
+  private SimNode via = others.getFirst();
+
+  @Test
+  void positionAndEventIdHoldAcrossAChangeOfLeader() {
+    save("a");
+    String position = page("start").text("/position");
+    assertThat(lastEventId(events("-1", "a"))).isEqualTo(position);
+
+    survivor.crash();
+    cluster.runFor(seconds(2));
+    save("b");
+
+    assertThat(page(position).values()).containsExactly("b");
+    assertThat(events(position, "b")).doesNotContain("\"a\"", "recovered");
+  }
+
+  @Test
+  void positionInADeletedStreamIsRefusedByItsNamesake() {
+    save("old");
+    String position = page("start").text("/position");
+    assertThat(http.connect(via).call("DELETE /v1/streams/scans", "").status()).isEqualTo(204);
+    cluster.withStream("scans");
+    save("a", "b");
+
+    ReceivedResponse events =
+        http.connect(via)
+            .get(MESSAGES, "Accept: text/event-stream", "Cache-Control: no-cache", "Last-Event-ID: " + position);
+
+    assertThat(events.status()).isEqualTo(410);
+    assertThat(page(position).text("/type")).isEqualTo("urn:keelson:other-stream");
+  }
+
+  @Test
+  void nodeThatMayLackTheNewerStreamDoesNotRefuseItsPosition() {
+    via.host().isolate();
+
+    assertThat(page("0.abc.1").status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.5", "0.xyz.1", "0.abc.0", "-2.abc.1", "0.abc.99999999999", "0.a.1.2.3"})
+  void mangledPositionIsRefused(String position) {
+    assertThat(page(position).status()).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void positionInALostHistoryGoesBackToTheSafeOffsetAndIsTold(int lost) {
+    String position = recoverAfterReading(lost).text("/position");
+
+    for (SimNode node : cluster.nodes()) {
+      via = node;
+      ReceivedResponse page = page(position);
+      assertThat(page.values()).containsExactly("unsaved", "unsaved", "new");
+      assertThat(page.json().path("recovered")).hasToString("{\"safeOffset\":1,\"rewound\":true}");
+      assertThat(page(page.text("/position")).body()).doesNotContain("recovered", "offset");
+      assertThat(events(position, "new"))
+          .containsSubsequence("event: recovered", "unsaved", "unsaved")
+          .doesNotContain("shared");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void bareOffsetBeyondTheSurvivorsMessagesGoesBackAndIsTold(int lost) {
+    ReceivedResponse page = page(recoverAfterReading(lost).text("/next"));
+
+    assertThat(page.values()).containsExactly("unsaved", "unsaved", "new");
+    assertThat(page.text("/recovered/rewound")).isEqualTo("true");
+  }
+
+  @Test
+  void bareOffsetAmongTheSurvivorsMessagesIsToldInAPageAndGoesBackInEvents() {
+    ReceivedResponse page = page(recoverAfterReading(1).text("/next"));
+
+    assertThat(page.values()).containsExactly("unsaved", "new");
+    assertThat(page.json().path("recovered")).hasToString("{\"safeOffset\":1,\"rewound\":false}");
+    assertThat(events("1", "new")).containsSubsequence("event: recovered", "unsaved", "unsaved");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/position", "/next"})
+  void readerThatBeginsAfterARecoveryGetsEachMessageOnce(String field) {
+    recoverAfterReading(1);
+
+    var values = new ArrayList<String>();
+    String from = "start";
+    for (int i = 0; i < 8; i++) {
+      ReceivedResponse page = page(from + "&limit=1");
+      values.addAll(page.values());
+      from = page.text(field);
+    }
+
+    assertThat(values).containsExactly("shared", "unsaved", "unsaved", "new");
+  }
+
+  @Test
+  void positionThatARecoveryKeptGoesOnUntold() {
+    save("a", "b");
+    String position = page("start").text("/position");
+    recover();
+
+    assertThat(page(position).values()).containsExactly("new");
+    assertThat(page(position).json().has("recovered")).isFalse();
+  }
+
+  @Test
+  void positionFromARivalRecoveryGoesBackToTheStart() {
+    String rival = recoverAfterReading(1).text("/position") + ".999000000";
+
+    assertThat(page(rival).values()).containsExactly("shared", "unsaved", "unsaved", "new");
+    assertThat(page(rival).text("/recovered/safeOffset")).isEqualTo("0");
+  }
+
+  /** The survivor has two messages of its own where the others save some. Returns their page. */
+  private ReceivedResponse recoverAfterReading(int lost) {
+    save("shared");
+    survivor.host().isolate();
+    cluster.publish(survivor, "scans", "unsaved");
+    cluster.publish(survivor, "scans", "unsaved");
+    cluster.runFor(seconds(3));
+    for (int i = 0; i < lost; i++) {
+      save("lost");
+    }
+    ReceivedResponse page = page("start");
+    assertThat(page.values()).hasSize(1 + lost);
+    recover();
+    return page;
+  }
+
+  private void recover() {
+    others.forEach(SimNode::cutPower);
+    survivor.host().rejoin();
+    operator.recover(survivor);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+    save("new");
+  }
+
+  private void save(String... values) {
+    List.of(values).forEach(value -> operator.save("scans", value));
+    cluster.runFor(millis(200));
+  }
+
+  private ReceivedResponse page(String from) {
+    return http.connect(via).get(MESSAGES + "?wait=0&from=" + from);
+  }
+
+  private String events(String lastId, String awaited) {
+    SimHttpClient client = http.connect(via);
+    client.send(
+        SimHttpClient.request(
+            "GET " + MESSAGES, "", "Accept: text/event-stream", "Last-Event-ID: " + lastId));
+    client.awaitText('"' + awaited + '"');
+    return client.received();
+  }
+
+  private static String lastEventId(String events) {
+    return events.lines().filter(line -> line.startsWith("id: ")).toList().getLast().substring(4);
+  }
+}
