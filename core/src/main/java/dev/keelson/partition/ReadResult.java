@@ -11,7 +11,12 @@ public sealed interface ReadResult {
    *
    * @param mayKeep whether the buffers stay valid after the callback has returned
    */
-  record Batches(List<ByteBuffer> batches, long startOffset, long endOffset, boolean mayKeep, ReadHistory history)
+  record Batches(
+      List<ByteBuffer> batches,
+      long startOffset,
+      long endOffset,
+      boolean mayKeep,
+      ReadHistory history)
       implements ReadResult {
     public Batches(List<ByteBuffer> batches, long startOffset, long endOffset) {
       this(batches, startOffset, endOffset, false, ReadHistory.UNTOLD);

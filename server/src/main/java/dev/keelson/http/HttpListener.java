@@ -198,7 +198,7 @@ public final class HttpListener {
     for (String path : WARM_UP_PATHS) {
       var channel = new EmbeddedChannel();
       attach(channel, HttpAuthorizer.OPEN, _ -> {});
-      String request = "GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n";
+      String request = "GET " + path + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
       channel.closeFuture().addListener(_ -> channel.releaseOutbound());
       channel.writeInbound(Unpooled.copiedBuffer(request, US_ASCII));
     }

@@ -71,7 +71,7 @@ class ConnectionTest {
 
   @Test
   void aHeadThatNeverEndsIsCutOffHoweverItTrickles() {
-    client.send("GET / HTTP/1.1\r\n");
+    client.send("GET / HTTP/1.1\r\nHost: x\r\n");
     for (int second = 0; second < 9; second++) {
       cluster.runFor(seconds(1));
       client.send("X: y\r\n");
@@ -93,7 +93,7 @@ class ConnectionTest {
 
   @Test
   void aChunkedBodyIsHeldToTheLimitToo() {
-    client.send("PUT /v1/streams/t HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+    client.send("PUT /v1/streams/t HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n");
     client.send(("400\r\n" + " ".repeat(0x400) + "\r\n").repeat(5));
 
     assertThat(client.answer().status()).isEqualTo(413);
@@ -101,7 +101,7 @@ class ConnectionTest {
 
   @Test
   void aBodyInTinyChunksIsSpreadOverCyclesAndIsNotReadMeanwhile() {
-    client.send(PUBLISH + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+    client.send(PUBLISH + " HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n");
     cluster.runFor(seconds(1));
     List<AtomicInteger> cyclesUnread =
         node.loop().loops().shards().stream().map(this::countCyclesUnread).toList();
@@ -240,6 +240,11 @@ class ConnectionTest {
   }
 
   private static String head(int bodyBytes, String more) {
-    return PUBLISH + " HTTP/1.1\r\nContent-Length: " + bodyBytes + "\r\n" + more + "\r\n";
+    return PUBLISH
+        + " HTTP/1.1\r\nHost: x\r\nContent-Length: "
+        + bodyBytes
+        + "\r\n"
+        + more
+        + "\r\n";
   }
 }

@@ -47,7 +47,8 @@ class ExactBytesTest {
 
   @Test
   void bodyInACodingIsRefused() {
-    String chunked = " HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n1\r\na\r\n0\r\n\r\n";
+    String chunked =
+        " HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: gzip, chunked\r\n\r\n1\r\na\r\n0\r\n\r\n";
 
     assertThat(call(ONE, "a", "Content-Encoding: gzip").status()).isEqualTo(415);
     assertThat(http.connect(cluster.node(1)).send(ONE + chunked).answer().status()).isEqualTo(501);

@@ -28,7 +28,7 @@ class MemoryTest {
 
   @Test
   void aHeadOfManyTinyFieldsIsRefusedBeforeItEnds() {
-    client.send("GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(2600));
+    client.send("GET /healthz HTTP/1.1\r\nHost: x\r\n" + "a:b\r\n".repeat(2600));
     cluster.runFor(millis(10));
 
     assertThat(client.received()).startsWith("HTTP/1.1 400");
@@ -40,14 +40,15 @@ class MemoryTest {
     assertThat(client.get("/healthz?" + "a&".repeat(1000)).status()).isEqualTo(400);
 
     SimHttpClient other = http.connect(node);
-    other.send(PUBLISH + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n");
+    other.send(PUBLISH + " HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n");
     other.send("a:b\r\n".repeat(1000) + "\r\n");
     assertThat(other.answer().status()).isEqualTo(400);
   }
 
   @Test
   void anUnfinishedHeadIsChargedToItsConnectionUntilItIsAnswered() {
-    client.send("GET /healthz HTTP/1.1\r\n" + ("a:" + "b".repeat(100) + "\r\n").repeat(70));
+    client.send(
+        "GET /healthz HTTP/1.1\r\nHost: x\r\n" + ("a:" + "b".repeat(100) + "\r\n").repeat(70));
     cluster.runFor(millis(10));
     assertThat(client.heldBytes()).isGreaterThan(7000);
 
@@ -58,7 +59,7 @@ class MemoryTest {
 
   @Test
   void pipelinedRequestsWaitAsBytesAndAreChargedWithTheUnreadAnswer() {
-    String requests = "GET /openapi.yaml HTTP/1.1\r\n\r\n".repeat(500);
+    String requests = "GET /openapi.yaml HTTP/1.1\r\nHost: x\r\n\r\n".repeat(500);
     client.stopReading();
     client.send(requests);
     cluster.runFor(millis(10));
@@ -100,7 +101,8 @@ class MemoryTest {
   @Test
   void moreUploadsThanFitWaitTheirTurn() {
     List<SimHttpClient> crowd = Stream.generate(() -> http.connect(node)).limit(20).toList();
-    crowd.forEach(each -> each.send(PUBLISH + " HTTP/1.1\r\nContent-Length: 100001\r\n\r\n"));
+    crowd.forEach(
+        each -> each.send(PUBLISH + " HTTP/1.1\r\nHost: x\r\nContent-Length: 100001\r\n\r\n"));
     crowd.forEach(each -> each.send("x".repeat(100_000)));
     cluster.runFor(millis(10));
     assertThat(http.metric(node, BODIES)).isLessThan(SimHttp.BUFFER_BYTES);
@@ -115,7 +117,8 @@ class MemoryTest {
     HttpAuthorizer greedy =
         (_, _, done) -> done.accept(new HttpAuthorizer.Admitted("greedy", _ -> true));
     for (int i = 0; i < 40; i++) {
-      http.connect(node, greedy).send(PUBLISH + " HTTP/1.1\r\nContent-Length: 70000\r\n\r\n");
+      http.connect(node, greedy)
+          .send(PUBLISH + " HTTP/1.1\r\nHost: x\r\nContent-Length: 70000\r\n\r\n");
     }
     cluster.runFor(millis(100));
     long beganNanos = cluster.nanos();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.sim.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node that asks nobody to sign in does with a web page whose name resolves to it. */
@@ -44,5 +45,33 @@ class RebindingTest {
   void clientThatIsNoBrowserMaySendOneWord() {
     assertThat(status("GET /v1/streams/scans", "x", "")).isEqualTo(200);
     assertThat(status("GET /v1/streams/scans", "evil.example", "")).isEqualTo(403);
+  }
+
+  @Test
+  void proxyMaySendOneWordForABrowser() {
+    String browser = "Accept-Encoding: gzip\r\n";
+    String old = "GET /v1/streams/scans HTTP/1.0\r\nHost: nodes\r\n" + browser + "\r\n";
+
+    assertThat(http.connect(cluster.node(1)).send(old).answer().status()).isEqualTo(200);
+    assertThat(status("GET /v1/streams/scans", "nodes", browser + "Via: 1.1 edge\r\n"))
+        .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "https://localhost:8443, Sec-Fetch-Site: same-origin, 204",
+    "http://10.0.0.7, X-Requested-With: console, 204",
+    "http://10.0.0.7, X-Forwarded-Host: 10.0.0.7, 204",
+    "http://10.0.0.8, X-Forwarded-Host: 10.0.0.7, 403",
+    "http://localhost:3000, Sec-Fetch-Site: same-site, 403",
+    "http://localhost:3000, Accept: */*, 403",
+    "http://evil.example, Sec-Fetch-Site: same-origin, 403",
+    "http://evil.example, X-Requested-With: console, 403"
+  })
+  void behindAProxyThatReplacesTheHostOnlyTheNodesOwnPageMayDelete(
+      String origin, String header, int expected) {
+    String more = "Origin: " + origin + "\r\n" + header + "\r\n";
+
+    assertThat(status("DELETE /v1/streams/scans", "127.0.0.1:8080", more)).isEqualTo(expected);
   }
 }

@@ -1,10 +1,10 @@
 package dev.keelson.kafka;
 
-import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.state.BatchFilter;
@@ -218,7 +218,8 @@ final class MemoryPartitions implements Partitions {
         return;
       }
       List<ByteBuffer> found = find(offset, maxBytes);
-      var result = new ReadResult.Batches(found, startOffset, endOffset, onDisk, ReadHistory.UNTOLD);
+      var result =
+          new ReadResult.Batches(found, startOffset, endOffset, onDisk, ReadHistory.UNTOLD);
       if (onDisk) {
         diskReads.add(() -> done.accept(result));
       } else {

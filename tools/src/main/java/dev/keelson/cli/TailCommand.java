@@ -65,7 +65,8 @@ final class TailCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "WHERE",
-      description = "Begin at 'start', an offset, a position, or a time such as 2027-01-05T09:30:00Z.")
+      description =
+          "Begin at 'start', an offset, a position, or a time such as 2027-01-05T09:30:00Z.")
   @Nullable String from;
 
   @Option(

@@ -142,7 +142,7 @@ class HttpOnShardsIT {
     }
 
     void send(String line, String body) throws IOException {
-      String head = line + " HTTP/1.1\r\nAuthorization: " + authorization + "\r\n";
+      String head = line + " HTTP/1.1\r\nHost: x\r\nAuthorization: " + authorization + "\r\n";
       String request = head + LENGTH + body.length() + "\r\n\r\n" + body;
       socket.getOutputStream().write(request.getBytes(ISO_8859_1));
     }

@@ -1,12 +1,12 @@
 package dev.keelson.partition.fetch;
 
-import dev.keelson.partition.ReadHistory;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.TrafficCounters;

@@ -1,7 +1,7 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.LeaderHandle.EpochEnd;
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.RecoveryPoint.Cut;
 import java.nio.ByteBuffer;

@@ -1,6 +1,5 @@
 package dev.keelson.partition.leadership;
 
-import dev.keelson.partition.ReadHistory;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.partition.LoadedCluster;
 import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;

@@ -2,6 +2,7 @@ package dev.keelson.http.network;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.util.List;
 import java.util.Locale;
@@ -14,12 +15,51 @@ import java.util.Locale;
 public sealed interface HostNames {
   HostNames ANY = new Any();
 
-  boolean admits(HttpHeaders headers);
+  /** {@code host} may have a port. */
+  boolean admits(String host, boolean mayBeBrowser);
+
+  /** Throws the {@link Problem} that refuses a request which another site's page may have sent. */
+  default void check(HttpRequest head, boolean isChange) {
+    HttpHeaders headers = head.headers();
+    String host = headers.get(HttpHeaderNames.HOST, "");
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    // No page can keep a browser from sending Accept-Encoding, or have it send Via or HTTP/1.0.
+    boolean mayBeBrowser =
+        (origin != null || headers.contains(HttpHeaderNames.ACCEPT_ENCODING))
+            && !HeadRules.isVersion10(head)
+            && !headers.contains(HttpHeaderNames.VIA);
+    if (isChange && origin != null && !isOwnPage(origin, host, headers)) {
+      throw new Problem(Problem.Kind.FORBIDDEN, "A page from another site may change nothing.");
+    }
+    // A proxy may replace a rebound name in Host, but not in Origin.
+    if (!admits(host, mayBeBrowser)
+        || (isChange && origin != null && !admits(origin.replaceFirst("^\\w+://", ""), true))) {
+      throw new Problem(
+          Problem.Kind.FORBIDDEN,
+          "This node does not answer to that name. Use its address or localhost, or start it with"
+              + " --advertise-http and that name.");
+    }
+  }
+
+  /**
+   * Guards against cross-site request forgery: a browser that is signed in to the console would
+   * send its credentials with any site's form. A proxy may have replaced the Host. Then the browser
+   * says whose page it is, or the page shows it by a header, which another site's page could send
+   * only with our leave (CORS).
+   */
+  private static boolean isOwnPage(String origin, String host, HttpHeaders headers) {
+    String site = headers.get("Sec-Fetch-Site");
+    return site != null
+        ? site.equals("same-origin")
+        : origin.endsWith("://" + host)
+            || origin.endsWith("://" + headers.get("X-Forwarded-Host", host))
+            || headers.contains(HttpHeaderNames.X_REQUESTED_WITH);
+  }
 
   /** For a node that has certificates, or that its operator has opened to the network. */
   record Any() implements HostNames {
     @Override
-    public boolean admits(HttpHeaders headers) {
+    public boolean admits(String host, boolean mayBeBrowser) {
       return true;
     }
   }
@@ -27,15 +67,10 @@ public sealed interface HostNames {
   /** Addresses, which cannot be rebound; localhost; and the names that the node was given. */
   record Own(List<String> names) implements HostNames {
     @Override
-    public boolean admits(HttpHeaders headers) {
-      // Small clients often send one word, such as "x". The local network can answer for such a
-      // name, so a browser may not use it. No page can keep a browser from sending Accept-Encoding.
-      boolean mayBeBrowser =
-          headers.contains(HttpHeaderNames.ACCEPT_ENCODING)
-              || headers.contains(HttpHeaderNames.ORIGIN);
-      return headers.getAll(HttpHeaderNames.HOST).stream()
-          .map(Own::withoutPort)
-          .allMatch(host -> isOwn(host) || (!mayBeBrowser && host.indexOf('.') < 0));
+    public boolean admits(String host, boolean mayBeBrowser) {
+      // Proxies and small clients often send one word, such as "x". The local network can answer
+      // for such a name, so a browser may not use it.
+      return isOwn(withoutPort(host)) || (!mayBeBrowser && host.indexOf('.') < 0);
     }
 
     private boolean isOwn(String host) {

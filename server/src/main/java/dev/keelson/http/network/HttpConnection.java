@@ -14,6 +14,7 @@ import dev.keelson.socket.TcpState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -252,8 +253,11 @@ public final class HttpConnection implements LoopSocket.Handler {
     try {
       if (part.decoderResult().isFailure()) {
         keepAlive = false;
-        throw Problem.badRequest(
-            "This is not HTTP/1.1, or its address or headers are too long or too many.");
+        bodyUnread |= part.decoderResult().cause() instanceof TooLongFrameException;
+        headOnly = part instanceof HttpRequest head && head.method().equals(HttpMethod.HEAD);
+        throw part instanceof HttpRequest
+            ? HeadRules.undecodable(part.decoderResult().cause())
+            : Problem.badRequest("The body's chunks or trailers are malformed, or too long.");
       } else if (state instanceof AwaitingHead && part instanceof HttpRequest head) {
         begin(head);
       } else if (state instanceof AwaitingBody awaited && part instanceof HttpContent content) {
@@ -269,7 +273,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   private void begin(HttpRequest head) {
     quota.stopCharging();
     declaredBytes = HttpUtil.getContentLength(head, 0L);
-    keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    keepAlive = HttpUtil.isKeepAlive(head) && !HeadRules.isVersion10(head);
     headOnly = head.method().equals(HttpMethod.HEAD);
     isEventSource = isFromEventSource(head);
     bodyUnread = declaredBytes > 0 || head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
@@ -286,7 +290,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   /** A browser's EventSource always sends these two headers. */
   private static boolean isFromEventSource(HttpRequest head) {
     return head.method().equals(HttpMethod.GET)
-        && head.headers().containsValue(HttpHeaderNames.ACCEPT, "text/event-stream", true)
+        && Request.acceptsEvents(head.headers())
         && head.headers().containsValue(HttpHeaderNames.CACHE_CONTROL, "no-cache", true);
   }
 
@@ -488,15 +492,19 @@ public final class HttpConnection implements LoopSocket.Handler {
     ByteBuf content = headOnly ? Unpooled.EMPTY_BUFFER : message.content();
     boolean last = isEvent || !keepAlive || bodyUnread || !shared.keepsAlive().getAsBoolean();
     HttpUtil.setKeepAlive(message, !last);
-    send(Response.encodeHead(message), content, room, last ? this::finish : this::awaitHead);
+    send(encode(message), content, room, last ? this::finish : this::awaitHead);
   }
 
-  /** The end of an event stream is the end of its connection, so it needs no chunks. */
+  /**
+   * The end of an event stream is the end of its connection, so it needs no chunks. Proxies are
+   * asked neither to compress nor to buffer it, since either would hold events back.
+   */
   void beginEvents() {
     var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
     head.headers()
         .set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream")
-        .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform")
+        .set("x-accel-buffering", "no");
     HttpUtil.setKeepAlive(head, false);
     writeHead(head);
   }
@@ -660,7 +668,11 @@ public final class HttpConnection implements LoopSocket.Handler {
   }
 
   private void writeHead(HttpResponse head) {
-    write(Response.encodeHead(head), Unpooled.EMPTY_BUFFER);
+    write(encode(head), Unpooled.EMPTY_BUFFER);
+  }
+
+  private ByteBuf encode(HttpResponse head) {
+    return Response.encodeHead(head, socket.owner().wallMillis());
   }
 
   /** The operating system takes only direct memory. Encryption makes that copy by itself. */

@@ -22,14 +22,19 @@ public final class Problem extends RuntimeException {
     CONFLICT(409, "The cluster's state does not allow it"),
     OTHER_STREAM(410, "The position is not of this stream"),
     TOO_LARGE(413, "The body is too large"),
+    ADDRESS_TOO_LONG(414, "The address is too long"),
     UNSUPPORTED_ENCODING(415, "The body is in a coding that is not unpacked here"),
     OUT_OF_RANGE(416, "The offset is not in the partition"),
+    EXPECTATION_FAILED(417, "The expectation is not known"),
     UNREADABLE_BATCH(422, "A stored batch cannot be unpacked"),
     OVER_QUOTA(429, "Not done: the user is over a quota"),
+    HEADERS_TOO_LARGE(431, "The headers are too long or too many"),
     INTERNAL(500, "The node failed to answer"),
     UNSUPPORTED_TRANSFER(501, "The transfer coding is not supported"),
+    UNKNOWN_METHOD(501, "The method is not known"),
     UNAVAILABLE(503, "Not done: try again"),
     OUTCOME_UNKNOWN(504, "It may or may not have been done"),
+    UNSUPPORTED_VERSION(505, "The version of HTTP is not supported"),
     DISK_FULL(507, "Not stored: no disk has room");
 
     private final int status;

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
@@ -136,9 +137,10 @@ final class RequestParser {
     protected HttpMessage createMessage(String[] firstLine) throws Exception {
       String address = firstLine[1];
       for (int i = 0; i < address.length(); i++) {
-        if (address.charAt(i) == '&' || address.charAt(i) == ';') {
-          countField();
-        }
+        fields += address.charAt(i) == '&' || address.charAt(i) == ';' ? 1 : 0;
+      }
+      if (fields > MAX_FIELDS) {
+        throw new TooLongHttpLineException("more than " + MAX_FIELDS + " parameters");
       }
       return super.createMessage(firstLine);
     }

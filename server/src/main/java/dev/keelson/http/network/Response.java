@@ -5,16 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.time.Instant;
+import java.util.Date;
 
 /** A whole answer. It holds only heap memory, so it can be made on any thread, and be dropped. */
 public final class Response {
   public static final String JSON = "application/json";
+
+  private record DateLine(long second, String line) {}
+
+  private static volatile DateLine lastDate = new DateLine(Long.MIN_VALUE, "");
 
   private final FullHttpResponse message;
 
@@ -70,12 +77,23 @@ public final class Response {
   }
 
   /** The status line and the headers as they are sent, with the empty line that ends them. */
-  static ByteBuf encodeHead(HttpResponse head) {
-    var text = new StringBuilder(128).append("HTTP/1.1 ").append(head.status()).append("\r\n");
+  static ByteBuf encodeHead(HttpResponse head, long wallMillis) {
+    var text = new StringBuilder(192).append("HTTP/1.1 ").append(head.status()).append("\r\n");
+    text.append(dateLine(wallMillis));
     for (var field : head.headers()) {
       text.append(field.getKey()).append(": ").append(field.getValue()).append("\r\n");
     }
     return Unpooled.wrappedBuffer(text.append("\r\n").toString().getBytes(ISO_8859_1));
+  }
+
+  private static String dateLine(long wallMillis) {
+    DateLine date = lastDate;
+    if (date.second() != wallMillis / 1000) {
+      String line = "date: " + DateFormatter.format(Date.from(Instant.ofEpochMilli(wallMillis)));
+      date = new DateLine(wallMillis / 1000, line + "\r\n");
+      lastDate = date;
+    }
+    return date.line();
   }
 
   FullHttpResponse message() {

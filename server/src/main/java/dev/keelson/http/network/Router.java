@@ -3,13 +3,13 @@ package dev.keelson.http.network;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 
 /** Finds the route for a request, or the reason why there is none. */
 public final class Router {
@@ -26,20 +26,9 @@ public final class Router {
   }
 
   Request match(HttpRequest head) {
-    if (!hosts.admits(head.headers())) {
-      throw new Problem(
-          Problem.Kind.FORBIDDEN,
-          "This node does not answer to that Host. Use its address or localhost, or start it with"
-              + " --advertise-http and that name.");
-    }
+    HeadRules.apply(head);
     HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
-    if (!method.equals(HttpMethod.GET)) {
-      refuseOtherSites(head);
-    }
-    if (head.uri().indexOf('#') >= 0) {
-      throw Problem.badRequest("The address has a #. Write it as %23.");
-    }
-    refuseCodings(head.headers());
+    hosts.check(head, !method.equals(HttpMethod.GET) && !method.equals(HttpMethod.OPTIONS));
     try {
       return match(method, ADDRESSES.build(head.uri()), head);
     } catch (IllegalArgumentException e) {
@@ -51,22 +40,32 @@ public final class Router {
     // Split before decoding, because a group's name may have a slash in it.
     String[] segments = uri.rawPath().split("/", -1);
     Arrays.setAll(segments, i -> Request.text("The path", ADDRESSES.build(segments[i]).path()));
+    boolean isOptions = method.equals(HttpMethod.OPTIONS);
     List<String> allowed = new ArrayList<>();
     for (Route route : routes) {
-      if (!fits(route.path(), segments)) {
+      if (!fits(route.path(), segments) && !(isOptions && head.uri().equals("*"))) {
         continue;
       }
       if (route.method().equals(method)) {
         int star = route.path().indexOf("*");
         return new Request(route, star < 0 ? "" : segments[star], uri.parameters(), head.headers());
       }
-      allowed.add(route.method().name());
+      allowed.add(route.method().equals(HttpMethod.GET) ? "GET, HEAD" : route.method().name());
     }
-    if (allowed.isEmpty()) {
+    if (!isOptions && routes.stream().noneMatch(route -> route.method().equals(method))) {
+      throw new Problem(Problem.Kind.UNKNOWN_METHOD, "No path has that method.");
+    } else if (allowed.isEmpty()) {
       throw new Problem(Problem.Kind.NOT_FOUND, "/openapi.yaml lists the paths that there are.");
     }
-    throw new Problem(Problem.Kind.METHOD_NOT_ALLOWED, "Use " + String.join(" or ", allowed) + ".")
-        .withHeader(HttpHeaderNames.ALLOW, String.join(", ", allowed));
+    String allow = String.join(", ", new TreeSet<>(allowed)) + ", OPTIONS";
+    if (!isOptions) {
+      throw new Problem(Problem.Kind.METHOD_NOT_ALLOWED, "Use one of " + allow + ".")
+          .withHeader(HttpHeaderNames.ALLOW, allow);
+    }
+    Response answer = Response.noContent().withHeader(HttpHeaderNames.ALLOW, allow);
+    // It changes nothing, so it is served as a GET is.
+    Route options = Route.of("GET /", Route.anyone(), exchange -> exchange.reply(answer));
+    return new Request(options, "", uri.parameters(), head.headers());
   }
 
   private static boolean fits(List<String> pattern, String[] segments) {
@@ -79,32 +78,5 @@ public final class Router {
       }
     }
     return true;
-  }
-
-  /** A body is used as it comes, so one that would have to be unpacked first must be refused. */
-  private static void refuseCodings(HttpHeaders headers) {
-    if (!headers.getAll(HttpHeaderNames.CONTENT_ENCODING).stream()
-        .allMatch("identity"::equalsIgnoreCase)) {
-      throw new Problem(
-              Problem.Kind.UNSUPPORTED_ENCODING,
-              "Send the body as it is, with no Content-Encoding.")
-          .withHeader(HttpHeaderNames.ACCEPT_ENCODING, "identity");
-    }
-    String transfer = String.join(",", headers.getAll(HttpHeaderNames.TRANSFER_ENCODING));
-    if (!transfer.isEmpty() && !transfer.equalsIgnoreCase("chunked")) {
-      throw new Problem(
-          Problem.Kind.UNSUPPORTED_TRANSFER, "The only Transfer-Encoding is chunked.");
-    }
-  }
-
-  /**
-   * Guards against cross-site request forgery: a browser that is signed in to the console would
-   * send its credentials with any site's form.
-   */
-  private static void refuseOtherSites(HttpRequest head) {
-    String origin = head.headers().get(HttpHeaderNames.ORIGIN);
-    if (origin != null && !origin.endsWith("://" + head.headers().get(HttpHeaderNames.HOST))) {
-      throw new Problem(Problem.Kind.FORBIDDEN, "A page from another site may change nothing.");
-    }
   }
 }

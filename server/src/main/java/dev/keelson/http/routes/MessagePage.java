@@ -1,12 +1,12 @@
 package dev.keelson.http.routes;
 
-import dev.keelson.partition.ReadHistory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.decode.RecordReader;
 import io.netty.buffer.ByteBuf;
@@ -50,7 +50,12 @@ public final class MessagePage {
   private int longestUnpackedBytes;
 
   private MessagePage(
-      ReadResult.Batches copy, Position from, long notBeforeMillis, int limit, boolean events, long roomBytes) {
+      ReadResult.Batches copy,
+      Position from,
+      long notBeforeMillis,
+      int limit,
+      boolean events,
+      long roomBytes) {
     this.history = copy.history();
     this.endOffset = copy.endOffset();
     this.from = from;
@@ -119,7 +124,10 @@ public final class MessagePage {
     return page;
   }
 
-  /** Where the next page begins. Compaction may have removed offsets before it, and after it. It is beyond a recovery's jump, so that an offset within one is known to be from before. */
+  /**
+   * Where the next page begins. Compaction may have removed offsets before it, and after it. It is
+   * beyond a recovery's jump, so that an offset within one is known to be from before.
+   */
   public long nextOffset() {
     return afterJumps(nextOffset);
   }

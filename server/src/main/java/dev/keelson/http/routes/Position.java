@@ -54,6 +54,11 @@ public record Position(long offset, long partition, int epoch, long historyId) {
   String eventId() {
     return isBare()
         ? Long.toString(offset - 1)
-        : (offset - 1) + "." + Long.toHexString(partition) + "." + epoch + (historyId == 0 ? "" : "." + historyId);
+        : (offset - 1)
+            + "."
+            + Long.toHexString(partition)
+            + "."
+            + epoch
+            + (historyId == 0 ? "" : "." + historyId);
   }
 }

@@ -1,12 +1,8 @@
 package dev.keelson.http.routes;
 
-import dev.keelson.schema.Feature;
-import dev.keelson.partition.ReadHistory;
-import dev.keelson.cluster.metadata.Topic;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import static org.apache.kafka.common.acl.AclOperation.READ;
 
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.HttpBudget;
 import dev.keelson.http.network.Problem;
@@ -17,7 +13,9 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.schema.Feature;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
@@ -26,7 +24,9 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -271,7 +271,9 @@ public final class ReadRoutes {
             if (!(result instanceof ReadResult.Batches copy)) {
               leaveTail();
               retry(this::read);
-            } else if (holdsIn(copy) && !keepsPolling(copy) && reserveFor(copy, () -> render(copy))) {
+            } else if (holdsIn(copy)
+                && !keepsPolling(copy)
+                && reserveFor(copy, () -> render(copy))) {
               render(copy);
             }
           });
@@ -433,7 +435,8 @@ public final class ReadRoutes {
       failingSinceNanos = NOT_FAILING;
       maxReadBytes = TailWaiters.READ_BYTES;
       renderBytes = 0;
-      exchange.sendEvents(page.text(), pageRoom, page.nextOffset() < endOffset ? this::read : this::awaitMore);
+      exchange.sendEvents(
+          page.text(), pageRoom, page.nextOffset() < endOffset ? this::read : this::awaitMore);
     }
 
     /**

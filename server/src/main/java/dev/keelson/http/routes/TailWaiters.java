@@ -55,8 +55,7 @@ final class TailWaiters {
     boolean first = !waiting.containsKey(place);
     waiting.computeIfAbsent(place, _ -> new LinkedHashSet<>()).add(waiter);
     if (first) {
-      partitions.read(
-          partitionId, offset, READ_BYTES, WAIT_NANOS, result -> wake(place, result));
+      partitions.read(partitionId, offset, READ_BYTES, WAIT_NANOS, result -> wake(place, result));
     }
   }
 
@@ -72,7 +71,8 @@ final class TailWaiters {
   static ReadResult.Batches copyOf(ReadResult.Batches found) {
     var joined = ByteBuffer.allocate(sizeOf(found));
     found.batches().forEach(batch -> joined.put(batch.duplicate()));
-    return new ReadResult.Batches(List.of(joined.flip()), found.startOffset(), found.endOffset(), true, found.history());
+    return new ReadResult.Batches(
+        List.of(joined.flip()), found.startOffset(), found.endOffset(), true, found.history());
   }
 
   static int sizeOf(ReadResult.Batches found) {

@@ -1,7 +1,5 @@
 package dev.keelson.http.routes;
 
-import dev.keelson.schema.Feature;
-import java.util.function.Predicate;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.http.network.ConfirmedMetadata;
@@ -10,7 +8,9 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.schema.Feature;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Turns the name in a path into a topic, and a {@code partition} parameter into a partition id. Any

@@ -138,7 +138,8 @@ class MessagePageTest {
 
   private static MessagePage page(ByteBuffer batch, long fromOffset, long roomBytes) {
     var copy = new ReadResult.Batches(List.of(batch), 0, 0);
-    return MessagePage.of(copy, Position.bare(fromOffset), null, Long.MIN_VALUE, 10_000, false, roomBytes);
+    return MessagePage.of(
+        copy, Position.bare(fromOffset), null, Long.MIN_VALUE, 10_000, false, roomBytes);
   }
 
   private static SimpleRecord text(String value) {

@@ -51,7 +51,11 @@ class PositionTest {
 
     ReceivedResponse events =
         http.connect(via)
-            .get(MESSAGES, "Accept: text/event-stream", "Cache-Control: no-cache", "Last-Event-ID: " + position);
+            .get(
+                MESSAGES,
+                "Accept: text/event-stream",
+                "Cache-Control: no-cache",
+                "Last-Event-ID: " + position);
 
     assertThat(events.status()).isEqualTo(410);
     assertThat(page(position).text("/type")).isEqualTo("urn:keelson:other-stream");
@@ -65,7 +69,8 @@ class PositionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1.5", "0.xyz.1", "0.abc.0", "-2.abc.1", "0.abc.99999999999", "0.a.1.2.3"})
+  @ValueSource(
+      strings = {"1.5", "0.xyz.1", "0.abc.0", "-2.abc.1", "0.abc.99999999999", "0.a.1.2.3"})
   void mangledPositionIsRefused(String position) {
     assertThat(page(position).status()).isEqualTo(400);
   }
@@ -158,6 +163,7 @@ class PositionTest {
   private void recover() {
     others.forEach(SimNode::cutPower);
     survivor.host().rejoin();
+    cluster.runFor(seconds(3));
     operator.recover(survivor);
     others.forEach(SimNode::start);
     operator.awaitWhole();

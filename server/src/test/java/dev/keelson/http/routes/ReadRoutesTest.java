@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
@@ -115,7 +114,8 @@ class ReadRoutesTest {
 
     reader.awaitText("\"c\"");
     assertThat(reader.received()).containsOnlyOnce("\"a\"").containsOnlyOnce("\"b\"");
-    assertThat(reader.received()).containsSubsequence("id: 0.", "\ndata", "id: 1.", "\ndata", "id: 2.", "\ndata");
+    assertThat(reader.received())
+        .containsSubsequence("id: 0.", "\ndata", "id: 1.", "\ndata", "id: 2.", "\ndata");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.keelson.store.engine;
 
-import dev.keelson.http.routes.Position;
 import static dev.keelson.store.engine.KeyedLog.FOR_EVER;
 import static dev.keelson.store.engine.KeyedLog.eager;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +10,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.routes.MessagePage;
+import dev.keelson.http.routes.Position;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.record.BatchValidator;
@@ -210,7 +210,8 @@ public class StoredBatchFuzzTest extends PortFuzzing {
 
   private static List<Message> page(ByteBuffer batch, long offset, long notBeforeMillis) {
     var read = new ReadResult.Batches(List.of(batch), 0, 0);
-    var page = MessagePage.of(read, Position.bare(offset), null, notBeforeMillis, 10_000, false, 2 << 20);
+    var page =
+        MessagePage.of(read, Position.bare(offset), null, notBeforeMillis, 10_000, false, 2 << 20);
     var messages = new ArrayList<Message>();
     if (page.neededBytes() <= 2 << 20) {
       for (JsonNode json :
