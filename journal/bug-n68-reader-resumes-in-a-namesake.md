@@ -9,4 +9,4 @@
 **No fix within the present API.** A reader who has had 100 messages of the new stream sends the very same request, and for that reader the answer is right.
 Either a position must name its stream, which changes the documented `id` of events and needs readers of pages to send one more field, or a new stream must not begin at 0. Neither was tried.
 
-**Test.** `ReadRoutesTest.aClientThatReconnectsToAStreamThatWasMadeAgainMissesNothing` is expected to fail.
+**Closed** by [positions](reader-positions.md), which name their stream.

@@ -31,13 +31,13 @@ class MemoryTest {
     client.send("GET /healthz HTTP/1.1\r\nHost: x\r\n" + "a:b\r\n".repeat(2600));
     cluster.runFor(millis(10));
 
-    assertThat(client.received()).startsWith("HTTP/1.1 400");
+    assertThat(client.received()).startsWith("HTTP/1.1 431");
     assertThat(client.isOpen()).isFalse();
   }
 
   @Test
   void manyTinyParametersAndTrailersAreRefusedToo() {
-    assertThat(client.get("/healthz?" + "a&".repeat(1000)).status()).isEqualTo(400);
+    assertThat(client.get("/healthz?" + "a&".repeat(1000)).status()).isEqualTo(414);
 
     SimHttpClient other = http.connect(node);
     other.send(PUBLISH + " HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n");
