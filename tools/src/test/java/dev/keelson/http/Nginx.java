@@ -37,7 +37,8 @@ final class Nginx implements AutoCloseable {
     certificate = folder.resolve("cert.pem");
     String selfSign =
         "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=proxy -addext"
-            + " subjectAltName=IP:127.0.0.1 -keyout %s -out %s".formatted(folder.resolve("key.pem"), certificate);
+            + " subjectAltName=IP:127.0.0.1 -keyout %s -out %s"
+                .formatted(folder.resolve("key.pem"), certificate);
     assertThat(Ran.program("", selfSign.split(" ")).exitCode()).isZero();
     try (var plain = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var secure = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

@@ -9,9 +9,7 @@ import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -38,7 +36,8 @@ class ProxyIT {
     String url = nginx.secureHome + "v1/streams/live/messages";
     String ca = nginx.certificate.toString();
     String accept = "Accept: text/event-stream";
-    Process listener = new ProcessBuilder("curl", "-sNm60", "--cacert", ca, "-H", accept, url).start();
+    Process listener =
+        new ProcessBuilder("curl", "-sNm60", "--cacert", ca, "-H", accept, url).start();
     try (var events = listener.inputReader()) {
       assertThat(events.readLine()).startsWith("id: -1.");
 

@@ -1,12 +1,12 @@
 package dev.keelson.http.routes;
 
-import dev.keelson.schema.Feature;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
+import dev.keelson.schema.Feature;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -36,7 +36,10 @@ public final class TopicLookup {
     BooleanSupplier isKnown =
         () -> {
           Topic topic = cluster.metadata().topic(name);
-          return door.hasCaughtUp() && topic != null && partition < topic.partitions() && isExpected.test(topic);
+          return door.hasCaughtUp()
+              && topic != null
+              && partition < topic.partitions()
+              && isExpected.test(topic);
         };
     Consumer<Boolean> lookUp =
         isFinal -> {

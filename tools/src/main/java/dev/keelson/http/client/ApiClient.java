@@ -159,7 +159,8 @@ public final class ApiClient {
     }
     for (int first = current.get(), tried = 0; tried < nodes.size(); tried++) {
       URI node = nodes.get((first + tried) % nodes.size());
-      HttpResponse<byte[]> response = exchange(request.uri(node.resolve(path)).build(), node);
+      URI uri = URI.create(node.toString().replaceFirst("/$", "") + path);
+      HttpResponse<byte[]> response = exchange(request.uri(uri).build(), node);
       if (response != null) {
         return bodyOf(response, node);
       }

@@ -38,6 +38,6 @@ public final class ApiException extends IOException {
 
   /** Whether the same request may succeed later, or on another node. */
   boolean isTransient() {
-    return status == 429 || status == 503 || status == 504;
+    return status == 429 || status == 502 || status == 503 || status == 504;
   }
 }

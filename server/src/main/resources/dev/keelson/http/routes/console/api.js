@@ -2,6 +2,9 @@
 
 import { redraw } from './dom.js';
 
+/** A proxy may serve the node under a path. A relative address would inherit any user name in the page's, which fetch refuses. */
+const ROOT = location.origin + location.pathname.replace(/\/[^/]*$/, '');
+
 const READ_TIMEOUT_MILLIS = 12_000;
 
 /** Longer than a node takes to give up on the controller, so that its own account is shown. */
@@ -11,16 +14,19 @@ const CHANGE_TIMEOUT_MILLIS = 45_000;
 export async function call(method, path, body) {
   let response;
   try {
-    // A path alone would inherit any user name in the page's address, which fetch refuses.
-    response = await fetch(location.origin + path, {
+    response = await fetch(ROOT + path, {
       method,
+      // Behind a proxy that replaces the Host, this header tells the node that the page is its own.
+      headers: { 'X-Requested-With': 'console' },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(method === 'GET' ? READ_TIMEOUT_MILLIS : CHANGE_TIMEOUT_MILLIS),
     });
   } catch {
     throw new Error(`${location.host} does not answer${method === 'GET' ? '' : ', so the outcome is unknown'}.`);
   }
-  const answer = response.status === 204 ? {} : await response.json();
+  const answer = response.status === 204 ? {} : await response.json().catch(() => {
+    throw new Error(`${location.host} answered ${response.status} in place of the node${method === 'GET' ? '' : ', so the outcome is unknown'}.`);
+  });
   if (!response.ok) throw Object.assign(new Error(answer.detail), answer);
   return answer;
 }
