@@ -12,22 +12,6 @@ import java.nio.file.Path;
 
 /** A real nginx, with its default settings, that serves a node under the path /keelson/. */
 final class Nginx implements AutoCloseable {
-  private static final String SETTINGS =
-      """
-      daemon off; master_process off; pid nginx.pid; events {}
-      http {
-        access_log off;
-        client_body_temp_path tmp; proxy_temp_path tmp;
-        fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
-        upstream nodes { server %s; }
-        server {
-          listen 127.0.0.1:%d;
-          listen 127.0.0.1:%d ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem;
-          location /keelson/ { proxy_pass http://nodes/; }
-        }
-      }
-      """;
-
   final String home;
   final String secureHome;
   final Path certificate;
@@ -46,7 +30,21 @@ final class Nginx implements AutoCloseable {
       secureHome = "https://127.0.0.1:" + secure.getLocalPort() + "/keelson/";
       Files.writeString(
           folder.resolve("nginx.conf"),
-          SETTINGS.formatted(node.getAuthority(), plain.getLocalPort(), secure.getLocalPort()));
+          
+      """
+      daemon off; master_process off; pid nginx.pid; events {}
+      http {
+        access_log off;
+        client_body_temp_path tmp; proxy_temp_path tmp;
+        fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
+        upstream nodes { server %s; }
+        server {
+          listen 127.0.0.1:%d;
+          listen 127.0.0.1:%d ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem;
+          location /keelson/ { proxy_pass http://nodes/; }
+        }
+      }
+      """.formatted(node.getAuthority(), plain.getLocalPort(), secure.getLocalPort()));
     }
     process =
         new ProcessBuilder("nginx", "-e", "stderr", "-p", folder.toString(), "-c", "nginx.conf")

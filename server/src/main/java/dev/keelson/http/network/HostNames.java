@@ -18,44 +18,6 @@ public sealed interface HostNames {
   /** {@code host} may have a port. */
   boolean admits(String host, boolean mayBeBrowser);
 
-  /** Throws the {@link Problem} that refuses a request which another site's page may have sent. */
-  default void check(HttpRequest head, boolean isChange) {
-    HttpHeaders headers = head.headers();
-    String host = headers.get(HttpHeaderNames.HOST, "");
-    String origin = headers.get(HttpHeaderNames.ORIGIN);
-    // No page can keep a browser from sending Accept-Encoding, or have it send Via or HTTP/1.0.
-    boolean mayBeBrowser =
-        (origin != null || headers.contains(HttpHeaderNames.ACCEPT_ENCODING))
-            && !HeadRules.isVersion10(head)
-            && !headers.contains(HttpHeaderNames.VIA);
-    if (isChange && origin != null && !isOwnPage(origin, host, headers)) {
-      throw new Problem(Problem.Kind.FORBIDDEN, "A page from another site may change nothing.");
-    }
-    // A proxy may replace a rebound name in Host, but not in Origin.
-    if (!admits(host, mayBeBrowser)
-        || (isChange && origin != null && !admits(origin.replaceFirst("^\\w+://", ""), true))) {
-      throw new Problem(
-          Problem.Kind.FORBIDDEN,
-          "This node does not answer to that name. Use its address or localhost, or start it with"
-              + " --advertise-http and that name.");
-    }
-  }
-
-  /**
-   * Guards against cross-site request forgery: a browser that is signed in to the console would
-   * send its credentials with any site's form. A proxy may have replaced the Host. Then the browser
-   * says whose page it is, or the page shows it by a header, which another site's page could send
-   * only with our leave (CORS).
-   */
-  private static boolean isOwnPage(String origin, String host, HttpHeaders headers) {
-    String site = headers.get("Sec-Fetch-Site");
-    return site != null
-        ? site.equals("same-origin")
-        : origin.endsWith("://" + host)
-            || origin.endsWith("://" + headers.get("X-Forwarded-Host", host))
-            || headers.contains(HttpHeaderNames.X_REQUESTED_WITH);
-  }
-
   /** For a node that has certificates, or that its operator has opened to the network. */
   record Any() implements HostNames {
     @Override
