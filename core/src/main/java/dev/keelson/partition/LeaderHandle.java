@@ -3,23 +3,14 @@ package dev.keelson.partition;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads from and appends to a partition for as long as this node leads it without a break. The
- * handle is given out once the leader has committed an entry of its own term, so it knows of every
- * message saved before. Any loop may call. A callback runs on the caller's loop, perhaps inside the
- * call that passed it.
+ * Appends to a partition for as long as this node leads it without a break. The handle is given out
+ * once the leader has committed an entry of its own term, so it knows of every message saved
+ * before. Any loop may call. A callback runs on the caller's loop, perhaps inside the call that
+ * passed it.
  */
 public interface LeaderHandle {
-  /** The end of a leader epoch, as Kafka's OffsetForLeaderEpoch defines it. */
-  record EpochEnd(int epoch, long endOffset) {}
-
-  /** Is told where batches lie in memory. */
-  interface BatchSink {
-    void add(ByteBuffer memory, int position, int length);
-  }
-
   long partitionId();
 
   /** Kafka's leader epoch: it counts changes of leader, from 1. */
@@ -27,41 +18,30 @@ public interface LeaderHandle {
 
   boolean isOver();
 
-  long startOffset();
+  /** It is over when this handle is. The four methods below are for those who also write. */
+  PartitionReader reader();
 
-  /**
-   * The offset after the last saved message. See {@link #readIndex} before reporting it as final.
-   */
-  long endOffset();
+  default long startOffset() {
+    return reader().startOffset();
+  }
 
-  /**
-   * Reads from the batch that holds {@code offset}: one batch at least, then up to {@code
-   * maxBytes}. Recent messages are in memory, and for those {@code done} runs at once.
-   */
-  void read(long offset, int maxBytes, Consumer<ReadResult> done);
+  default long endOffset() {
+    return reader().endOffset();
+  }
 
-  /**
-   * As {@link #read}, but only if the batch that holds {@code offset} is in memory. Nothing is
-   * copied, and the bytes stay valid only until the caller's task ends.
-   *
-   * @return the offset after the last batch given to {@code sink}; {@code offset} if there was none
-   */
-  long readRecent(long offset, int maxBytes, BatchSink sink);
+  default void read(long offset, int maxBytes, Consumer<ReadResult> done) {
+    reader().read(offset, maxBytes, done);
+  }
 
-  /** Reads the first batch that has a timestamp of {@code timeMillis} or later, if there is one. */
-  void findByTime(long timeMillis, Consumer<ReadResult> done);
+  default void watch(Runnable watcher) {
+    reader().watch(watcher);
+  }
 
   /**
    * Where the last batch of each idempotent producer begins, the latest first, for {@code most}
    * producers at most (1 or more). The batch itself may have been deleted.
    */
   void lastOffsetsOfProducers(int most, Consumer<List<Long>> done);
-
-  /**
-   * The last epoch that is not after {@code epoch}, and the offset at which the next one began. An
-   * old epoch may have to be found in the log, and the answer is null if that cannot be read.
-   */
-  void endOfEpoch(int epoch, Consumer<@Nullable EpochEnd> done);
 
   /**
    * Raft's ReadIndex (thesis 6.4): asks a majority whether this node still leads. If so, nothing
@@ -86,18 +66,6 @@ public interface LeaderHandle {
 
   /** Moves the start offset forward, on every replica. */
   void trimBefore(long offset, Consumer<Outcome> done);
-
-  /**
-   * Runs {@code watcher} whenever the end offset grows, and a last time when the leadership ends.
-   */
-  void watch(Runnable watcher);
-
-  /**
-   * As {@link #watch}, but {@code watcher} may run on any loop, and even after {@link #unwatch}.
-   */
-  void watchOnAnyLoop(Runnable watcher);
-
-  void unwatch(Runnable watcher);
 
   /** Includes earlier leaderships of the same replica. */
   TrafficCounters traffic();

@@ -3,6 +3,7 @@ package dev.keelson.kafka;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
@@ -129,7 +130,7 @@ final class MemoryPartitions implements Partitions {
   }
 
   /** One partition that this node leads. */
-  final class Led implements LeaderHandle {
+  final class Led implements LeaderHandle, PartitionReader {
     final List<Runnable> watchers = new ArrayList<>();
     final List<Runnable> diskReads = new ArrayList<>();
     boolean onDisk;
@@ -157,6 +158,11 @@ final class MemoryPartitions implements Partitions {
     @Override
     public TrafficCounters traffic() {
       return new TrafficCounters();
+    }
+
+    @Override
+    public PartitionReader reader() {
+      return this;
     }
 
     void save(ByteBuffer batch) {

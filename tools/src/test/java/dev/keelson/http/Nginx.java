@@ -30,8 +30,7 @@ final class Nginx implements AutoCloseable {
       secureHome = "https://127.0.0.1:" + secure.getLocalPort() + "/keelson/";
       Files.writeString(
           folder.resolve("nginx.conf"),
-          
-      """
+          """
       daemon off; master_process off; pid nginx.pid; events {}
       http {
         access_log off;
@@ -44,7 +43,8 @@ final class Nginx implements AutoCloseable {
           location /keelson/ { proxy_pass http://nodes/; }
         }
       }
-      """.formatted(node.getAuthority(), plain.getLocalPort(), secure.getLocalPort()));
+      """
+              .formatted(node.getAuthority(), plain.getLocalPort(), secure.getLocalPort()));
     }
     process =
         new ProcessBuilder("nginx", "-e", "stderr", "-p", folder.toString(), "-c", "nginx.conf")

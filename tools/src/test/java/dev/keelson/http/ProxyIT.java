@@ -77,13 +77,21 @@ class ProxyIT {
     publish("scans", "old", 1);
     String position = api.get("/v1/streams/scans/messages").path("position").asText();
     publish("scans", "later", 1);
-    String[] tail = {"tail", "scans", "--from", position, "--server", nginx.home};
-    assertThat(Ran.keelson(tail).output()).isEqualTo("later\n");
+    String[] tail = {
+      LocalCluster.launcher().toString(),
+      "tail",
+      "scans",
+      "--from",
+      position,
+      "--server",
+      nginx.home
+    };
+    assertThat(Ran.program("", tail).output()).isEqualTo("later\n");
 
     makeAgain("scans");
     publish("scans", "new", 3);
 
-    assertThat(Ran.keelson(tail).err()).contains("an earlier stream with this name");
+    assertThat(Ran.program("", tail).err()).contains("an earlier stream with this name");
   }
 
   private void makeAgain(String stream) throws IOException {

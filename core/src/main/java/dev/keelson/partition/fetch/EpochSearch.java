@@ -1,7 +1,7 @@
 package dev.keelson.partition.fetch;
 
-import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.LeaderHandle.EpochEnd;
+import dev.keelson.partition.PartitionReader;
+import dev.keelson.partition.PartitionReader.EpochEnd;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.state.Payload;
 import java.nio.ByteBuffer;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * the log. A refusal would not do: a consumer would wait for ever, or go on from the log's end.
  */
 final class EpochSearch {
-  private final LeaderHandle log;
+  private final PartitionReader log;
   private final int asked;
   private final Consumer<@Nullable EpochEnd> done;
 
@@ -29,7 +29,7 @@ final class EpochSearch {
    * on.
    */
   EpochSearch(
-      LeaderHandle log,
+      PartitionReader log,
       int asked,
       long fromOffset,
       EpochEnd remembered,

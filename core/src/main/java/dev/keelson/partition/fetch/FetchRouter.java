@@ -3,6 +3,7 @@ package dev.keelson.partition.fetch;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.ReadResult.Batches;
@@ -207,22 +208,24 @@ public final class FetchRouter {
     return leader < 0 || (isCutOff && !links.isUp(leader)) ? links.self() : leader;
   }
 
+  private @Nullable PartitionReader readerOf(long partitionId) {
+    LeaderHandle leadership = leaderships.apply(partitionId);
+    return leadership == null ? null : leadership.reader();
+  }
+
   private void findLocally(Search search, Consumer<OptionalLong> done) {
-    LeaderHandle leadership = leaderships.apply(search.partitionId);
-    if (leadership == null) {
+    PartitionReader reader = readerOf(search.partitionId);
+    if (reader == null) {
       done.accept(OptionalLong.empty());
     } else {
-      confirm(
-          leadership,
-          () -> find(leadership, search, done),
-          () -> done.accept(OptionalLong.empty()));
+      confirm(reader, () -> find(reader, search, done), () -> done.accept(OptionalLong.empty()));
     }
   }
 
-  private static void find(LeaderHandle leadership, Search search, Consumer<OptionalLong> done) {
+  private static void find(PartitionReader reader, Search search, Consumer<OptionalLong> done) {
     // The search may not see what is saved while it runs, so the end is taken beforehand.
-    long endOffset = leadership.endOffset();
-    leadership.findByTime(
+    long endOffset = reader.endOffset();
+    reader.findByTime(
         search.timeMillis,
         result -> {
           if (!(result instanceof Batches found)) {
@@ -238,25 +241,25 @@ public final class FetchRouter {
   }
 
   private void fetchLocally(Request request, Consumer<ReadResult> done) {
-    LeaderHandle leadership = leaderships.apply(request.partitionId);
-    if (leadership == null) {
+    PartitionReader reader = readerOf(request.partitionId);
+    if (reader == null) {
       done.accept(new Unavailable());
-    } else if (request.offset == leadership.endOffset() && request.waitNanos > 0) {
-      new LongPoll(leadership, request, done).start();
+    } else if (request.offset == reader.endOffset() && request.waitNanos > 0) {
+      new LongPoll(reader, request, done).start();
     } else {
-      read(leadership, request, done);
+      read(reader, request, done);
     }
   }
 
-  private void read(LeaderHandle leadership, Request request, Consumer<ReadResult> done) {
+  private void read(PartitionReader reader, Request request, Consumer<ReadResult> done) {
     confirm(
-        leadership,
-        () -> leadership.read(request.offset, request.maxBytes, done),
+        reader,
+        () -> reader.read(request.offset, request.maxBytes, done),
         () -> done.accept(new Unavailable()));
   }
 
   /** The deadline is on this loop, because the partition's own may be stuck. */
-  private void confirm(LeaderHandle leadership, Runnable leads, Runnable otherwise) {
+  private void confirm(PartitionReader reader, Runnable leads, Runnable otherwise) {
     var ended = new MutableBoolean();
     Consumer<Boolean> end =
         confirmed -> {
@@ -266,7 +269,7 @@ public final class FetchRouter {
           }
         };
     Loop.Timer deadline = loop.schedule(CONFIRM_WITHIN_NANOS, () -> end.accept(false));
-    leadership.readIndex(
+    reader.readIndex(
         confirmed -> {
           deadline.cancel();
           end.accept(confirmed);
@@ -277,21 +280,21 @@ public final class FetchRouter {
    * Reads when the partition grows, the leadership ends or the wait is over, whichever is first.
    */
   private final class LongPoll implements Runnable {
-    private final LeaderHandle leadership;
+    private final PartitionReader reader;
     private final Request request;
     private final Consumer<ReadResult> done;
     private Loop.@Nullable Timer timer;
 
-    LongPoll(LeaderHandle leadership, Request request, Consumer<ReadResult> done) {
-      this.leadership = leadership;
+    LongPoll(PartitionReader reader, Request request, Consumer<ReadResult> done) {
+      this.reader = reader;
       this.request = request;
       this.done = done;
     }
 
     void start() {
       timer = loop.schedule(Math.min(request.waitNanos, LONGEST_WAIT_NANOS), this);
-      leadership.watch(this);
-      if (request.offset != leadership.endOffset()) {
+      reader.watch(this);
+      if (request.offset != reader.endOffset()) {
         run(); // It has grown before the watch began.
       }
     }
@@ -301,8 +304,8 @@ public final class FetchRouter {
       if (timer != null) {
         timer.cancel();
         timer = null;
-        leadership.unwatch(this);
-        read(leadership, request, done);
+        reader.unwatch(this);
+        read(reader, request, done);
       }
     }
   }

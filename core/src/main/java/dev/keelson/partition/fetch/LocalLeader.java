@@ -1,42 +1,26 @@
 package dev.keelson.partition.fetch;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.ReadHistory;
-import dev.keelson.partition.ReadResult;
-import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.partition.state.BatchFilter;
-import dev.keelson.partition.state.LeaderEpochs;
 import dev.keelson.partition.state.PartitionCommand;
-import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
-import dev.keelson.store.StoredLog;
-import dev.keelson.store.StoredLog.Priority;
-import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's {@link LeaderHandle}: it serves reads, and appends that are valid only within this
- * leadership. The methods of that interface are for any loop. They read only what is final or
+ * A replica's {@link LeaderHandle}: it confirms reads, and makes appends that are valid only within
+ * this leadership. The methods of that interface are for any loop. They read only what is final or
  * volatile here, and pass all else to the partition's shard.
  */
 public final class LocalLeader implements LeaderHandle {
@@ -49,21 +33,9 @@ public final class LocalLeader implements LeaderHandle {
   private final Replica replica;
   private final Cleanup cleanup;
   private final int epoch;
-  private final LeaderEpochs epochs;
-  private final List<RecoveryPoint.Cut> cuts;
-  private final ReadHistory history;
-  private final StoredLog.Recent recent;
-  private final Queue<Runnable> watchers = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<PendingReadIndex> pendingReadIndexes = new ArrayDeque<>(0);
-  private final DiskReads diskReads;
+  private final ReplicaReader reader;
   private long confirmedRound;
-  private long watchedOffset;
-  private volatile boolean over;
-  private volatile long startOffset;
-  private volatile long commitIndex;
-  private volatile long endOffset;
-  private volatile long purgeBelow;
-  private volatile long leaseEndNanos;
 
   public LocalLeader(
       Loop loop,
@@ -77,29 +49,13 @@ public final class LocalLeader implements LeaderHandle {
     this.cleanup = cleanup;
     this.appender = appender;
     this.produce = produce;
-
-    this.diskReads = new DiskReads(loop, coldReads);
-    this.recent = replica.log().recent();
-    this.epochs = replica.state().epochs().copy();
-    Assignment assignment = replica.assignment();
-    this.cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
-    this.epoch = replica.state().logEpoch().number();
-    onCommit();
-    this.history = epochs.history(endOffset, cuts);
-    watchedOffset = endOffset;
-    leaseEndNanos = loop.nanos();
+    var segments = new DiskReads(loop, replica, coldReads);
+    this.reader = new ReplicaReader(loop, replica, segments, this::readIndex, appender.traffic());
+    this.epoch = reader.epoch();
   }
 
   public void onCommit() {
-    PartitionState state = replica.state();
-    if (startOffset != state.startOffset()) {
-      startOffset = state.startOffset();
-    }
-    if (purgeBelow != state.cleanup().purgeBelow()) {
-      purgeBelow = state.cleanup().purgeBelow();
-    }
-    commitIndex = replica.log().commitIndex(); // First, so that it covers any end that is read.
-    endOffset = state.endOffset();
+    reader.onCommit();
   }
 
   /** A leader that re-elects itself, with no other in between, has had one unbroken leadership. */
@@ -120,185 +76,12 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public boolean isOver() {
-    return over;
+    return reader.isOver();
   }
 
   @Override
-  public long startOffset() {
-    // What this log lacks and another has is unavailable for now, but not out of range.
-    return startOffset;
-  }
-
-  @Override
-  public long endOffset() {
-    return endOffset;
-  }
-
-  @Override
-  public void read(long offset, int maxBytes, Consumer<ReadResult> done) {
-    loop.runOrFail(() -> readFrom(offset, maxBytes, done));
-  }
-
-  private void readFrom(long offset, int maxBytes, Consumer<ReadResult> done) {
-    long start = startOffset();
-    if (over) {
-      done.accept(new ReadResult.Unavailable());
-    } else if (offset < start) {
-      done.accept(readBefore(start, offset));
-    } else if (offset > endOffset()) {
-      readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
-    } else if (offset == endOffset()) {
-      done.accept(new ReadResult.Batches(List.of(), startOffset(), endOffset(), false, history));
-    } else if (needsLease()) {
-      long askedNanos = loop.nanos();
-      readIndex(
-          confirmed -> {
-            if (confirmed) {
-              leaseEndNanos = askedNanos + Cleanup.READ_LEASE_NANOS;
-            }
-            read(offset, maxBytes, done); // A ReadIndex fails only when the leadership is over.
-          });
-    } else {
-      var batches = new ArrayList<ByteBuffer>();
-      BatchSink sink = (memory, position, length) -> batches.add(memory.slice(position, length));
-      if (readRecent(offset, maxBytes, sink) > offset) {
-        done.accept(new ReadResult.Batches(batches, startOffset(), endOffset(), false, history));
-      } else {
-        fromDisk(maxBytes, (bytes, then) -> readLog(offset, bytes, then), done);
-      }
-    }
-  }
-
-  /**
-   * A reader that has only a recovery's jump between itself and the start has missed nothing, so it
-   * gets an empty batch like those that were deleted.
-   */
-  private ReadResult readBefore(long start, long offset) {
-    if (history.afterJumps(offset) < start) {
-      return new ReadResult.OutOfRange(start, endOffset(), history);
-    }
-    ByteBuffer gap = Payload.batch(BatchFilter.gap(offset, start));
-    return new ReadResult.Batches(List.of(gap), start, endOffset(), false, history);
-  }
-
-  /** Runs on the partition's shard. */
-  private void readLog(long offset, int maxBytes, Consumer<Read> done) {
-    if (offset < purgeBelow && replica.log().mayHoldDeletedValues()) {
-      done.accept(new Read.Gone()); // The next leader may not have the tombstones.
-    } else {
-      replica.log().readFromOffset(offset, maxBytes, Priority.BACKGROUND, done);
-    }
-  }
-
-  @Override
-  public long readRecent(long offset, int maxBytes, BatchSink sink) {
-    try {
-      return over || offset < Math.max(startOffset(), purgeBelow) || needsLease()
-          ? offset
-          : visitCached(offset, maxBytes, sink);
-    } catch (RuntimeException | Error failure) {
-      loop.fail(failure); // As Loop.runOrFail does, without a lambda for each read.
-      throw failure;
-    }
-  }
-
-  /** A leader that was paused and replaced may hold values whose tombstones have gone since. */
-  private boolean needsLease() {
-    Assignment assignment = replica.assignment();
-    return assignment != null
-        && assignment.policy().compacts()
-        && loop.nanos() - leaseEndNanos >= 0;
-  }
-
-  private long visitCached(long offset, int maxBytes, BatchSink sink) {
-    var visit = new Visit(offset, endOffset, maxBytes, sink);
-    if (offset < visit.endOffset) {
-      recent.visit(offset, commitIndex, visit);
-    }
-    if (visit.bytes > 0) {
-      traffic().fetched(visit.bytes);
-    }
-    return visit.nextOffset;
-  }
-
-  /** Gives a sink one batch at least, and then as many as fit. */
-  private static final class Visit implements Predicate<Entry> {
-    private final long endOffset;
-    private final int maxBytes;
-    private final BatchSink sink;
-    private long nextOffset;
-    private long bytes;
-
-    Visit(long offset, long endOffset, int maxBytes, BatchSink sink) {
-      this.nextOffset = offset;
-      this.endOffset = endOffset;
-      this.maxBytes = maxBytes;
-      this.sink = sink;
-    }
-
-    @Override
-    public boolean test(Entry entry) {
-      if (entry.kind() == Entry.Kind.DATA) {
-        ByteBuffer payload = entry.payload();
-        int length = payload.remaining() - Payload.BATCH;
-        if (bytes > 0 && bytes + length > maxBytes) {
-          return false;
-        }
-        bytes += length;
-        sink.add(payload, payload.position() + Payload.BATCH, length);
-        nextOffset = Payload.baseOffset(payload) + entry.records();
-      }
-      return nextOffset < endOffset;
-    }
-  }
-
-  /**
-   * The consumer may have had the offset from a newer leader, so it is told that the offset is out
-   * of range only after a ReadIndex has confirmed that this node still leads.
-   */
-  private void readBeyondEnd(
-      boolean confirmed, long offset, int maxBytes, Consumer<ReadResult> done) {
-    if (!confirmed) {
-      done.accept(new ReadResult.Unavailable());
-    } else if (offset > endOffset()) {
-      done.accept(new ReadResult.OutOfRange(startOffset(), endOffset(), history));
-    } else {
-      read(offset, maxBytes, done);
-    }
-  }
-
-  @Override
-  public void findByTime(long timeMillis, Consumer<ReadResult> done) {
-    if (over) {
-      done.accept(new ReadResult.Unavailable());
-    } else {
-      loop.runOrFail(
-          () ->
-              fromDisk(
-                  0, (_, then) -> replica.log().findByTime(timeMillis, startOffset(), then), done));
-    }
-  }
-
-  private void fromDisk(int maxBytes, DiskReads.Source source, Consumer<ReadResult> done) {
-    diskReads.begin(maxBytes, source, read -> done.accept(resultOf(read)));
-  }
-
-  private ReadResult resultOf(Read read) {
-    return switch (read) {
-      case Read.Entries found -> batches(found.entries());
-      case Read.Gone _, Read.Damaged _ -> new ReadResult.Unavailable();
-    };
-  }
-
-  private ReadResult batches(List<Entry> entries) {
-    var batches = new ArrayList<ByteBuffer>(entries.size());
-    for (Entry entry : entries) {
-      if (entry.kind() == Entry.Kind.DATA) {
-        batches.add(Payload.batch(entry.payload()));
-      }
-    }
-    traffic().fetched(batches.stream().mapToLong(ByteBuffer::remaining).sum());
-    return new ReadResult.Batches(batches, startOffset(), endOffset(), true, history);
+  public PartitionReader reader() {
+    return reader;
   }
 
   @Override
@@ -312,16 +95,10 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
-  public void endOfEpoch(int asked, Consumer<@Nullable EpochEnd> done) {
-    EpochEnd remembered = epochs.endForConsumer(asked, startOffset(), endOffset(), cuts);
-    new EpochSearch(this, asked, epochs.uncertainFrom(asked), remembered, done).begin();
-  }
-
-  @Override
   public void readIndex(Consumer<Boolean> done) {
     onShard(
         reply -> {
-          if (over) {
+          if (isOver()) {
             reply.accept(false);
           } else {
             pendingReadIndexes.addLast(
@@ -349,7 +126,7 @@ public final class LocalLeader implements LeaderHandle {
   public void settleCleanup(boolean interrupts, Consumer<Boolean> done) {
     onShard(
         reply -> {
-          if (!over && cleanup.settle(interrupts)) {
+          if (!isOver() && cleanup.settle(interrupts)) {
             readIndex(reply); // A successor would have a log of its own.
           } else {
             reply.accept(false);
@@ -366,69 +143,13 @@ public final class LocalLeader implements LeaderHandle {
   private void write(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {
     onShard(
         reply -> {
-          if (over) {
+          if (isOver()) {
             reply.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
           } else {
             produce.appendInEpoch(appender, epoch, kind, payload, reply);
           }
         },
         done);
-  }
-
-  @Override
-  public void watch(Runnable watcher) {
-    watchOnAnyLoop(new PostedWatcher(loop.loops().current(), watcher));
-  }
-
-  @Override
-  public void unwatch(Runnable watcher) {
-    watchers.removeIf(
-        each ->
-            each instanceof PostedWatcher posted
-                ? posted.cancelIfFor(watcher)
-                : each.equals(watcher));
-  }
-
-  @Override
-  public void watchOnAnyLoop(Runnable watcher) {
-    watchers.add(watcher);
-    if (over && watchers.remove(watcher)) {
-      watcher.run();
-    }
-  }
-
-  /** Runs a watcher on its own loop, once for all the changes that come before it gets its turn. */
-  private static final class PostedWatcher implements Runnable {
-    private final Loop home;
-    private final Runnable watcher;
-    private final AtomicBoolean due = new AtomicBoolean();
-    private boolean cancelled;
-
-    PostedWatcher(Loop home, Runnable watcher) {
-      this.home = home;
-      this.watcher = watcher;
-    }
-
-    boolean cancelIfFor(Runnable other) {
-      boolean matches = watcher.equals(other);
-      if (matches) {
-        cancelled = true;
-      }
-      return matches;
-    }
-
-    @Override
-    public void run() {
-      if (!due.getAndSet(true)) {
-        home.execute(
-            () -> {
-              due.set(false);
-              if (!cancelled) {
-                watcher.run();
-              }
-            });
-      }
-    }
   }
 
   @Override
@@ -440,25 +161,18 @@ public final class LocalLeader implements LeaderHandle {
    * Completes the confirmed ReadIndex requests, and runs the watchers if the end offset has grown.
    */
   public void notifyWaiting() {
-    boolean grown = endOffset > watchedOffset;
-    watchedOffset = endOffset;
-    if (grown) {
-      watchers.forEach(Runnable::run);
-    }
+    reader.notifyWatchers();
     while (!pendingReadIndexes.isEmpty() && pendingReadIndexes.getFirst().round <= confirmedRound) {
       pendingReadIndexes.removeFirst().done.accept(true);
     }
   }
 
   public void end() {
-    over = true;
+    reader.close();
     appender.refuseWithin(epoch);
     while (!pendingReadIndexes.isEmpty()) {
       pendingReadIndexes.removeFirst().done.accept(false);
     }
-    diskReads.giveUpAll();
-    for (Runnable watcher; (watcher = watchers.poll()) != null; ) {
-      watcher.run();
-    }
+    reader.notifyWatchers();
   }
 }

@@ -1,6 +1,6 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.partition.LeaderHandle.EpochEnd;
+import dev.keelson.partition.PartitionReader.EpochEnd;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.RecoveryPoint.Cut;

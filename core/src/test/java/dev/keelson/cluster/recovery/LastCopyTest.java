@@ -27,6 +27,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.identity.RecoveryFence;
@@ -686,8 +687,11 @@ class LastCopyTest {
   }
 
   private long endOfEpoch(int epoch) {
-    var ends = new ArrayList<LeaderHandle.@Nullable EpochEnd>();
-    cluster.leaderOf("scans").loop().execute(() -> leadership().endOfEpoch(epoch, ends::add));
+    var ends = new ArrayList<PartitionReader.@Nullable EpochEnd>();
+    cluster
+        .leaderOf("scans")
+        .loop()
+        .execute(() -> leadership().reader().endOfEpoch(epoch, ends::add));
     cluster.await("an answer", () -> !ends.isEmpty());
     return requireNonNull(ends.getFirst()).endOffset();
   }

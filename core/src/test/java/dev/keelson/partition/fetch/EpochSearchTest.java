@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.LeaderHandle.EpochEnd;
+import dev.keelson.partition.PartitionReader.EpochEnd;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
@@ -86,7 +86,10 @@ class EpochSearchTest {
 
   private EpochEnd endOf(int epoch) {
     var answers = new ArrayList<@Nullable EpochEnd>();
-    cluster.leaderOf("parcels").loop().execute(() -> leadership().endOfEpoch(epoch, answers::add));
+    cluster
+        .leaderOf("parcels")
+        .loop()
+        .execute(() -> leadership().reader().endOfEpoch(epoch, answers::add));
     cluster.await("an answer", () -> !answers.isEmpty());
     return requireNonNull(answers.getFirst());
   }

@@ -41,6 +41,7 @@ class AppendTimeTest {
     assertThat(appendMillis).isBetween(beforeMillis, leader.loop().wallMillis());
     var stored = new ArrayList<DefaultRecordBatch>();
     requireNonNull(leader.leadership(partitionId))
+        .reader()
         .readRecent(
             0,
             1_000,

@@ -2,7 +2,7 @@ package dev.keelson.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.partition.LeaderHandle.EpochEnd;
+import dev.keelson.partition.PartitionReader.EpochEnd;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
 import java.util.List;

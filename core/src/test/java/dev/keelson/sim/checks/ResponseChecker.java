@@ -14,6 +14,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.sim.SimNode;
@@ -443,18 +444,20 @@ public final class ResponseChecker {
   }
 
   private void ask(LeaderHandle leadership, long offset, int epoch, Consumer<Boolean> answered) {
-    leadership.endOfEpoch(
-        epoch,
-        end -> {
-          if (end != null) {
-            checkEndOfEpoch(leadership, offset, epoch, end);
-          }
-          answered.accept(end != null);
-        });
+    leadership
+        .reader()
+        .endOfEpoch(
+            epoch,
+            end -> {
+              if (end != null) {
+                checkEndOfEpoch(leadership, offset, epoch, end);
+              }
+              answered.accept(end != null);
+            });
   }
 
   private void checkEndOfEpoch(
-      LeaderHandle leadership, long offset, int epoch, LeaderHandle.EpochEnd end) {
+      LeaderHandle leadership, long offset, int epoch, PartitionReader.EpochEnd end) {
     long endOffset = end.endOffset();
     int last = epochByTerm.getOrDefault(partition.holding(endOffset - 1).term, epoch);
     int following =

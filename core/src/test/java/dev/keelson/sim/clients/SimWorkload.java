@@ -207,7 +207,7 @@ public final class SimWorkload {
     ResponseChecker answers = simulation.history.of(partitionId).answers;
     long endAtCall = leadership.endOffset();
     node.<ReadResult>request(
-        (_, reply) -> leadership.findByTime(timeMillis, reply),
+        (_, reply) -> leadership.reader().findByTime(timeMillis, reply),
         new ReadResult.Unavailable(),
         result -> answers.checkSearch(timeMillis, endAtCall, result));
   }

@@ -1,8 +1,5 @@
 package dev.keelson.http.network;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.util.List;
 import java.util.Locale;

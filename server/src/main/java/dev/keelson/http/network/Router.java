@@ -1,9 +1,9 @@
 package dev.keelson.http.network;
 
-import io.netty.handler.codec.http.HttpHeaders;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -96,7 +96,9 @@ public final class Router {
     }
     // A proxy may replace a rebound name in Host, but not in Origin.
     if (!hosts.admits(host, mayBeBrowser)
-        || (isChange && origin != null && !hosts.admits(origin.replaceFirst("^\\w+://", ""), true))) {
+        || (isChange
+            && origin != null
+            && !hosts.admits(origin.replaceFirst("^\\w+://", ""), true))) {
       throw new Problem(
           Problem.Kind.FORBIDDEN,
           "This node does not answer to that name. Use its address or localhost, or start it with"
@@ -118,5 +120,4 @@ public final class Router {
             || origin.endsWith("://" + headers.get("X-Forwarded-Host", host))
             || headers.contains(HttpHeaderNames.X_REQUESTED_WITH);
   }
-
 }

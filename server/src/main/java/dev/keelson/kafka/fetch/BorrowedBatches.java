@@ -1,6 +1,6 @@
 package dev.keelson.kafka.fetch;
 
-import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.PartitionReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -9,7 +9,7 @@ import java.util.Arrays;
  * straight into the response. The log may reuse that memory as soon as the present task ends, so
  * the list is emptied before then, and one list serves all of a loop's sessions.
  */
-final class BorrowedBatches implements LeaderHandle.BatchSink {
+final class BorrowedBatches implements PartitionReader.BatchSink {
   private ByteBuffer[] memories = new ByteBuffer[16];
   private int[] positions = new int[16];
   private int[] lengths = new int[16];

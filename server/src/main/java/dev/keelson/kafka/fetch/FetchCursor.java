@@ -6,7 +6,7 @@ import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
@@ -65,7 +65,7 @@ final class FetchCursor {
   private int clientEpoch = -1;
   private int maxBytes;
 
-  private @Nullable LeaderHandle leadership;
+  private @Nullable PartitionReader reader;
   private boolean awaitsReadIndex;
 
   /** When the round that is under way is expected to end, and the last fetch to wait for it. */
@@ -175,7 +175,7 @@ final class FetchCursor {
     maxBytes = partitionMaxBytes;
     clientOffset = offset;
     followClient();
-    if (leaderEpoch != clientEpoch || leadership == null) {
+    if (leaderEpoch != clientEpoch || reader == null) {
       clientEpoch = leaderEpoch;
       poll.revisit(this);
     }
@@ -193,9 +193,9 @@ final class FetchCursor {
    * partition until it has saved the deletion, and by then another topic may have the same name.
    */
   void leaveIfDeleted() {
-    if (leadership != null) {
+    if (reader != null) {
       Topic topic = context.routing().topic(topicName);
-      if (topic == null || topic.partitionId(key.partition()) != leadership.partitionId()) {
+      if (topic == null || topic.partitionId(key.partition()) != reader.partitionId()) {
         unwatch();
       }
     }
@@ -206,14 +206,14 @@ final class FetchCursor {
    * was read. A visit reads it again, or gives the error.
    */
   void unstageIfWithdrawn(Call call) {
-    if (leadership == null) {
+    if (reader == null) {
       return;
     } else if (!isConfirmed()) {
       confirmedIn = UNCONFIRMED;
       endOffset = -1;
       unstageBatches();
     } else if (hasStaged()
-        && (leadership.startOffset() > Math.max(stagedOffset, startWhenStaged) || !mayRead(call))) {
+        && (reader.startOffset() > Math.max(stagedOffset, startWhenStaged) || !mayRead(call))) {
       unstage();
     }
   }
@@ -243,12 +243,17 @@ final class FetchCursor {
   }
 
   long startOffset() {
-    return startOffset < 0 && leadership != null ? leadership.startOffset() : startOffset;
+    return startOffset < 0 && reader != null ? reader.startOffset() : startOffset;
   }
 
   /** -1 unless the leader is confirmed for the fetch in progress. */
   long endOffset() {
-    return leadership != null && isConfirmed() ? Math.max(endOffset, leadership.endOffset()) : -1;
+    return reader != null && isConfirmed() ? Math.max(endOffset, reader.endOffset()) : -1;
+  }
+
+  /** Never beyond {@code endOffset}, which was read first. */
+  long stableOffset(long endOffset) {
+    return reader == null ? -1 : Math.min(endOffset, reader.stableOffset());
   }
 
   Errors error() {
@@ -273,7 +278,7 @@ final class FetchCursor {
     if (closed || reading) {
       return;
     }
-    LeaderHandle serving = findLeadership(call);
+    PartitionReader serving = findReader(call);
     if (confirmedIn == UNCONFIRMED) {
       confirm();
     }
@@ -310,8 +315,8 @@ final class FetchCursor {
 
   /** As {@link #confirm}, for a partition that is to be listed even if it gets no visit. */
   void findAndConfirm(Call call) {
-    if (!reading && (leadership == null || (!isConfirmed() && leadership.isOver()))) {
-      findLeadership(call);
+    if (!reading && (reader == null || (!isConfirmed() && reader.isOver()))) {
+      findReader(call);
     }
     confirm();
   }
@@ -321,7 +326,7 @@ final class FetchCursor {
    * is still under way, it waits for that first.
    */
   void confirm() {
-    LeaderHandle serving = leadership;
+    PartitionReader serving = reader;
     long fetch = poll.fetchNumber();
     if (serving == null || isConfirmed() || serving.isOver()) {
       return;
@@ -343,8 +348,8 @@ final class FetchCursor {
     }
   }
 
-  private void onReadIndex(LeaderHandle serving, long fetch, long beganNanos, boolean leads) {
-    if (serving.equals(leadership)) {
+  private void onReadIndex(PartitionReader serving, long fetch, long beganNanos, boolean leads) {
+    if (serving.equals(reader)) {
       if (confirmedIn == UNCONFIRMED || !leads) {
         poll.revisit(this);
       }
@@ -361,11 +366,9 @@ final class FetchCursor {
     }
   }
 
-  private @Nullable LeaderHandle findLeadership(Call call) {
+  private @Nullable PartitionReader findReader(Call call) {
     Routing.Route route =
-        leadership != null && !leadership.isOver() && leadership.epoch() >= clientEpoch
-            ? null
-            : reroute();
+        reader != null && !reader.isOver() && reader.epoch() >= clientEpoch ? null : reroute();
     if (!mayRead(call)) {
       unstage();
       fail(Errors.TOPIC_AUTHORIZATION_FAILED);
@@ -374,8 +377,8 @@ final class FetchCursor {
     switch (route) {
       case null -> {}
       case Routing.Here here -> {
-        leadership = here.leadership();
-        leadership.watchOnAnyLoop(watcher);
+        reader = here.leadership().reader();
+        reader.watchOnAnyLoop(watcher);
       }
       case Routing.Elsewhere(LeaderAndEpoch leader) -> {
         hint = leader;
@@ -383,7 +386,7 @@ final class FetchCursor {
       }
       case Routing.Unsettled unsettled -> holdOrFail(unsettled.error());
     }
-    return leadership;
+    return reader;
   }
 
   private boolean mayRead(Call call) {
@@ -434,7 +437,7 @@ final class FetchCursor {
   }
 
   /** Stages recent batches in place. False if there are none, or they are not fit to be sent so. */
-  private boolean borrow(LeaderHandle serving, int mostBytes) {
+  private boolean borrow(PartitionReader serving, int mostBytes) {
     BorrowedBatches borrowed = context.borrowed();
     int first = borrowed.size();
     long after = serving.readRecent(nextOffset, mostBytes, borrowed);
@@ -478,7 +481,7 @@ final class FetchCursor {
     return borrowedBytes() + (kept == null ? 0 : kept.memoryBytes());
   }
 
-  private void read(LeaderHandle serving, int bytes) {
+  private void read(PartitionReader serving, int bytes) {
     long offset = nextOffset;
     reading = true;
     cold = false;
@@ -493,7 +496,7 @@ final class FetchCursor {
    * A read returns a whole batch, however little was asked for, so only now is its size known.
    * Nothing has been copied yet. What there is no room for is let go, and read again later.
    */
-  private void found(LeaderHandle serving, long offset, ReadResult result) {
+  private void found(PartitionReader serving, long offset, ReadResult result) {
     int bytes = result instanceof ReadResult.Batches read ? sizeOf(read.batches()) : 0;
     boolean large = bytes > LongPoll.ANSWER_BYTES;
     if (large && !closed && offset == nextOffset && !context.responseBudget().mayTakeLarge(bytes)) {
@@ -504,18 +507,18 @@ final class FetchCursor {
     } else if (bytes > 0 && context.responseBudget().isFull()) {
       endRead(offset, null);
     } else {
-      endRead(offset, serving.equals(leadership) ? result : null);
+      endRead(offset, serving.equals(reader) ? result : null);
     }
   }
 
-  private void readReserved(LeaderHandle serving, long offset, int bytes) {
+  private void readReserved(PartitionReader serving, long offset, int bytes) {
     reservation = null;
     serving.read(
         offset,
         1,
         result -> {
           context.responseBudget().charge(-bytes);
-          endRead(offset, serving.equals(leadership) ? result : null);
+          endRead(offset, serving.equals(reader) ? result : null);
         });
   }
 
@@ -655,9 +658,9 @@ final class FetchCursor {
       reservation = null;
       endRead(nextOffset, null);
     }
-    if (leadership != null) {
-      leadership.unwatch(watcher);
-      leadership = null;
+    if (reader != null) {
+      reader.unwatch(watcher);
+      reader = null;
       confirmedIn = UNCONFIRMED;
       startOffset = -1;
       endOffset = -1;

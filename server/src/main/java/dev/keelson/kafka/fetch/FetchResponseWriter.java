@@ -220,7 +220,7 @@ final class FetchResponseWriter {
     boolean hasOffsets = error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE;
     long endOffset = hasOffsets ? cursor.endOffset() : -1;
     out.putInt(cursor.key.partition()).putShort(error.code());
-    out.putLong(endOffset).putLong(endOffset); // The high watermark, and the last stable offset.
+    out.putLong(endOffset).putLong(cursor.stableOffset(endOffset));
     if (version >= FetchVersions.START_OFFSETS) {
       out.putLong(hasOffsets ? cursor.startOffset() : -1);
     }

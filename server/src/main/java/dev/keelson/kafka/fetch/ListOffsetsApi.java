@@ -6,7 +6,7 @@ import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.loop.Loop;
-import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.record.RecordBatches;
@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -68,7 +69,8 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
   @Override
   public void handle(Call call, ListOffsetsRequestData request) {
     call.holdLaterRequests();
-    new Listing(call).start(request);
+    new Listing(call, request.isolationLevel() == IsolationLevel.READ_COMMITTED.id())
+        .start(request);
   }
 
   private void startSearches() {
@@ -83,7 +85,7 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
    * several.
    */
   private record Search(
-      LeaderHandle leadership,
+      PartitionReader reader,
       long timeMillis,
       ListOffsetsPartitionResponse answer,
       @Nullable GreatestTimeSearch greatest) {}
@@ -91,11 +93,13 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
   /** One request. Its searches by time take turns with those of other requests. */
   private final class Listing {
     private final Call call;
+    private final boolean readsCommitted;
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
     private final Countdown confirmations = new Countdown(this::proceed);
     private final Deque<Search> searches = new ArrayDeque<>();
 
-    Listing(Call call) {
+    Listing(Call call, boolean readsCommitted) {
+      this.readsCommitted = readsCommitted;
       this.call = call;
     }
 
@@ -126,16 +130,20 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
           new Routing.Question(
               AclOperation.DESCRIBE, topic, asked.partitionIndex(), asked.currentLeaderEpoch()),
           leadership -> {
+            PartitionReader reader = leadership.reader();
             long time = asked.timestamp();
             if (time == ListOffsetsRequest.LATEST_TIMESTAMP) {
-              found(answer, leadership.endOffset(), leadership.epoch());
+              found(
+                  answer,
+                  readsCommitted ? reader.stableOffset() : reader.endOffset(),
+                  reader.epoch());
             } else if (time == ListOffsetsRequest.EARLIEST_TIMESTAMP
                 || time == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
-              found(answer, leadership.startOffset(), leadership.epoch());
+              found(answer, reader.startOffset(), reader.epoch());
             } else if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
-              searches.add(new Search(leadership, 0, answer, new GreatestTimeSearch()));
+              searches.add(new Search(reader, 0, answer, new GreatestTimeSearch()));
             } else if (time >= 0) {
-              searches.add(new Search(leadership, time, answer, null));
+              searches.add(new Search(reader, time, answer, null));
             } else if (!ABOUT_TIERED_STORAGE.contains(time)) {
               answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
             }
@@ -164,14 +172,14 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
         return;
       }
       Search search = searches.remove();
-      LeaderHandle leadership = search.leadership();
+      PartitionReader reader = search.reader();
       GreatestTimeSearch greatest = search.greatest();
       if (greatest == null || greatest.hasBegun()) {
-        leadership.findByTime(search.timeMillis(), result -> examine(search, result));
+        reader.findByTime(search.timeMillis(), result -> examine(search, result));
         return;
       }
-      leadership.read(
-          Math.max(leadership.startOffset(), leadership.endOffset() - 1),
+      reader.read(
+          Math.max(reader.startOffset(), reader.endOffset() - 1),
           0,
           last -> {
             long guessMillis =
@@ -185,7 +193,7 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
 
     private void searchAgain(Search search, long timeMillis) {
       searches.addFirst(
-          new Search(search.leadership(), timeMillis, search.answer(), search.greatest()));
+          new Search(search.reader(), timeMillis, search.answer(), search.greatest()));
     }
 
     /** Goes on with a search for the greatest timestamp. {@code foundMillis} is -1 for a miss. */
@@ -242,7 +250,7 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
 
     private void readOn(Search search, long offset) {
       search
-          .leadership()
+          .reader()
           .read(
               offset,
               SCAN_BYTES,

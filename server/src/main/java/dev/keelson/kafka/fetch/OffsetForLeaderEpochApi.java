@@ -54,16 +54,18 @@ public final class OffsetForLeaderEpochApi implements Api<OffsetForLeaderEpochRe
                 parts.end();
                 return;
               }
-              leadership.endOfEpoch(
-                  asked.leaderEpoch(),
-                  end -> {
-                    if (end == null) {
-                      answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
-                    } else {
-                      answer.setLeaderEpoch(end.epoch()).setEndOffset(end.endOffset());
-                    }
-                    parts.end();
-                  });
+              leadership
+                  .reader()
+                  .endOfEpoch(
+                      asked.leaderEpoch(),
+                      end -> {
+                        if (end == null) {
+                          answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+                        } else {
+                          answer.setLeaderEpoch(end.epoch()).setEndOffset(end.endOffset());
+                        }
+                        parts.end();
+                      });
             },
             error -> {
               answer.setErrorCode(error.code());

@@ -6,6 +6,7 @@ import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
@@ -144,18 +145,20 @@ public final class DescribeProducersApi implements Api<DescribeProducersRequestD
       LeaderHandle leadership = partition.leadership();
       while (offsets.hasNext()) {
         long offset = offsets.next();
-        LeaderHandle.BatchSink sink =
+        PartitionReader.BatchSink sink =
             (memory, position, length) ->
                 add(partition.answer(), offset, memory.slice(position, length));
         if (offset >= leadership.startOffset()
-            && leadership.readRecent(offset, 0, sink) == offset) {
-          leadership.read(
-              offset,
-              0,
-              result -> {
-                note(partition.answer(), offset, result);
-                done.run();
-              });
+            && leadership.reader().readRecent(offset, 0, sink) == offset) {
+          leadership
+              .reader()
+              .read(
+                  offset,
+                  0,
+                  result -> {
+                    note(partition.answer(), offset, result);
+                    done.run();
+                  });
           return;
         }
       }

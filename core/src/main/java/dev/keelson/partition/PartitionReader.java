@@ -1,0 +1,80 @@
+package dev.keelson.partition;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a partition's saved messages on this node, within one leader epoch. All consumers are
+ * served through one. Any loop may call. A callback runs on the caller's loop, perhaps inside the
+ * call that passed it.
+ */
+public interface PartitionReader {
+  /** The end of a leader epoch, as Kafka's OffsetForLeaderEpoch defines it. */
+  record EpochEnd(int epoch, long endOffset) {}
+
+  /** Is told where batches lie in memory. */
+  interface BatchSink {
+    void add(ByteBuffer memory, int position, int length);
+  }
+
+  long partitionId();
+
+  /** Kafka's leader epoch. */
+  int epoch();
+
+  boolean isOver();
+
+  long startOffset();
+
+  /**
+   * The offset after the last saved message. See {@link #readIndex} before reporting it as final.
+   */
+  long endOffset();
+
+  /** Kafka's last stable offset. There are no transactions, so none is open to hold it back. */
+  default long stableOffset() {
+    return endOffset();
+  }
+
+  /**
+   * Reads from the batch that holds {@code offset}: one batch at least, then up to {@code
+   * maxBytes}. Recent messages are in memory, and for those {@code done} runs at once.
+   */
+  void read(long offset, int maxBytes, Consumer<ReadResult> done);
+
+  /**
+   * As {@link #read}, but only if the batch that holds {@code offset} is in memory. Nothing is
+   * copied, and the bytes stay valid only until the caller's task ends.
+   *
+   * @return the offset after the last batch given to {@code sink}; {@code offset} if there was none
+   */
+  long readRecent(long offset, int maxBytes, BatchSink sink);
+
+  /** Reads the first batch that has a timestamp of {@code timeMillis} or later, if there is one. */
+  void findByTime(long timeMillis, Consumer<ReadResult> done);
+
+  /**
+   * The last epoch that is not after {@code epoch}, and the offset at which the next one began. An
+   * old epoch may have to be found in the log, and the answer is null if that cannot be read.
+   */
+  void endOfEpoch(int epoch, Consumer<@Nullable EpochEnd> done);
+
+  /**
+   * Answers true once {@link #endOffset()} is known to be beyond all that was saved before the
+   * call, and false if the reader is over first.
+   */
+  void readIndex(Consumer<Boolean> done);
+
+  /**
+   * Runs {@code watcher} whenever the end offset grows, and a last time when the reader is over.
+   */
+  void watch(Runnable watcher);
+
+  /**
+   * As {@link #watch}, but {@code watcher} may run on any loop, and even after {@link #unwatch}.
+   */
+  void watchOnAnyLoop(Runnable watcher);
+
+  void unwatch(Runnable watcher);
+}

@@ -1,0 +1,337 @@
+package dev.keelson.partition.fetch;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.PartitionReader;
+import dev.keelson.partition.ReadHistory;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.TrafficCounters;
+import dev.keelson.partition.replica.Cleanup;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.LeaderEpochs;
+import dev.keelson.partition.state.PartitionState;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what a replica has committed: from the log's memory, or else from a {@link BatchSource}. It
+ * does not know whether the replica leads. The methods of {@link PartitionReader} are for any loop,
+ * and read only what is final or volatile here. The others are for the partition's shard.
+ */
+final class ReplicaReader implements PartitionReader {
+  private final Loop loop;
+  private final Replica replica;
+  private final BatchSource older;
+  private final Consumer<Consumer<Boolean>> readIndex;
+  private final TrafficCounters traffic;
+  private final int epoch;
+  private final LeaderEpochs epochs;
+  private final List<RecoveryPoint.Cut> cuts;
+  private final ReadHistory history;
+  private final StoredLog.Recent recent;
+  private final Queue<Runnable> watchers = new ConcurrentLinkedQueue<>();
+  private long watchedOffset;
+  private volatile boolean over;
+  private volatile long startOffset;
+  private volatile long commitIndex;
+  private volatile long endOffset;
+  private volatile long purgeBelow;
+  private volatile long leaseEndNanos;
+
+  ReplicaReader(
+      Loop loop,
+      Replica replica,
+      BatchSource older,
+      Consumer<Consumer<Boolean>> readIndex,
+      TrafficCounters traffic) {
+    this.loop = loop;
+    this.replica = replica;
+    this.older = older;
+    this.readIndex = readIndex;
+    this.traffic = traffic;
+    this.recent = replica.log().recent();
+    this.epochs = replica.state().epochs().copy();
+    Assignment assignment = replica.assignment();
+    this.cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
+    this.epoch = replica.state().logEpoch().number();
+    onCommit();
+    this.history = epochs.history(endOffset, cuts);
+    watchedOffset = endOffset;
+    leaseEndNanos = loop.nanos();
+  }
+
+  void onCommit() {
+    PartitionState state = replica.state();
+    if (startOffset != state.startOffset()) {
+      startOffset = state.startOffset();
+    }
+    if (purgeBelow != state.cleanup().purgeBelow()) {
+      purgeBelow = state.cleanup().purgeBelow();
+    }
+    commitIndex = replica.log().commitIndex(); // First, so that it covers any end that is read.
+    endOffset = state.endOffset();
+  }
+
+  @Override
+  public long partitionId() {
+    return replica.partitionId();
+  }
+
+  @Override
+  public int epoch() {
+    return epoch;
+  }
+
+  @Override
+  public boolean isOver() {
+    return over;
+  }
+
+  @Override
+  public long startOffset() {
+    // What this log lacks and another has is unavailable for now, but not out of range.
+    return startOffset;
+  }
+
+  @Override
+  public long endOffset() {
+    return endOffset;
+  }
+
+  @Override
+  public void read(long offset, int maxBytes, Consumer<ReadResult> done) {
+    loop.runOrFail(() -> readFrom(offset, maxBytes, done));
+  }
+
+  private void readFrom(long offset, int maxBytes, Consumer<ReadResult> done) {
+    long start = startOffset();
+    if (over) {
+      done.accept(new ReadResult.Unavailable());
+    } else if (offset < start) {
+      done.accept(readBefore(start, offset));
+    } else if (offset > endOffset()) {
+      readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
+    } else if (offset == endOffset()) {
+      done.accept(new ReadResult.Batches(List.of(), startOffset(), endOffset(), false, history));
+    } else if (needsLease()) {
+      long askedNanos = loop.nanos();
+      readIndex(
+          confirmed -> {
+            if (confirmed) {
+              leaseEndNanos = askedNanos + Cleanup.READ_LEASE_NANOS;
+            }
+            read(offset, maxBytes, done); // A ReadIndex fails only when the leadership is over.
+          });
+    } else {
+      var batches = new ArrayList<ByteBuffer>();
+      BatchSink sink = (memory, position, length) -> batches.add(memory.slice(position, length));
+      if (readRecent(offset, maxBytes, sink) > offset) {
+        done.accept(new ReadResult.Batches(batches, startOffset(), endOffset(), false, history));
+      } else {
+        older.read(offset, maxBytes, found -> done.accept(resultOf(found)));
+      }
+    }
+  }
+
+  /**
+   * A reader that has only a recovery's jump between itself and the start has missed nothing, so it
+   * gets an empty batch like those that were deleted.
+   */
+  private ReadResult readBefore(long start, long offset) {
+    if (history.afterJumps(offset) < start) {
+      return new ReadResult.OutOfRange(start, endOffset(), history);
+    }
+    ByteBuffer gap = Payload.batch(BatchFilter.gap(offset, start));
+    return new ReadResult.Batches(List.of(gap), start, endOffset(), false, history);
+  }
+
+  @Override
+  public long readRecent(long offset, int maxBytes, BatchSink sink) {
+    try {
+      return over || offset < Math.max(startOffset(), purgeBelow) || needsLease()
+          ? offset
+          : visitCached(offset, maxBytes, sink);
+    } catch (RuntimeException | Error failure) {
+      loop.fail(failure); // As Loop.runOrFail does, without a lambda for each read.
+      throw failure;
+    }
+  }
+
+  /** A leader that was paused and replaced may hold values whose tombstones have gone since. */
+  private boolean needsLease() {
+    Assignment assignment = replica.assignment();
+    return assignment != null
+        && assignment.policy().compacts()
+        && loop.nanos() - leaseEndNanos >= 0;
+  }
+
+  private long visitCached(long offset, int maxBytes, BatchSink sink) {
+    var visit = new Visit(offset, endOffset, maxBytes, sink);
+    if (offset < visit.endOffset) {
+      recent.visit(offset, commitIndex, visit);
+    }
+    if (visit.bytes > 0) {
+      traffic.fetched(visit.bytes);
+    }
+    return visit.nextOffset;
+  }
+
+  /** Gives a sink one batch at least, and then as many as fit. */
+  private static final class Visit implements Predicate<Entry> {
+    private final long endOffset;
+    private final int maxBytes;
+    private final BatchSink sink;
+    private long nextOffset;
+    private long bytes;
+
+    Visit(long offset, long endOffset, int maxBytes, BatchSink sink) {
+      this.nextOffset = offset;
+      this.endOffset = endOffset;
+      this.maxBytes = maxBytes;
+      this.sink = sink;
+    }
+
+    @Override
+    public boolean test(Entry entry) {
+      if (entry.kind() == Entry.Kind.DATA) {
+        ByteBuffer payload = entry.payload();
+        int length = payload.remaining() - Payload.BATCH;
+        if (bytes > 0 && bytes + length > maxBytes) {
+          return false;
+        }
+        bytes += length;
+        sink.add(payload, payload.position() + Payload.BATCH, length);
+        nextOffset = Payload.baseOffset(payload) + entry.records();
+      }
+      return nextOffset < endOffset;
+    }
+  }
+
+  /**
+   * The consumer may have had the offset from a newer leader, so it is told that the offset is out
+   * of range only after a ReadIndex has confirmed that this node still leads.
+   */
+  private void readBeyondEnd(
+      boolean confirmed, long offset, int maxBytes, Consumer<ReadResult> done) {
+    if (!confirmed) {
+      done.accept(new ReadResult.Unavailable());
+    } else if (offset > endOffset()) {
+      done.accept(new ReadResult.OutOfRange(startOffset(), endOffset(), history));
+    } else {
+      read(offset, maxBytes, done);
+    }
+  }
+
+  @Override
+  public void findByTime(long timeMillis, Consumer<ReadResult> done) {
+    if (over) {
+      done.accept(new ReadResult.Unavailable());
+    } else {
+      loop.runOrFail(() -> older.findByTime(timeMillis, found -> done.accept(resultOf(found))));
+    }
+  }
+
+  private ReadResult resultOf(@Nullable List<ByteBuffer> batches) {
+    if (batches == null) {
+      return new ReadResult.Unavailable();
+    }
+    traffic.fetched(batches.stream().mapToLong(ByteBuffer::remaining).sum());
+    return new ReadResult.Batches(batches, startOffset(), endOffset(), true, history);
+  }
+
+  @Override
+  public void endOfEpoch(int asked, Consumer<@Nullable EpochEnd> done) {
+    EpochEnd remembered = epochs.endForConsumer(asked, startOffset(), endOffset(), cuts);
+    new EpochSearch(this, asked, epochs.uncertainFrom(asked), remembered, done).begin();
+  }
+
+  @Override
+  public void readIndex(Consumer<Boolean> done) {
+    readIndex.accept(done);
+  }
+
+  @Override
+  public void watch(Runnable watcher) {
+    watchOnAnyLoop(new PostedWatcher(loop.loops().current(), watcher));
+  }
+
+  @Override
+  public void unwatch(Runnable watcher) {
+    watchers.removeIf(
+        each ->
+            each instanceof PostedWatcher posted
+                ? posted.cancelIfFor(watcher)
+                : each.equals(watcher));
+  }
+
+  @Override
+  public void watchOnAnyLoop(Runnable watcher) {
+    watchers.add(watcher);
+    if (over && watchers.remove(watcher)) {
+      watcher.run();
+    }
+  }
+
+  /** Runs a watcher on its own loop, once for all the changes that come before it gets its turn. */
+  private static final class PostedWatcher implements Runnable {
+    private final Loop home;
+    private final Runnable watcher;
+    private final AtomicBoolean due = new AtomicBoolean();
+    private boolean cancelled;
+
+    PostedWatcher(Loop home, Runnable watcher) {
+      this.home = home;
+      this.watcher = watcher;
+    }
+
+    boolean cancelIfFor(Runnable other) {
+      boolean matches = watcher.equals(other);
+      if (matches) {
+        cancelled = true;
+      }
+      return matches;
+    }
+
+    @Override
+    public void run() {
+      if (!due.getAndSet(true)) {
+        home.execute(
+            () -> {
+              due.set(false);
+              if (!cancelled) {
+                watcher.run();
+              }
+            });
+      }
+    }
+  }
+
+  /** Runs the watchers if the end offset has grown, or for the last time if the reader is over. */
+  void notifyWatchers() {
+    if (over) {
+      for (Runnable watcher; (watcher = watchers.poll()) != null; ) {
+        watcher.run();
+      }
+    } else if (endOffset > watchedOffset) {
+      watchedOffset = endOffset;
+      watchers.forEach(Runnable::run);
+    }
+  }
+
+  void close() {
+    over = true;
+    older.close();
+  }
+}
