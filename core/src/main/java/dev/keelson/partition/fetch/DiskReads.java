@@ -2,89 +2,46 @@ package dev.keelson.partition.fetch;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.replica.Replica;
-import dev.keelson.partition.state.Payload;
-import dev.keelson.raft.Entry;
-import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a replica's segments. Any loop may begin a read. It gets its turn on the control loop, is
- * made by the partition's shard, and is answered where it began.
+ * The reads through one reader that are waiting for the disk. Any loop may begin one. It
+ * gets its turn on the control loop, is made by the partition's shard, and is answered where it
+ * began.
  *
  * <p>A frozen disk never finishes a read, so each has a deadline, after which the consumer is free
  * to try another node.
  */
-final class DiskReads implements BatchSource {
+final class DiskReads {
   private static final long PATIENCE_NANOS = Nanos.seconds(20);
   private static final long BEFORE_RETRY_NANOS = Nanos.millis(100);
 
   /** Starts a read of the log, on the partition's shard. */
-  private interface Source {
+  interface Source {
     void read(int maxBytes, Consumer<Read> done);
   }
 
   private final Loop shard;
-  private final Replica replica;
   private final ColdReadThrottle throttle;
   private final Queue<DiskRead> awaited = new ConcurrentLinkedQueue<>();
   private final AtomicInteger overdue = new AtomicInteger();
   private volatile boolean over;
 
-  DiskReads(Loop shard, Replica replica, ColdReadThrottle throttle) {
+  DiskReads(Loop shard, ColdReadThrottle throttle) {
     this.shard = shard;
-    this.replica = replica;
     this.throttle = throttle;
-  }
-
-  @Override
-  public void read(long offset, int maxBytes, Consumer<@Nullable List<ByteBuffer>> done) {
-    begin(maxBytes, (bytes, then) -> readLog(offset, bytes, then), done);
-  }
-
-  private void readLog(long offset, int maxBytes, Consumer<Read> done) {
-    if (offset < replica.state().cleanup().purgeBelow() && replica.log().mayHoldDeletedValues()) {
-      done.accept(new Read.Gone()); // The next leader may not have the tombstones.
-    } else {
-      replica.log().readFromOffset(offset, maxBytes, Priority.BACKGROUND, done);
-    }
-  }
-
-  @Override
-  public void findByTime(long timeMillis, Consumer<@Nullable List<ByteBuffer>> done) {
-    begin(
-        0,
-        (_, then) -> replica.log().findByTime(timeMillis, replica.state().startOffset(), then),
-        done);
-  }
-
-  private static @Nullable List<ByteBuffer> batchesOf(Read read) {
-    if (!(read instanceof Read.Entries found)) {
-      return null;
-    }
-    var batches = new ArrayList<ByteBuffer>(found.entries().size());
-    for (Entry entry : found.entries()) {
-      if (entry.kind() == Entry.Kind.DATA) {
-        batches.add(Payload.batch(entry.payload()));
-      }
-    }
-    return batches;
   }
 
   /**
    * Starts a read, unless the disk has yet to finish one that timed out: retries would only pile up
    * behind that read.
    */
-  private void begin(int maxBytes, Source source, Consumer<@Nullable List<ByteBuffer>> done) {
-    var read = new DiskRead(source, result -> done.accept(batchesOf(result)));
+  void begin(int maxBytes, Source source, Consumer<Read> done) {
+    var read = new DiskRead(source, done);
     awaited.add(read);
     if (over || overdue.get() > 0) {
       read.refuse();
@@ -101,8 +58,8 @@ final class DiskReads implements BatchSource {
     }
   }
 
-  @Override
-  public void close() {
+  /** Called on the partition's shard, whose log may be deleted afterwards. */
+  void giveUpAll() {
     over = true;
     awaited.forEach(read -> read.caller.execute(() -> read.answer(new Read.Gone())));
   }

@@ -49,7 +49,7 @@ public final class LocalLeader implements LeaderHandle {
     this.cleanup = cleanup;
     this.appender = appender;
     this.produce = produce;
-    var segments = new DiskReads(loop, replica, coldReads);
+    var segments = new SegmentSource(replica, new DiskReads(loop, coldReads));
     this.reader = new ReplicaReader(loop, replica, segments, this::readIndex, appender.traffic());
     this.epoch = reader.epoch();
   }
