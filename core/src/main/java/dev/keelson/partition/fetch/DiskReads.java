@@ -9,9 +9,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * The reads through one reader that are waiting for the disk. Any loop may begin one. It
- * gets its turn on the control loop, is made by the partition's shard, and is answered where it
- * began.
+ * The reads through one reader that are waiting for the disk. Any loop may begin one. It gets its
+ * turn on the control loop, is made by the partition's shard, and is answered where it began.
  *
  * <p>A frozen disk never finishes a read, so each has a deadline, after which the consumer is free
  * to try another node.

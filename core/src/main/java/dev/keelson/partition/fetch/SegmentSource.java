@@ -1,7 +1,5 @@
 package dev.keelson.partition.fetch;
 
-import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
@@ -10,9 +8,6 @@ import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 record SegmentSource(Replica replica, DiskReads reads) implements BatchSource {
   @Override
   public void read(long offset, int maxBytes, Consumer<@Nullable List<ByteBuffer>> done) {
-    reads.begin(maxBytes, (bytes, then) -> readLog(offset, bytes, then), read -> done.accept(batchesOf(read)));
+    reads.begin(
+        maxBytes,
+        (bytes, then) -> readLog(offset, bytes, then),
+        read -> done.accept(batchesOf(read)));
   }
 
   private void readLog(long offset, int maxBytes, Consumer<Read> done) {
@@ -35,7 +33,8 @@ record SegmentSource(Replica replica, DiskReads reads) implements BatchSource {
   public void findByTime(long timeMillis, Consumer<@Nullable List<ByteBuffer>> done) {
     reads.begin(
         0,
-        (_, then) -> replica.log().findByTime(timeMillis, replica.state().startOffset(), then), read -> done.accept(batchesOf(read)));
+        (_, then) -> replica.log().findByTime(timeMillis, replica.state().startOffset(), then),
+        read -> done.accept(batchesOf(read)));
   }
 
   private static @Nullable List<ByteBuffer> batchesOf(Read read) {
