@@ -9,6 +9,7 @@ import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
@@ -150,11 +151,24 @@ public final class ControllerClient {
       Consumer<CommandResult> done) {
     if (inProgress.size() >= MAX_UNANSWERED) {
       loop.schedule(0, () -> done.accept(new CommandResult.Unavailable()));
+    } else if (command != null && isInDoubt(requester, command)) {
+      var verdicts = Collections.nCopies(command.items(), Verdict.OVERTAKEN);
+      loop.schedule(0, () -> done.accept(new CommandResult.Decided(verdicts)));
     } else {
       var pending = new PendingRequest(attempt, requester, command, done);
       inProgress.add(pending);
       pending.callAfresh();
     }
+  }
+
+  /** See {@link Requester}. The controller judges a conditional request by the version it names. */
+  private boolean isInDoubt(Requester requester, @Nullable Command command) {
+    return command != null
+        && !requester.isConditional()
+        && requester.mayBeOld(loop.nanos())
+        && new CommandOrder(new MetadataDelta(cache.metadata(), cache.version()))
+            .mayUndoOthers(
+                command, requester.id(), versionAt(requester.earliestNanos(), requester));
   }
 
   private void release() {
@@ -176,10 +190,10 @@ public final class ControllerClient {
   }
 
   /** A node that wakes from a pause may bring its metadata up to date before it reads a request. */
-  private long versionAtArrival(Requester requester) {
+  private long versionAt(long nanos, Requester requester) {
     long version = requester.version();
     for (PastVersion past : pastVersions.reversed()) {
-      if (past.untilNanos() <= requester.arrivedNanos() || requester.equals(Requester.NONE)) {
+      if (past.untilNanos() <= nanos || requester.equals(Requester.NONE)) {
         return version;
       }
       version = Math.min(version, past.version());
@@ -210,7 +224,7 @@ public final class ControllerClient {
   private final class PendingRequest {
     private final Attempt attempt;
     private final Requester requester;
-    private final int items;
+    private final @Nullable Command command;
     private final Consumer<CommandResult> done;
     private final Loop.Timer deadline = loop.schedule(GIVE_UP_NANOS, this::giveUp);
     private final Backoff backoff = new Backoff(loop, FIRST_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
@@ -229,8 +243,11 @@ public final class ControllerClient {
         Consumer<CommandResult> done) {
       this.attempt = attempt;
       this.requester = requester;
-      items = command == null ? 1 : command.items();
-      basisVersion = versionAtArrival(requester);
+      this.command = command;
+      basisVersion =
+          requester.isConditional()
+              ? requester.version()
+              : versionAt(requester.arrivedNanos(), requester);
       this.done = done;
     }
 
@@ -288,7 +305,7 @@ public final class ControllerClient {
         case ControllerReply.Stale(long version, boolean overtaken) -> {
           // No earlier attempt has a newer basis, so none of them can be carried out either.
           mayBeCarriedOut = false;
-          if (overtaken && !requester.isRecent(loop.nanos())) {
+          if (overtaken && (requester.isConditional() || !requester.isRecent(loop.nanos()))) {
             refuse(Verdict.OVERTAKEN);
           } else {
             awaitVersion(version, () -> renew(version));
@@ -320,6 +337,8 @@ public final class ControllerClient {
     private void renew(long version) {
       if (requester.isWaiting().getAsBoolean() && !requester.isAllowed().getAsBoolean()) {
         refuse(Verdict.NO_LONGER_ALLOWED);
+      } else if (isInDoubt(requester, command)) {
+        refuse(Verdict.OVERTAKEN);
       } else {
         basisVersion = version;
         decided = false;
@@ -328,6 +347,7 @@ public final class ControllerClient {
     }
 
     private void refuse(Verdict verdict) {
+      int items = command == null ? 1 : command.items();
       finish(new CommandResult.Decided(Collections.nCopies(items, verdict)));
     }
 

@@ -24,6 +24,7 @@ import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
 import dev.keelson.partition.replica.LogComparison;
 import dev.keelson.partition.replica.LogReport;
+import dev.keelson.partition.replica.MessageAges;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -71,7 +72,7 @@ final class Shard {
       ColdReadThrottle coldReads,
       CopyMemory copyMemory,
       ProducerRoom producerRoom,
-      Map<Integer, Long> unsteadyUntilNanos,
+      LeaderBalancer.Shared balancing,
       BooleanSupplier isCutOff,
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
@@ -139,16 +140,21 @@ final class Shard {
         new RememberedProducers(
             loop, links, node.directory, node.producerRoom, replicas, this::replica);
     replication = new Replication(loop, node.store, links, node.events);
-    balancer =
-        new LeaderBalancer(loop, links, node.directory, node.events, node.unsteadyUntilNanos);
+    balancer = new LeaderBalancer(loop, links, node.directory, node.events, node.balancing);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
     repairs =
         new DamageRepair(loop, node.store, links, node.copyMemory, this::replica, node.events);
-    conflicts = new CommitConflicts(loop, node.events);
+    conflicts = new CommitConflicts(loop, node.directory, node.events);
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);
     links.rpc().receive(Service.COMPARE_LOGS, LogReport::decode, this::receive);
+    links
+        .rpc()
+        .receive(
+            Service.MESSAGE_AGES,
+            MessageAges::decode,
+            (_, ages) -> ages.deliverTo(replica(ages.partitionId())));
     links.onNewIncarnation(
         () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
     links.onTick(this::tick);
@@ -298,7 +304,7 @@ final class Shard {
   private void receive(int from, LogReport report) {
     Hosted hosted = byPartition.get(report.partitionId());
     if (hosted != null) {
-      hosted.replica.comparison().receive(from, report);
+      hosted.replica.receive(from, report);
     } else {
       LogComparison.receiveWithoutLog(from, report, links, node.directory);
     }
@@ -426,7 +432,7 @@ final class Shard {
     @Override
     boolean isQuiet() {
       return replica.raft().isQuiet()
-          && !replica.comparison().isInDoubt()
+          && !replica.isInDoubt()
           && appender.isQuiet()
           && (!replica.raft().isLeader() || Reconfiguration.isSettled(replica, links));
     }
@@ -458,7 +464,7 @@ final class Shard {
         return;
       }
       catchUpOnLinks();
-      replica.comparison().tick();
+      replica.compareLogsIfInDoubt();
       if (replica.isController()) {
         reviewLinks();
       }
@@ -522,8 +528,7 @@ final class Shard {
       int[] wanted =
           replica.isDeleted()
               ? NO_NODES
-              : IntStream.concat(Arrays.stream(replica.nodes()), replica.comparison().bystanders())
-                  .toArray();
+              : IntStream.concat(Arrays.stream(replica.nodes()), replica.bystanders()).toArray();
       if (!Arrays.equals(linkedNodes, wanted)) {
         node.onLinksWanted.accept(linkedNodes, wanted);
       }

@@ -7,6 +7,7 @@ import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
+import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
@@ -20,12 +21,14 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskQueue;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.AgeNotes;
 import dev.keelson.store.log.CompactionTiming;
 import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.LogCutter;
 import dev.keelson.store.log.LogReader;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Scrubber;
+import dev.keelson.store.log.SetAsideFolder;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.segment.SetAsideFile;
@@ -72,10 +75,12 @@ public final class DiskStore implements Store {
   private final Wal wal;
   private final FreeSpace space;
   private final SegmentFlusher flusher;
+  private final SetAsideFolder setAside;
 
   private final boolean hasNewIncarnation;
   private final HighWaterMark mark;
   private int incarnation;
+  private long clockNotedAtPosition;
 
   private DiskStore(
       Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, StoreRecovery.Result start)
@@ -101,6 +106,7 @@ public final class DiskStore implements Store {
             loop, disk, settings, workers, wal, node, contents, space, checkpointFiles);
     this.flusher =
         new SegmentFlusher(loop, disk, settings, workers, wal, contents, space, checkpointer);
+    this.setAside = new SetAsideFolder(loop, disk, workers.maintenance);
     SegmentFiles files = new SegmentFiles(disk, settings);
     var cleanerThread = new CleanerThread(loop.loops(), disk, settings, workers);
     for (ShardLoop shard : loop.loops().shards()) {
@@ -112,7 +118,8 @@ public final class DiskStore implements Store {
           done -> loop.execute(() -> flusher.checkpointNow(() -> shard.execute(done)));
       var timing = new CompactionTiming(settings, logs);
       var cutter =
-          new LogCutter(shard, disk, settings, own.maintenance, logs, space, checkpointSoon);
+          new LogCutter(
+              shard, disk, settings, own.maintenance, logs, space, setAside, checkpointSoon);
       var cleaner =
           new Cleaner(shard, settings, cleanerThread, logs, timing, space, checkpointSoon);
       shards.add(
@@ -122,10 +129,19 @@ public final class DiskStore implements Store {
 
   private void start(List<LogState> recovered) {
     recovered.forEach(state -> shardOf(state.id()).add(state));
+    clockNotedAtPosition = wal.end();
     flusher.start(!recovered.isEmpty());
     shards.forEach(shard -> shard.scrubber.checkLengths());
     takeTurns(Scrubber.INTERVALS_BETWEEN_ROUNDS, (shard, done) -> shard.scrubber.scrub(done));
     takeTurns(1, (shard, done) -> shard.cleaner.cleanDueLogs(done));
+    loop.every(settings.flushIntervalNanos(), this::noteClock);
+  }
+
+  /** Nothing is added to a log that is idle, or whose disk has stalled. */
+  private void noteClock() {
+    if (durablePosition() > clockNotedAtPosition) {
+      clockNotedAtPosition = wal.appenderOf(loop).write(AgeNotes.ofClock(node.clock().millis()));
+    }
   }
 
   /** Gives each shard its turn again and again, with a rest of some flush intervals in between. */
@@ -250,6 +266,11 @@ public final class DiskStore implements Store {
   @Override
   public void readSetAside(long logId, long index, int maxBytes, Consumer<List<Entry>> done) {
     shardOf(logId).cutter.readSetAside(logId, index, maxBytes, done);
+  }
+
+  @Override
+  public SetAsideFiles setAsideFiles() {
+    return setAside;
   }
 
   @Override

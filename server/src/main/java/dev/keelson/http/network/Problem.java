@@ -21,6 +21,7 @@ public final class Problem extends RuntimeException {
     SEQUENCE_GAP(409, "A sequence number was skipped"),
     CONFLICT(409, "The cluster's state does not allow it"),
     OTHER_STREAM(410, "The position is not of this stream"),
+    PRECONDITION_FAILED(412, "Not done: it has changed since it was read"),
     TOO_LARGE(413, "The body is too large"),
     ADDRESS_TOO_LONG(414, "The address is too long"),
     UNSUPPORTED_ENCODING(415, "The body is in a coding that is not unpacked here"),
@@ -65,6 +66,15 @@ public final class Problem extends RuntimeException {
 
   public static Problem badRequest(String detail) {
     return new Problem(Kind.BAD_REQUEST, detail);
+  }
+
+  /** For a request whose If-Match does not hold. */
+  public static Problem changedSinceRead(String name) {
+    return new Problem(
+        Kind.PRECONDITION_FAILED,
+        "Nothing was done: "
+            + name
+            + " may have been changed, or made again, since it was read. Look at it, and ask again if that is still wanted.");
   }
 
   public static Problem notRecorded() {

@@ -7,6 +7,8 @@ import static dev.keelson.kafka.dialect.Quirk.KNOWS_UNKNOWN_OFFSET;
 import static dev.keelson.kafka.dialect.Quirk.MERGES_GROUP_LISTS;
 import static dev.keelson.kafka.dialect.Quirk.NAMES_MEMBER_WITHOUT_JOINING;
 import static dev.keelson.kafka.dialect.Quirk.RENUMBERS_AFTER_GAP;
+import static dev.keelson.kafka.dialect.Quirk.RESETS_OFFSETS_ONCE;
+import static dev.keelson.kafka.dialect.Quirk.RETRIES_GROUP_DELETIONS;
 import static dev.keelson.kafka.dialect.Quirk.RETRIES_NETWORK_ERROR;
 import static dev.keelson.kafka.dialect.Quirk.SHOWS_COORDINATOR_ERROR;
 
@@ -32,11 +34,13 @@ public final class Dialect {
               RETRIES_NETWORK_ERROR,
               RENUMBERS_AFTER_GAP,
               SHOWS_COORDINATOR_ERROR,
+              RETRIES_GROUP_DELETIONS,
               MERGES_GROUP_LISTS),
           new Dialect(
               ".*rdkafka.*|confluent-kafka.*|karafka.*",
               INSISTS_ON_OLDEST_BATCH,
               NAMES_MEMBER_WITHOUT_JOINING,
+              RESETS_OFFSETS_ONCE,
               FETCHES_OFFSETS_ONCE),
           // librdkafka goes by many more names. Allowing for these of its quirks harms no other
           // client.

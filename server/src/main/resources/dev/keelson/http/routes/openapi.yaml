@@ -158,6 +158,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     patch:
       operationId: changeStream
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Change some of a stream's settings
       description: >-
         A change of retention or compaction gets 504, with a detail that begins "Pending", while a
@@ -179,6 +180,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteStream
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Delete a stream and its messages
       description: >-
         It is done, and the name can be used again, once every node that held the stream or holds
@@ -202,6 +204,7 @@ paths:
       - $ref: "#/components/parameters/name"
     put:
       operationId: addPartitions
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Raise a stream's number of partitions
       description: It succeeds if the stream has that many already. The number can never be lowered.
       x-needs: ALTER on the stream
@@ -222,6 +225,7 @@ paths:
       - $ref: "#/components/parameters/name"
     delete:
       operationId: unpinStream
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Let Keelson place the partitions that were placed by hand
       x-needs: ALTER on the cluster
       responses: *done
@@ -326,6 +330,7 @@ paths:
                   state: *groupState
                   protocolType: {type: string, description: "`consumer`, unless the members are something else, such as Connect's workers."}
                   assignor: {type: string}
+                  etag: {type: string, description: "For If-Match, and the same as the ETag header."}
                   lag: *groupLag
                   members:
                     type: array
@@ -353,6 +358,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteGroup
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Delete a group and its offsets
       x-needs: DELETE on the group
       responses:
@@ -365,6 +371,7 @@ paths:
       - *group
     post:
       operationId: resetGroup
+      parameters: [{$ref: "#/components/parameters/ifMatch"}]
       summary: Move the offsets of a group that has no members
       description: It also needs READ on each stream. With a `stream`, the group need not exist yet.
       x-needs: READ on the group
@@ -391,6 +398,7 @@ paths:
                 type: object
                 properties:
                   dryRun: {type: boolean}
+                  previousEtag: {type: string, description: "The group's etag before the reset. After a dry run, give it in If-Match."}
                   partitions:
                     type: array
                     items:
@@ -701,6 +709,24 @@ paths:
         - {name: lost, in: query, description: "Your word that these nodes are stopped and may be given up: the plan's `absent`, with commas between.", schema: {type: string}}
       responses: *recoveryPlan
 
+  /v1/recovery/append:
+    post:
+      operationId: appendReturned
+      summary: Append a returned stream's messages to the stream that lost them, and then delete it.
+      description: Messages that producers have retried are left out. The append goes on by itself. To see whether it has ended, repeat the request with the answer's `id`.
+      x-needs: ALTER on the cluster
+      parameters:
+        - {name: stream, in: query, required: true, description: "The returned stream, such as `scans.returned`.", schema: {type: string}}
+        - {name: id, in: query, description: From an earlier answer. A later stream of the same name is then left alone., schema: {type: string}}
+      responses:
+        "200":
+          description: The returned stream with that id is gone.
+          content: &appending
+            application/json:
+              schema: {type: object, properties: {id: {type: string}, done: {type: boolean}}}
+        "202": {description: The append is under way., content: *appending}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/recovery/resume-cleanup:
     post:
       operationId: resumeCleanup
@@ -840,6 +866,11 @@ components:
       in: query
       description: A publish that names none goes to partition 0. A read must name one if the stream has several.
       schema: {type: integer, minimum: 0}
+    ifMatch:
+      name: If-Match
+      in: header
+      description: The `etag` that a GET gave. If the stream, or the group's offsets, have been changed since, the answer is 412.
+      schema: {type: string}
     producerId:
       name: Producer-Id
       in: header
@@ -864,6 +895,7 @@ components:
         id: {type: string, description: "Changes if the partitions, their survivors or what they may lose do."}
         unreachable: &nodeIds {type: array, items: {type: integer}}
         absent: {type: array, items: {type: integer}, description: The unreachable nodes that must be named in `lost`.}
+        httpAddresses: {type: object, additionalProperties: {type: string}, description: "The absent nodes' HTTP addresses, by id. Do not give up a node that answers there."}
         rivals: {type: array, items: {type: integer}, description: Nodes that a rival recovery has left with another history.}
         partitions:
           type: array
@@ -909,6 +941,7 @@ components:
             - urn:keelson:sequence-gap
             - urn:keelson:conflict
             - urn:keelson:other-stream
+            - urn:keelson:precondition-failed
             - urn:keelson:too-large
             - urn:keelson:address-too-long
             - urn:keelson:headers-too-large
@@ -1019,6 +1052,7 @@ components:
         maxMessageBytes: {type: integer}
         settings: {$ref: "#/components/schemas/KafkaSettings"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        etag: {type: string, description: "For If-Match, and the same as the ETag header. A list leaves it out."}
         mayBeStale: {type: boolean, description: "True if the node could not reach the controller, so that the settings and the number of partitions may have changed."}
     Partition:
       type: object
