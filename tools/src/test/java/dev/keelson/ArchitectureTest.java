@@ -45,7 +45,7 @@ class ArchitectureTest {
       kafka kafka.audit kafka.admin kafka.configs kafka.replicas
       kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget kafka.dialect
-      http http.groups http.routes http.etag http.network
+      http http.groups http.routes http.page http.etag http.network
       fault
       metrics
       status status.history

@@ -1,4 +1,4 @@
-package dev.keelson.http.routes;
+package dev.keelson.http.page;
 
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.http.network.Problem;
@@ -22,11 +22,11 @@ public record Position(long offset, long partition, int epoch, long historyId) {
   }
 
   /** Tells a partition from all others, also of other clusters: a topic's id is random. */
-  static long tagOf(Topic topic, long partitionId) {
+  public static long tagOf(Topic topic, long partitionId) {
     return (topic.id().getLeastSignificantBits() + partitionId) & 0xffff_ffff_ffffL;
   }
 
-  static Position parse(String what, String text) {
+  public static Position parse(String what, String text) {
     Matcher parts = TEXT.matcher(text);
     if (!parts.matches()) {
       throw Problem.badRequest(what + " is '" + text + "'. Give a position just as you got it.");
@@ -38,11 +38,11 @@ public record Position(long offset, long partition, int epoch, long historyId) {
         parts.group(4) == null ? 0 : Long.parseLong(parts.group(4)));
   }
 
-  boolean isBare() {
+  public boolean isBare() {
     return epoch == 0;
   }
 
-  Position at(long otherOffset) {
+  public Position at(long otherOffset) {
     return new Position(otherOffset, partition, epoch, historyId);
   }
 

@@ -1,4 +1,4 @@
-package dev.keelson.http.routes;
+package dev.keelson.http.page;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package dev.keelson.http.routes;
+package dev.keelson.http.page;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -71,12 +71,12 @@ public final class MessagePage {
    * The memory to try first. It is enough unless the batches are compressed, or their messages are
    * tiny.
    */
-  static long usualRoomFor(int storedBytes) {
+  public static long usualRoomFor(int storedBytes) {
     return 2L * storedBytes + 2 * FRAMING_BYTES;
   }
 
   /** Whether a shard may render the batches itself: they are short, and none is compressed. */
-  static boolean isQuickToRender(ReadResult.Batches copy) {
+  public static boolean isQuickToRender(ReadResult.Batches copy) {
     ByteBuffer batches = copy.batches().getFirst().slice();
     return batches.remaining() <= QUICK_BYTES
         && StreamSupport.stream(

@@ -1,4 +1,4 @@
-package dev.keelson.http.routes;
+package dev.keelson.http.page;
 
 import dev.keelson.partition.ReadHistory;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecoveryNotice(long safeOffset, boolean rewound) {
   /** Null if all that lies before the position is certain to be of this history. */
-  static @Nullable RecoveryNotice of(
+  public static @Nullable RecoveryNotice of(
       Position position, boolean resumesEvents, ReadHistory history, long start, long end) {
     long offset = position.offset();
     long shared =

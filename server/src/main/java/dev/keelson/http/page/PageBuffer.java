@@ -1,4 +1,4 @@
-package dev.keelson.http.routes;
+package dev.keelson.http.page;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
