@@ -56,7 +56,7 @@ record Attempt(Loop loop, Cluster cluster, Partitions partitions, Consumer<Strin
         result -> {
           switch (result) {
             case ReadResult.Batches found -> done.accept(pageOf(found));
-            case ReadResult.OutOfRange(long start, long end) ->
+            case ReadResult.OutOfRange(long start, long end, _) ->
                 done.accept(new Page(List.of(), offset < start ? start : end, end));
             case ReadResult.Unavailable _ when readsLeft > 1 ->
                 loop.schedule(
