@@ -10,6 +10,7 @@ Programs that follow 0.3.0's guide compare `next` with `endOffset`, keep it in a
 | `next` gets a fraction that names the stream | programs in languages with one kind of number | typed clients, and any check that `next` is the last offset plus one |
 | A namesake's offsets begin beyond the old stream's | every reader, Kafka's too | whatever takes a new stream to begin at 0, or its end offset for a count. A stream with no majority can be deleted, so the old end is not even known. |
 | A namesake refuses offsets that it has not given out | a lone reader | `from` with the offset that a publish returned; and it forgets at a change of leader |
+| Mark each page that a bare offset gets from a stream whose name was used before | only programs that are changed to look, and those can send a position | nothing, but nearly every mark would be false |
 | A cookie, or memory in the connection | some clients | readers that share either, with false errors |
 | A new field `position`, which event ids are too | browsers, `keelson tail`, the console, and programs that follow the guide | programs that take an event's `id` for a number |
 

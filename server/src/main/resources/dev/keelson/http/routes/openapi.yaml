@@ -24,6 +24,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/producerId"
         - $ref: "#/components/parameters/sequence"
+        - $ref: "#/components/parameters/sameStream"
         - {name: key, in: query, description: "The message's key, which may be any bytes. A + stands for a space.", schema: {type: string}}
       requestBody:
         content:
@@ -97,6 +98,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/producerId"
         - $ref: "#/components/parameters/sequence"
+        - $ref: "#/components/parameters/sameStream"
       requestBody:
         required: true
         content:
@@ -871,6 +873,11 @@ components:
       in: header
       description: The `etag` that a GET gave. If the stream, or the group's offsets, have been changed since, the answer is 412.
       schema: {type: string}
+    sameStream:
+      name: If-Match
+      in: header
+      description: The stream's `etag`. If the stream has been made again since, the answer is 412. Other changes do not count.
+      schema: {type: string}
     producerId:
       name: Producer-Id
       in: header
@@ -883,7 +890,7 @@ components:
       schema: {type: integer, minimum: 0, maximum: 2147483646}
 
   responses:
-    Gap: {description: "Not stored. `expected` is the next sequence number; all before it are saved.", content: *problem}
+    Gap: {description: "Not stored. A number was skipped, or is used and cannot be compared (go on from `expected`), or belongs to a different message (number this one `next`).", content: *problem}
     NotDone: {description: This request stored nothing. Send it again., content: *problem}
     Unknown: {description: It may or may not be stored. Send it again with the same Sequence., content: *problem}
     Problem: {description: "An error. Only 500 and 504 leave the outcome open.", content: *problem}
@@ -939,6 +946,8 @@ components:
             - urn:keelson:no-such-node
             - urn:keelson:method-not-allowed
             - urn:keelson:sequence-gap
+            - urn:keelson:sequence-reused
+            - urn:keelson:sequence-used
             - urn:keelson:conflict
             - urn:keelson:other-stream
             - urn:keelson:precondition-failed
@@ -961,6 +970,8 @@ components:
         status: {type: integer}
         detail: {type: string, description: What happened and what to do.}
         expected: {type: integer}
+        sequence: {type: integer, description: The first number that a different message has.}
+        next: {type: integer, description: The first number that the producer has not used.}
         maxBytes: {type: integer}
         startOffset: {type: integer}
         endOffset: {type: integer}

@@ -1,5 +1,6 @@
 package dev.keelson.http.routes;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,9 +46,7 @@ class PositionTest {
   void positionInADeletedStreamIsRefusedByItsNamesake() {
     save("old");
     String position = page("start").text("/position");
-    assertThat(http.connect(via).call("DELETE /v1/streams/scans", "").status()).isEqualTo(204);
-    cluster.withStream("scans");
-    save("a", "b");
+    makeAgain();
 
     ReceivedResponse events =
         http.connect(via)
@@ -59,6 +58,17 @@ class PositionTest {
 
     assertThat(events.status()).isEqualTo(410);
     assertThat(page(position).text("/type")).isEqualTo("urn:keelson:other-stream");
+  }
+
+  /** A reader that has had the new stream's first message sends the very same request. */
+  @Test
+  @KnownBug(id = "N68", failsWith = "a silent skip")
+  void bareOffsetFromADeletedStreamSkipsNothingInItsNamesake() {
+    save("old");
+    String next = page("start").text("/next");
+    makeAgain();
+
+    assertThat(page(next).values()).as("a silent skip").isNotEqualTo(List.of("b"));
   }
 
   @Test
@@ -158,6 +168,12 @@ class PositionTest {
     assertThat(page.values()).hasSize(1 + lost);
     recover();
     return page;
+  }
+
+  private void makeAgain() {
+    assertThat(http.connect(via).call("DELETE /v1/streams/scans", "").status()).isEqualTo(204);
+    cluster.withStream("scans");
+    save("a", "b");
   }
 
   private void recover() {
