@@ -7,7 +7,6 @@ import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.TrafficCounters;
-import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.LeaderEpochs;
@@ -130,7 +129,7 @@ final class ReplicaReader implements PartitionReader {
       readIndex(
           confirmed -> {
             if (confirmed) {
-              leaseEndNanos = askedNanos + Cleanup.READ_LEASE_NANOS;
+              leaseEndNanos = askedNanos + Replica.READ_LEASE_NANOS;
             }
             read(offset, maxBytes, done); // A ReadIndex fails only when the leadership is over.
           });
