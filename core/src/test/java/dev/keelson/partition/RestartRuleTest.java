@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import java.util.function.Consumer;
 import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -115,20 +116,7 @@ class RestartRuleTest extends OnePartition {
   /** The mark goes back too, and the two that are left see just what two sound nodes would. */
   @Test
   void machineThatGoesBackTogetherWithItsMemoryLosesNothingThatWasAcknowledged() {
-    stale.host().isolate();
-    cluster.runFor(seconds(2));
-    SimDisk.Backup backup = suspect.disk().backup();
-    saveParcelVia(leader);
-    leader.pause();
-    suspect.crash();
-
-    suspect.tamper(disk -> disk.revertWithMemoryTo(backup));
-    cluster.history.of(partitionId()).mayLoseCommits = true;
-    leader.allowDivergence();
-    suspect.start();
-    stale.host().rejoin();
-    cluster.runFor(seconds(10));
-    cluster.await("the publish", cluster.publish(stale, "scans", "parcel 8")::isSaved);
+    goOnWithoutTheParcelAfter(SimNode::pause);
     leader.resume();
     cluster.runFor(seconds(10));
 
@@ -140,6 +128,45 @@ class RestartRuleTest extends OnePartition {
     operator.awaitReturns();
     leader.cutPower();
     assertThat(operator.readWithReturned("scans")).containsExactly("parcel 8", PARCEL);
+  }
+
+  @Test
+  @KnownBug(id = "L2", failsWith = "what can be read")
+  void rollbackWithMemoryLosesNothingThoughTheLastReplicaDidNotRecordTheCommit() {
+    goOnWithoutTheParcelAfter(SimNode::cutPower);
+    leader.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(new Operator(cluster).readWithReturned("scans")).as("what can be read").contains(PARCEL);
+  }
+
+  @Test
+  @KnownBug(id = "L2", failsWith = "what can be read")
+  void rollbackWithMemoryLosesNothingThoughTheLastReplicaReturnsToASnapshot() {
+    goOnWithoutTheParcelAfter(SimNode::pause);
+    cluster.trimBefore(partitionId(), 1);
+    cluster.runFor(seconds(60));
+    leader.resume();
+    cluster.runFor(seconds(20));
+
+    assertThat(new Operator(cluster).readWithReturned("scans")).as("what can be read").contains(PARCEL);
+  }
+
+  private void goOnWithoutTheParcelAfter(Consumer<SimNode> stopLeader) {
+    stale.host().isolate();
+    cluster.runFor(seconds(2));
+    SimDisk.Backup backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    stopLeader.accept(leader);
+    suspect.crash();
+
+    suspect.tamper(disk -> disk.revertWithMemoryTo(backup));
+    cluster.history.of(partitionId()).mayLoseCommits = true;
+    leader.allowDivergence();
+    suspect.start();
+    stale.host().rejoin();
+    cluster.runFor(seconds(10));
+    cluster.await("the publish", cluster.publish(stale, "scans", "parcel 8")::isSaved);
   }
 
   /** The original's machine has stayed up, so its start is clean. */

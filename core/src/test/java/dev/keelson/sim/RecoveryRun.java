@@ -56,6 +56,7 @@ public final class RecoveryRun {
   private final List<Sent> allSent = new ArrayList<>();
   private int messages;
   private int wipes;
+  private List<SimNode> outOfReach = List.of();
 
   private final boolean keepsThePause;
   private boolean isPaused;
@@ -118,7 +119,31 @@ public final class RecoveryRun {
       assertThat(cluster.readAll(FLEETING)).as("what only the pause had kept").isEmpty();
       check();
     }
+    if (!keepsThePause && random.nextInt(3) == 0) {
+      cutOffAMajority();
+    }
     return cluster;
+  }
+
+  /** The operator's word is wrong: the nodes that are given up go on acknowledging. */
+  private void cutOffAMajority() {
+    cluster.history.mayHaveRivals = true;
+    List<SimNode> cutOff = shuffled(cluster.replicasOf(anyStream())).subList(0, 2);
+    cluster.cutOff(cutOff);
+    publishFor(seconds(3));
+    outOfReach = cutOff;
+    recover(0);
+    publishFor(millis(random.nextInt(3_000)));
+    outOfReach = List.of();
+
+    cluster.network().heal();
+    publishFor(seconds(10));
+    recover(0);
+    operator.awaitWhole();
+    for (String stream : STREAMS) {
+      operator.save(stream, "the end, after message " + messages++);
+      checkReturned(stream);
+    }
   }
 
   private void loseAMajority() {
@@ -387,6 +412,7 @@ public final class RecoveryRun {
     List<SimNode> running =
         cluster.nodes().stream()
             .filter(node -> node.isRunning() && !node.loop().isPaused())
+.filter(node -> !outOfReach.contains(node))
             .toList();
     return running.get(random.nextInt(running.size()));
   }

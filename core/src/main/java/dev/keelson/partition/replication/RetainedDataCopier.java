@@ -48,7 +48,18 @@ final class RetainedDataCopier {
   private static final long ADJUST_EVERY_NANOS = Nanos.millis(25);
   private static final long UNKNOWN_HISTORY = -1;
 
-  private record Request(long partitionId, long history, long offset, boolean isForSetAside) {}
+  /** Some seconds, in which a peer that has just returned can set its log aside. */
+  private static final int ROUNDS_BEFORE_PASSING_OVER = 20;
+
+  /** What a peer is asked to read. The ordinal is sent, and 0.3.0 takes the third for the second. */
+  private enum Source {
+    REPLICA,
+    SET_ASIDE,
+    /** A record that compaction has taken from the files may be passed over. */
+    SET_ASIDE_AS_COMPACTED
+  }
+
+  private record Request(long partitionId, long history, long offset, Source source) {}
 
   /** One rebuild. It stays with a peer for as long as that peer brings it further. */
   private static final class Copy {
@@ -58,6 +69,12 @@ final class RetainedDataCopier {
     int source;
     int failures;
     boolean salvages;
+
+    List<Integer> peers = List.of();
+
+    /** Since the last piece that the copy took from its own log. */
+    int failuresOfThesePeers;
+
     int expectedBytes = PIECE_BYTES;
     long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
@@ -94,7 +111,7 @@ final class RetainedDataCopier {
     this.throttle = new CatchUpThrottle(loop, loop.loops().shards().size());
     calls.respond(
         Service.RETAINED_DATA,
-        in -> new Request(in.getLong(), in.getLong(), RaftCodec.natural(in), in.get() != 0),
+        in -> new Request(in.getLong(), in.getLong(), RaftCodec.natural(in), Source.values()[in.get()]),
         this::serve);
   }
 
@@ -177,6 +194,7 @@ final class RetainedDataCopier {
             PIECE_BYTES,
             own -> {
               if (!own.payloads().isEmpty()) {
+                copy.failuresOfThesePeers = 0;
                 onReply(copy, offset, own, room::release);
               } else {
                 room.release();
@@ -186,10 +204,14 @@ final class RetainedDataCopier {
   }
 
   /** With the marks of the log that it salvages, it asks for the files that were set aside. */
+  @SuppressWarnings("EnumOrdinal") // See Source.
   private void call(Copy copy, long history, @Nullable CleanerMarks salvaged) {
     long offset = copy.rebuild.nextOffset();
     var request = ByteBuffer.allocate(25).putLong(copy.replica.partitionId());
-    request.putLong(history).putLong(offset).put((byte) (salvaged == null ? 0 : 1));
+    boolean isOnNoDisk = copy.failuresOfThesePeers > ROUNDS_BEFORE_PASSING_OVER * copy.peers.size();
+    Source files = isOnNoDisk ? Source.SET_ASIDE_AS_COMPACTED : Source.SET_ASIDE;
+    Source source = salvaged == null ? Source.REPLICA : files;
+    request.putLong(history).putLong(offset).put((byte) source.ordinal());
     calls.call(
         copy.source,
         Service.RETAINED_DATA,
@@ -237,6 +259,11 @@ final class RetainedDataCopier {
     boolean allHaveFailed = ++copy.failures >= peers.size();
     // The peers' replicas and their files take turns, a round of the peers each.
     copy.salvages = maySalvage(copy.replica) && copy.failures / Math.max(1, peers.size()) % 2 == 1;
+    if (!peers.equals(copy.peers)) {
+      copy.peers = peers;
+      copy.failuresOfThesePeers = 0;
+    }
+    copy.failuresOfThesePeers++;
     if (allHaveFailed) {
       // They may all be slow.
       copy.timeoutNanos = Math.min(copy.timeoutNanos + FIRST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS);
@@ -284,32 +311,40 @@ final class RetainedDataCopier {
     Replica replica = replicas.apply(request.partitionId);
     if (replica == null || historyOf(replica) != request.history) {
       reply.accept(ByteBuffer.allocate(0));
-    } else if (request.isForSetAside) {
+    } else if (request.source != Source.REPLICA) {
       RecoveryPoint point = recoveryOf(replica);
       store.readSetAsideAt(
           request.partitionId,
           point.version(),
           request.offset,
           PIECE_BYTES,
-          found -> reply.accept(encode(wholePiece(found, request.offset, point.savedOffset()))));
+          found -> reply.accept(encode(pieceOf(found, request, point.savedOffset()))));
     } else {
       replica.log().readPiece(request.offset, PIECE_BYTES, piece -> reply.accept(encode(piece)));
     }
   }
 
   /**
-   * The batches from {@code offset} on, as far as compaction has taken nothing from them. A record
-   * that is missing may have been replaced only by one that the recovery gave up. Without it, an
-   * older value of its key would pass for the latest.
+   * The batches from the offset on, as far as compaction has taken nothing from them. A record that
+   * is missing may have been replaced only by one that the recovery gave up, so the survivor keeps
+   * its own copy wherever it can read that.
+   *
+   * <p>If no disk has it, the survivor passes over it, an offset at a time. Its key has a later
+   * value either way: in the stream, or among the messages that are returned.
    */
-  private static Piece wholePiece(Store.SetAside found, long offset, long savedOffset) {
+  private static Piece pieceOf(Store.SetAside found, Request request, long savedOffset) {
+    long offset = request.offset;
     var payloads = new ArrayList<ByteBuffer>();
     long next = offset;
     for (Entry entry : found.entries()) {
       if (entry.records() > 0) {
         ByteBuffer payload = entry.payload();
-        if (Payload.baseOffset(payload) != next
-            || !BatchFilter.isWhole(payload)
+        boolean mayPassOver = request.source == Source.SET_ASIDE_AS_COMPACTED && next == offset;
+        if (mayPassOver && Payload.baseOffset(payload) > offset && offset < savedOffset) {
+          payloads.add(BatchFilter.INSTANCE.placeholder(offset + 1));
+          break;
+        } else if (Payload.baseOffset(payload) != next
+            || !(mayPassOver || BatchFilter.isWhole(payload))
             || next + Payload.records(payload) > savedOffset) {
           break;
         }

@@ -336,7 +336,7 @@ class LastCopyTest {
   /** A lost message has replaced the second, which only the survivor still has. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whatIsSoundOnTheSurvivorOutlivesSuchARepair(boolean survivorHasCompacted) {
+  void whatIsSoundOnTheSurvivorOutlivesARepairFromSetAsideFiles(boolean survivorHasCompacted) {
     List<String> shared = keyedTexts(0, 20);
     loseTheOthersAfterTheyCompact(shared, keyedTexts(1, 2), survivorHasCompacted);
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
@@ -352,7 +352,7 @@ class LastCopyTest {
   /** The fifth lies just after the damage, and a lost message has replaced it on the others. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soDoesWhatTheDamageOnlyHides(boolean survivorHasCompacted) {
+  void recordThatDamageOnlyHidesOnTheSurvivorOutlivesARepairFromSetAsideFiles(boolean survivorHasCompacted) {
     List<String> shared = keyedTexts(0, 20);
     loseTheOthersAfterTheyCompact(shared, keyedTexts(4, 5), survivorHasCompacted);
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
@@ -433,21 +433,24 @@ class LastCopyTest {
     return read;
   }
 
-  /** No disk has that key's last saved value, and to go on without it would hide the loss. */
+  /** No disk has the value that the recovery kept for that key, but one has its last value. */
   @Test
-  void aDamagedValueThatOnlyALostMessageReplacedIsNotPassedOver() {
-    List<String> shared = keyedTexts(0, 20);
-    loseTheOthersAfterTheyCompact(shared, keyedTexts(3, 4), false);
-    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+  void aDamagedValueThatOnlyALostMessageReplacedIsPassedOverAndThatMessageIsReturned() {
+    var shared = new ArrayList<>(keyedTexts(0, 20));
+    loseTheOthersAfterTheyCompact(shared, List.of(keyed(3) + "lost"), false);
+    String damaged = shared.remove(3);
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, damaged));
+    cluster.history.of(cluster.partitionOf("scans")).compaction.isOnNoDisk(3);
     operator.recover(survivor);
-    others.forEach(SimNode::start);
 
-    assertThat(readForAWhile()).isSubsetOf(shared.subList(0, 3));
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(shared);
+    assertThat(operator.returnedOf("scans")).containsExactly(keyed(3) + "lost");
   }
 
-  /** No disk has that message's key, so this looks just like the case before. */
   @Test
-  @KnownBug(id = "L14", failsWith = "waited in vain for every replica to vote")
   void aDamagedValueThatASavedMessageReplacedStopsNothing() {
     var shared = new ArrayList<>(keyedTexts(0, 20));
     shared.add(keyed(3) + "newer");
@@ -457,6 +460,9 @@ class LastCopyTest {
 
     others.forEach(SimNode::start);
     operator.awaitWhole();
+
+    shared.remove(3);
+    assertThat(cluster.readAll("scans")).isEqualTo(shared);
   }
 
   @Test

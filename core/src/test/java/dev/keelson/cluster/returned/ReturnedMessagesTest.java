@@ -1,5 +1,9 @@
 package dev.keelson.cluster.returned;
 
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.partition.Outcome;
+import dev.keelson.cluster.Recoveries;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
@@ -63,8 +67,8 @@ class ReturnedMessagesTest {
     cluster.cutOff(old());
     recover();
     operator.save(stream, "after");
-    saveVia(4, null, "doomed 1");
-    saveVia(5, null, "doomed 2");
+    saveVia(4, "doomed 1");
+    saveVia(5, "doomed 2");
 
     cluster.network().heal();
     operator.awaitWhole();
@@ -91,7 +95,7 @@ class ReturnedMessagesTest {
   @Test
   void droppedMessagesDoNotComeBackWithALaterReplica() {
     create(TopicSettings.DEFAULT);
-    giveUp(() -> saveVia(4, null, "lost"));
+    giveUp(() -> saveVia(4, "lost"));
     cluster.node(4).start();
     cluster.runFor(seconds(10));
 
@@ -104,7 +108,7 @@ class ReturnedMessagesTest {
   @Test
   void appendedMessagesDoNotComeBackWithALaterReplica() {
     create(TopicSettings.DEFAULT);
-    giveUp(() -> saveVia(4, null, "lost"));
+    giveUp(() -> saveVia(4, "lost"));
     cluster.node(4).start();
     cluster.runFor(seconds(10));
 
@@ -118,7 +122,7 @@ class ReturnedMessagesTest {
   @Test
   void eachPartitionsMessagesReturnToTheSamePartition() {
     create(12, TopicSettings.DEFAULT);
-    giveUp(() -> IntStream.range(0, 12).forEach(i -> save(i, 4, null, "lost in " + i)));
+    giveUp(() -> IntStream.range(0, 12).forEach(i -> save(i, 4, "lost in " + i)));
 
     bringBack();
 
@@ -137,7 +141,7 @@ class ReturnedMessagesTest {
     create(TopicSettings.DEFAULT);
     String taken = "s".repeat(240) + ".returned";
     cluster.withStream(taken);
-    giveUp(() -> saveVia(4, null, "lost"));
+    giveUp(() -> saveVia(4, "lost"));
 
     bringBack();
 
@@ -148,7 +152,7 @@ class ReturnedMessagesTest {
   @Test
   void nothingExpiresInAReturnedStream() {
     create(TopicSettings.DEFAULT.with(List.of(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 500))));
-    giveUp(() -> saveVia(4, null, "lost"));
+    giveUp(() -> saveVia(4, "lost"));
     bringBack();
 
     var shorten = new Command.AlterSettings(returned().id(), List.of(set(RETENTION_MS, 1)));
@@ -162,7 +166,7 @@ class ReturnedMessagesTest {
   @Test
   void keelsonsOwnStreamsSuchAsTheGroupsOffsetsAreNotReturned() {
     create(new TopicSettings(-1, -1, 1 << 20, true));
-    giveUp(() -> saveVia(4, null, "an old offset"));
+    giveUp(() -> saveVia(4, "an old offset"));
 
     bringBack();
 
@@ -177,7 +181,7 @@ class ReturnedMessagesTest {
     giveUp(
         () -> {
           cluster.trimBefore(origin().partitionId(0), 1);
-          saveVia(4, null, "lost");
+          saveVia(4, "lost");
           cluster.runFor(seconds(2));
         });
     cluster.trimBefore(origin().partitionId(0), 2);
@@ -195,8 +199,8 @@ class ReturnedMessagesTest {
     saveEverywhere(keyed("c") + "first");
     giveUp(
         () -> {
-          saveVia(4, null, keyed("a") + "replaced");
-          saveVia(4, null, keyed("a") + "lost", keyed("b") + "lost");
+          saveVia(4, keyed("a") + "replaced");
+          saveVia(4, keyed("a") + "lost", keyed("b") + "lost");
           long partitionId = origin().partitionId(0);
           cluster.await(
               "compaction",
@@ -206,7 +210,7 @@ class ReturnedMessagesTest {
                           node -> requireNonNull(node.log(partitionId)).base().offset() == 5));
           cluster.runFor(seconds(5));
         });
-    saveVia(1, null, keyed("b") + "later", keyed("c") + "later");
+    saveVia(1, keyed("b") + "later", keyed("c") + "later");
     cluster.runFor(seconds(10));
     bringBack();
     assertThat(operator.returnedOf(stream)).containsExactly("key:a=lost", "key:b=lost");
@@ -222,22 +226,60 @@ class ReturnedMessagesTest {
     create(TopicSettings.DEFAULT);
     giveUp(
         () -> {
-          saveVia(4, new Sequence(7, 0, 0), "lost 0", "lost 1");
-          saveVia(4, null, "with no producer");
+          saveAsProducer(7, 0, "retried", "lost");
+          saveAsProducer(8, 0, "lost by another");
         });
-    saveVia(1, new Sequence(7, 0, 0), "another 0");
+    saveAsProducer(7, 0, "retried", "new, under a lost number");
     bringBack();
 
     append();
 
     assertThat(cluster.readAll(stream))
-        .containsExactly("another 0", "lost 0", "lost 1", "with no producer");
+        .containsExactly("retried", "new, under a lost number", "lost", "lost by another");
+  }
+
+  @Test
+  void appendFindsRetriesAmongMoreMessagesThanItRemembersAtOnce() {
+    create(TopicSettings.DEFAULT);
+    String[] thousand = IntStream.range(0, 1_000).mapToObj(String::valueOf).toArray(String[]::new);
+    giveUp(() -> IntStream.range(0, 120).forEach(i -> saveAsProducer(7, 1_000 * i, thousand)));
+    IntStream.range(0, 119).forEach(i -> saveAsProducer(7, 1_000 * i, thousand));
+    bringBack();
+
+    append();
+
+    assertThat(cluster.readAll(stream).size()).isEqualTo(120_000);
+  }
+
+  @Test
+  void overruledRivalsMessagesAreReturned() {
+    cluster.history.mayHaveRivals = true;
+    create(TopicSettings.DEFAULT);
+    saveEverywhere("before");
+    cluster.node(3).crash();
+    cluster.node(5).crash();
+    cluster.addNode();
+    cluster.runFor(seconds(5));
+    cluster.cutOff(List.of(cluster.node(2), cluster.node(4)));
+    cluster.runFor(seconds(5));
+    operator.recover(cluster.node(4));
+    cluster.runFor(seconds(5));
+    saveVia(4, "the rival's");
+    recover();
+    saveVia(1, "ours");
+
+    cluster.network().heal();
+    cluster.runFor(seconds(20));
+    operator.recover(cluster.node(1), new Recoveries.Scope(null, null, true));
+    bringBack();
+
+    assertThat(operator.readWithReturned(stream)).containsExactly("before", "ours", "the rival's");
   }
 
   @Test
   void whatAReturnedStreamLosesInASecondRecoveryReturnsToIt() {
     create(TopicSettings.DEFAULT);
-    giveUp(() -> saveVia(4, null, "lost"));
+    giveUp(() -> saveVia(4, "lost"));
     bringBack();
     List<SimNode> replicas = cluster.replicasOf("scans.returned");
     replicas.forEach(SimNode::crash);
@@ -257,7 +299,7 @@ class ReturnedMessagesTest {
   @Test
   void deletedStreamLeavesNoLedger() {
     create(TopicSettings.DEFAULT);
-    giveUp(() -> saveVia(4, null, "lost"));
+    giveUp(() -> saveVia(4, "lost"));
     bringBack();
     append();
     assertThat(ValueFamily.LEDGERS.names(cluster.metadata())).hasSize(1);
@@ -387,12 +429,32 @@ class ReturnedMessagesTest {
     cluster.await("the publishes", () -> publishes.stream().allMatch(Publish::isSaved));
   }
 
-  private void saveVia(int node, @Nullable Sequence sequence, String... texts) {
-    save(0, node, sequence, texts);
+  /** Unlike those of a {@link Publish}, equal texts make equal records. */
+  private void saveAsProducer(long producer, int sequence, String... texts) {
+    var batch =
+        RecordBatches.buildIdempotent(
+            producer,
+            sequence,
+            Stream.of(texts)
+                .map(text -> new SimpleRecord(cluster.wallMillis(), text.getBytes(UTF_8)))
+                .toArray(SimpleRecord[]::new));
+    var outcomes = new ArrayList<Outcome>();
+    cluster
+        .leaderOf(stream)
+        .<Outcome>request(
+            (core, reply) -> core.partitions().publish(origin().partitionId(0), producer, batch, reply),
+            new Outcome.Unknown(),
+            outcomes::add);
+    cluster.await("the publish", () -> !outcomes.isEmpty());
+    assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Saved.class);
   }
 
-  private void save(int partition, int node, @Nullable Sequence sequence, String... texts) {
-    var publish = new Publish(cluster, origin().partitionId(partition), sequence, texts.length);
+  private void saveVia(int node, String... texts) {
+    save(0, node, texts);
+  }
+
+  private void save(int partition, int node, String... texts) {
+    var publish = new Publish(cluster, origin().partitionId(partition), null, texts.length);
     publish.send(cluster.node(node), Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList());
     cluster.await("the publish", publish::isSaved);
   }

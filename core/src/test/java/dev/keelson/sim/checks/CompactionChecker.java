@@ -25,6 +25,7 @@ public final class CompactionChecker {
   private final PartitionHistory partition;
   private final Map<String, TreeSet<Long>> offsetsByKey = new TreeMap<>();
   private boolean mayBeCompacted;
+  private long destroyedOffset = -1;
 
   CompactionChecker(PartitionHistory partition) {
     this.partition = partition;
@@ -37,6 +38,11 @@ public final class CompactionChecker {
 
   public boolean mayBeCompacted() {
     return mayBeCompacted;
+  }
+
+  /** A test has destroyed the last copy of this record. */
+  public void isOnNoDisk(long offset) {
+    destroyedOffset = offset;
   }
 
   void committed(WrittenEntry entry) {
@@ -111,7 +117,7 @@ public final class CompactionChecker {
       Message message = found.get(offset);
       if (message == null && partition.holding(offset).isGap) {
         offset = partition.holding(offset).endOffset - 1;
-      } else if (message == null && !isRemovable(offset)) {
+      } else if (message == null && offset != destroyedOffset && !isRemovable(offset)) {
         throw LATEST_VALUE_SURVIVES.broken(
             "%s lacks %s at offset %d".formatted(partition, publishedAt(offset), offset));
       } else if (message != null
