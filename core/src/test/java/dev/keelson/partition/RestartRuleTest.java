@@ -1,6 +1,5 @@
 package dev.keelson.partition;
 
-import java.util.function.Consumer;
 import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -25,6 +24,7 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,7 +137,9 @@ class RestartRuleTest extends OnePartition {
     leader.start();
     cluster.runFor(seconds(20));
 
-    assertThat(new Operator(cluster).readWithReturned("scans")).as("what can be read").contains(PARCEL);
+    assertThat(new Operator(cluster).readWithReturned("scans"))
+        .as("what can be read")
+        .contains(PARCEL);
   }
 
   @Test
@@ -149,7 +151,9 @@ class RestartRuleTest extends OnePartition {
     leader.resume();
     cluster.runFor(seconds(20));
 
-    assertThat(new Operator(cluster).readWithReturned("scans")).as("what can be read").contains(PARCEL);
+    assertThat(new Operator(cluster).readWithReturned("scans"))
+        .as("what can be read")
+        .contains(PARCEL);
   }
 
   private void goOnWithoutTheParcelAfter(Consumer<SimNode> stopLeader) {

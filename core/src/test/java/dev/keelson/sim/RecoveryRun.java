@@ -412,7 +412,7 @@ public final class RecoveryRun {
     List<SimNode> running =
         cluster.nodes().stream()
             .filter(node -> node.isRunning() && !node.loop().isPaused())
-.filter(node -> !outOfReach.contains(node))
+            .filter(node -> !outOfReach.contains(node))
             .toList();
     return running.get(random.nextInt(running.size()));
   }

@@ -51,7 +51,9 @@ final class RetainedDataCopier {
   /** Some seconds, in which a peer that has just returned can set its log aside. */
   private static final int ROUNDS_BEFORE_PASSING_OVER = 20;
 
-  /** What a peer is asked to read. The ordinal is sent, and 0.3.0 takes the third for the second. */
+  /**
+   * What a peer is asked to read. The ordinal is sent, and 0.3.0 takes the third for the second.
+   */
   private enum Source {
     REPLICA,
     SET_ASIDE,
@@ -111,7 +113,9 @@ final class RetainedDataCopier {
     this.throttle = new CatchUpThrottle(loop, loop.loops().shards().size());
     calls.respond(
         Service.RETAINED_DATA,
-        in -> new Request(in.getLong(), in.getLong(), RaftCodec.natural(in), Source.values()[in.get()]),
+        in ->
+            new Request(
+                in.getLong(), in.getLong(), RaftCodec.natural(in), Source.values()[in.get()]),
         this::serve);
   }
 

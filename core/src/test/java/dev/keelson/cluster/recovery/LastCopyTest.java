@@ -352,7 +352,8 @@ class LastCopyTest {
   /** The fifth lies just after the damage, and a lost message has replaced it on the others. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void recordThatDamageOnlyHidesOnTheSurvivorOutlivesARepairFromSetAsideFiles(boolean survivorHasCompacted) {
+  void recordThatDamageOnlyHidesOnTheSurvivorOutlivesARepairFromSetAsideFiles(
+      boolean survivorHasCompacted) {
     List<String> shared = keyedTexts(0, 20);
     loseTheOthersAfterTheyCompact(shared, keyedTexts(4, 5), survivorHasCompacted);
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));

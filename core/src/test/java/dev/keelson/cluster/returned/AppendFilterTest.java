@@ -15,7 +15,10 @@ import org.junit.jupiter.api.Test;
 class AppendFilterTest {
   @Test
   void messageThatAKafkaClientSentAgainInItsNextEpochIsLeftOut() {
-    assertThat(appended(batch(7, 0, 40, 1_000, "acknowledged", "in flight"), batch(7, 1, 0, 1_000, "in flight")))
+    assertThat(
+            appended(
+                batch(7, 0, 40, 1_000, "acknowledged", "in flight"),
+                batch(7, 1, 0, 1_000, "in flight")))
         .containsExactly("acknowledged");
   }
 
@@ -49,7 +52,8 @@ class AppendFilterTest {
     return filter.whatIsLeftOf(returned).map(SimBatches::texts).orElse(List.of());
   }
 
-  private static ByteBuffer batch(long producer, int epoch, int sequence, long timeMillis, String... texts) {
+  private static ByteBuffer batch(
+      long producer, int epoch, int sequence, long timeMillis, String... texts) {
     SimpleRecord[] records =
         Stream.of(texts)
             .map(text -> new SimpleRecord(timeMillis, text.getBytes(UTF_8)))

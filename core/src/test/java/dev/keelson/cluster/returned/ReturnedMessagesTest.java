@@ -1,9 +1,5 @@
 package dev.keelson.cluster.returned;
 
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import dev.keelson.record.RecordBatches;
-import dev.keelson.partition.Outcome;
-import dev.keelson.cluster.Recoveries;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
@@ -20,15 +16,17 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.partition.Outcome;
+import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
-import dev.keelson.sim.clients.Publish.Sequence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,7 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -442,7 +440,8 @@ class ReturnedMessagesTest {
     cluster
         .leaderOf(stream)
         .<Outcome>request(
-            (core, reply) -> core.partitions().publish(origin().partitionId(0), producer, batch, reply),
+            (core, reply) ->
+                core.partitions().publish(origin().partitionId(0), producer, batch, reply),
             new Outcome.Unknown(),
             outcomes::add);
     cluster.await("the publish", () -> !outcomes.isEmpty());
