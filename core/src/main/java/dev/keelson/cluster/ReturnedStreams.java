@@ -1,5 +1,6 @@
 package dev.keelson.cluster;
 
+import static dev.keelson.cluster.metadata.ValueFamily.APPENDED;
 import static dev.keelson.cluster.metadata.ValueFamily.APPEND_ORDERS;
 import static dev.keelson.cluster.metadata.ValueFamily.LEDGERS;
 import static java.util.Objects.requireNonNull;
@@ -8,12 +9,14 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings.Origin;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Values;
 import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +54,22 @@ public final class ReturnedStreams {
 
   /** The operator's order to append. An origin has one at a time, and a second already exists. */
   public static Command append(Topic returned) {
+    return put(APPEND_ORDERS, returned, true);
+  }
+
+  /** Precedes the deletion that ends an append, so that it can be told from a drop. */
+  public static Command noteAppended(Topic returned) {
+    return put(APPENDED, returned, false);
+  }
+
+  private static Command put(ValueFamily<UUID> family, Topic returned, boolean onlyIfAbsent) {
     String origin = requireNonNull(returned.settings().returnedFrom()).name();
-    return new Command.PutValue(
-        APPEND_ORDERS.key(origin), APPEND_ORDERS.encode(returned.id()), true);
+    return new Command.PutValue(family.key(origin), family.encode(returned.id()), onlyIfAbsent);
+  }
+
+  public static boolean wasAppended(String id, Metadata metadata) {
+    return metadata.values(APPENDED.prefix()).values().stream()
+        .anyMatch(value -> APPENDED.decode(value).toString().equals(id));
   }
 
   public static boolean isBeingAppended(Topic topic, Values values) {
@@ -83,6 +99,9 @@ public final class ReturnedStreams {
     topic.partitionIds().stream()
         .filter(id -> LEDGERS.has(delta, id))
         .forEach(id -> delta.add(LEDGERS.delete(id)));
+    if (APPENDED.has(delta, topic.name())) {
+      delta.add(APPENDED.delete(topic.name()));
+    }
     if (isBeingAppended(topic, delta)) {
       delta.add(APPEND_ORDERS.delete(requireNonNull(topic.settings().returnedFrom()).name()));
     }

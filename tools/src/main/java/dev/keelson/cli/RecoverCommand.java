@@ -202,7 +202,10 @@ final class RecoverCommand implements Callable<Integer> {
       Thread.sleep(APPEND_POLL);
       answer = api.persist(() -> client.send("POST", again, null));
     }
-    api.print(answer, "Appended %s to its stream, and deleted %<s.".formatted(name));
+    api.print(
+        answer,
+        "Appended %s to its stream, and deleted %<s. Once the status is healthy, you may delete the files *.set-aside-*-returned-* from the data folders."
+            .formatted(name));
     return 0;
   }
 

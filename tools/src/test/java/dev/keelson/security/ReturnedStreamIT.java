@@ -68,6 +68,11 @@ class ReturnedStreamIT {
         .isEqualTo(403);
     assertThat(cluster.attempt("recover --append scans").err()).contains("not a returned stream");
 
+    assertThat(
+            cluster.refusalOf(
+                cluster.admin(), "POST /v1/recovery/append?stream=scans.returned&id=dropped"))
+        .isEqualTo(409);
+
     cluster.keelson("recover --append scans.returned");
 
     assertIsThePublish(firstOf("scans", cluster.kafkaSettings(reader)), timeMillis);

@@ -44,6 +44,7 @@ public final class ValueFamily<V> {
         new Codec<>(bits -> ByteBuffer.wrap(new byte[] {bits}), ByteBuffer::get);
     static final Codec<Long> LONG =
         new Codec<>(n -> ByteBuffer.allocate(Long.BYTES).putLong(0, n), ByteBuffer::getLong);
+    static final Codec<UUID> ID = of((id, out) -> out.uuid(id).end(), in -> in.end(in.uuid()));
     static final Codec<Double> REAL = of((n, out) -> out.real(n).end(), in -> in.end(in.real()));
 
     static <V> Codec<V> of(BiConsumer<V, Encoder> write, Function<Decoder, V> read) {
@@ -122,10 +123,11 @@ public final class ValueFamily<V> {
 
   /** {@code STREAM}: the id of the returned stream that is being appended to it. */
   public static final ValueFamily<UUID> APPEND_ORDERS =
-      of(
-          "append-returned/",
-          Codec.of((id, out) -> out.uuid(id).end(), in -> in.end(in.uuid())),
-          MergeRule.OF_ONE_HISTORY);
+      of("append-returned/", Codec.ID, MergeRule.OF_ONE_HISTORY);
+
+  /** {@code STREAM}: the id of the last returned stream that was appended to it whole. */
+  public static final ValueFamily<UUID> APPENDED =
+      of("appended/", Codec.ID, MergeRule.OF_ONE_HISTORY);
 
   private static final int PERMISSION_FIELD = 4;
 

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to append a returned partition to its origin's, on that one's leader. It works in
@@ -23,6 +25,8 @@ record ReturnedAppender(
     long returnedPartitionId,
     Ledger ledger,
     Runnable done) {
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReturnedAppender.class);
 
   private record Chunk(List<ByteBuffer> batches, long nextOffset) {}
 
@@ -152,8 +156,14 @@ record ReturnedAppender(
   private void onWorker(Runnable work, Runnable then) {
     worker.execute(
         () -> {
-          work.run();
-          attempt.loop().execute(then);
+          try {
+            work.run();
+            attempt.loop().execute(then);
+          } catch (RuntimeException e) {
+            // Stored bytes must not stop this node, and then each node that leads after it.
+            LOG.error("The append to partition {} has failed", origin.partitionId(), e);
+            attempt.loop().execute(() -> attempt.fail(e.toString()));
+          }
         });
   }
 }

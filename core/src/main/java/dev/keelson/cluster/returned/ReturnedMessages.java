@@ -94,11 +94,15 @@ public final class ReturnedMessages {
         }
       }
       if (isAppended && partitions.leadership(origin.partitionId(0)) != null) {
-        var deletion = new Command.DeleteTopics(List.of(returned.id()));
-        steps.add(next -> attempts.begin(_ -> next.run()).submit(deletion, next));
+        steps.add(next -> finish(returned, attempts.begin(_ -> next.run()), next));
       }
     }
     takeInTurn(steps, done);
+  }
+
+  private static void finish(Topic returned, Attempt attempt, Runnable done) {
+    var deletion = new Command.DeleteTopics(List.of(returned.id()));
+    attempt.submit(ReturnedStreams.noteAppended(returned), () -> attempt.submit(deletion, done));
   }
 
   private void takeInTurn(Queue<Consumer<Runnable>> steps, Runnable done) {

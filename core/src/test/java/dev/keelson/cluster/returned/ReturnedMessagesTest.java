@@ -295,6 +295,21 @@ class ReturnedMessagesTest {
   }
 
   @Test
+  void dropDuringAnAppendEndsItAndIsNotTakenForItsSuccess() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, "lost"));
+    bringBack();
+    Topic returned = returned();
+
+    cluster.submit(ReturnedStreams.append(returned));
+    cluster.submit(new Command.DeleteTopics(List.of(returned.id())));
+    cluster.runFor(seconds(5));
+
+    assertThat(ReturnedStreams.wasAppended(returned.id().toString(), cluster.metadata())).isFalse();
+    assertThat(ValueFamily.APPEND_ORDERS.names(cluster.metadata())).isEmpty();
+  }
+
+  @Test
   void deletedStreamLeavesNoLedger() {
     create(TopicSettings.DEFAULT);
     giveUp(() -> saveVia(4, "lost"));
@@ -414,6 +429,7 @@ class ReturnedMessagesTest {
     Topic returned = returned();
     cluster.submit(ReturnedStreams.append(returned));
     cluster.await("the append", () -> cluster.metadata().topic(returned.id()) == null);
+    assertThat(ReturnedStreams.wasAppended(returned.id().toString(), cluster.metadata())).isTrue();
   }
 
   private void saveEverywhere(String text) {

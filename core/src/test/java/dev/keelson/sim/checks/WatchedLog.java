@@ -139,8 +139,14 @@ public final class WatchedLog implements StoredLog {
   @Override
   public void reset(Base base, long startOffset, Snapshot snapshot) {
     node.trace(() -> history + " starts again at " + base + " with state " + snapshot.index());
-    WrittenEntry start = history.committedAt(base.index());
-    if (start == null || start.term != base.term() || start.endOffset != base.offset()) {
+    WrittenEntry start =
+        history.mayHaveRivals()
+            ? history.find(base.index(), base.term())
+            : history.committedAt(base.index());
+    if (start == null
+        || !start.isCommitted()
+        || start.term != base.term()
+        || start.endOffset != base.offset()) {
       throw Invariant.COMMITTED_NEVER_CHANGES.broken(
           "%s starts %s at %s, where %s is committed".formatted(node, history, base, start));
     }

@@ -46,7 +46,7 @@ public record RecoveryRoutes(Cluster cluster) {
             });
   }
 
-  /** {@code done} once the returned stream with this id is gone. */
+  /** {@code done} once the returned stream with this id has been appended and deleted. */
   record Appending(String id, boolean done) {}
 
   private void append(Exchange exchange) {
@@ -61,7 +61,7 @@ public record RecoveryRoutes(Cluster cluster) {
   private void append(Exchange exchange, String name, @Nullable String id) {
     Topic returned = cluster.metadata().topic(name);
     if (id != null && (returned == null || !id.equals(returned.id().toString()))) {
-      exchange.replyFromWorker(() -> Response.json(new Appending(id, true)));
+      tellHowItEnded(exchange, id);
       return;
     } else if (returned == null) {
       throw TopicLookup.noSuchStream(name);
@@ -75,18 +75,28 @@ public record RecoveryRoutes(Cluster cluster) {
             exchange,
             ReturnedStreams.append(returned),
             verdict -> {
-              boolean isOver = cluster.metadata().topic(returned.id()) == null;
               if (verdict != Verdict.ALREADY_EXISTS) {
                 CommandSubmitter.expectDone(verdict, TopicLookup.noSuchStream(name));
-              } else if (!isOver
-                  && !ReturnedStreams.isBeingAppended(returned, cluster.metadata())) {
+              }
+              if (cluster.metadata().topic(returned.id()) == null) {
+                tellHowItEnded(exchange, returned.id().toString());
+              } else if (ReturnedStreams.isBeingAppended(returned, cluster.metadata())) {
+                var answer = new Appending(returned.id().toString(), false);
+                exchange.replyFromWorker(() -> Response.json(HttpResponseStatus.ACCEPTED, answer));
+              } else {
                 throw new Problem(
                     Problem.Kind.CONFLICT, "Another append to that stream must end first.");
               }
-              var status = isOver ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED;
-              exchange.replyFromWorker(
-                  () -> Response.json(status, new Appending(returned.id().toString(), isOver)));
             });
+  }
+
+  private void tellHowItEnded(Exchange exchange, String id) {
+    if (!ReturnedStreams.wasAppended(id, cluster.metadata())) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "The returned stream was deleted before the append ended. Some of its messages may have been appended.");
+    }
+    exchange.replyFromWorker(() -> Response.json(new Appending(id, true)));
   }
 
   private void plan(Exchange exchange) {

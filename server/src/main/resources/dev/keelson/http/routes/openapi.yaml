@@ -717,7 +717,7 @@ paths:
         - {name: id, in: query, description: From an earlier answer. A later stream of the same name is then left alone., schema: {type: string}}
       responses:
         "200":
-          description: The returned stream with that id is gone.
+          description: The returned stream with that id has been appended and deleted. If it was deleted sooner, the answer is 409.
           content: &appending
             application/json:
               schema: {type: object, properties: {id: {type: string}, done: {type: boolean}}}
