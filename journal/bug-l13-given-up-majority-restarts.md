@@ -1,5 +1,7 @@
 # L13: A majority that was given up restarts
 
+**Closed** by [returned streams](returned-streams.md). In the two open cases below the messages now come back.
+
 **Found by** the outside audit.
 
 **How it showed.** Two of a stream's three nodes were stopped, as the guide demands, and it was recovered without them. They started again while the other three nodes were paused, and acknowledged

@@ -1,5 +1,9 @@
 # L14: Copies that were set aside cannot repair the survivor
 
+**Closed.** The survivor now passes over a record that no disk within reach has, after twenty rounds of asking. The case below that kept it from that is no longer silent:
+the given-up message that replaced the record is [returned](returned-streams.md), and the status is degraded. That key was out of date since the recovery either way, and an append puts it right.
+The test that demanded the stop was replaced by `aDamagedValueThatOnlyALostMessageReplacedIsPassedOverAndThatMessageIsReturned`.
+
 **Found by** the outside audit.
 
 **How it showed.** The survivor had one damaged sector. The two replicas that returned had good copies, but could not be cut, and were set aside whole. Reads stopped at the damage for good.

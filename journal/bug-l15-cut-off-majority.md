@@ -1,5 +1,7 @@
 # L15: An old majority that is only cut off acknowledges after a recovery
 
+**Closed** by [returned streams](returned-streams.md). The acknowledgments still cannot be prevented, but the messages come back.
+
 **Found by** the outside audit.
 
 **How it showed.** Two replicas of three were cut off and went on running. The operator recovered the partition on the other side. The two acknowledged 20 more messages, which were set aside when the network healed.

@@ -48,7 +48,7 @@ class ArchitectureTest {
       http http.groups http.routes http.etag http.network
       fault
       metrics
-      status status.history
+      status status.history status.streams
       security
       socket
       boot

@@ -11,6 +11,7 @@ import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Release;
 import dev.keelson.status.NodeStatus.Notice;
+import dev.keelson.status.streams.ExposedStreams;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

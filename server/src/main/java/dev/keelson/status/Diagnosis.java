@@ -12,6 +12,7 @@ import dev.keelson.status.ClusterStatus.Health;
 import dev.keelson.status.ClusterStatus.NodeView;
 import dev.keelson.status.ClusterStatus.PartitionCounts;
 import dev.keelson.status.NodeStatus.Notice;
+import dev.keelson.status.streams.ExposedStreams;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

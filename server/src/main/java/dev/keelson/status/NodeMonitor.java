@@ -21,6 +21,7 @@ import dev.keelson.peer.health.Sickness;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.status.NodeStatus.Notice;
 import dev.keelson.status.history.NodeHistory;
+import dev.keelson.status.streams.StreamView;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

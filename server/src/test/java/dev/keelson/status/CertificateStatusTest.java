@@ -9,6 +9,7 @@ import dev.keelson.cluster.placement.Racks;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.schema.Release;
+import dev.keelson.status.streams.ExposedStreams;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;

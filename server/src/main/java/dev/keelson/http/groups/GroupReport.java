@@ -4,7 +4,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.ConsumerBytes;
 import dev.keelson.http.groups.GroupView.Member;
 import dev.keelson.http.groups.GroupView.Partition;
-import dev.keelson.status.StreamView;
+import dev.keelson.status.streams.StreamView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -21,7 +21,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.status.StatusCollector;
-import dev.keelson.status.StreamView;
+import dev.keelson.status.streams.StreamView;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package dev.keelson.status;
+package dev.keelson.status.streams;
 
 import dev.keelson.cluster.metadata.Topic;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package dev.keelson.status;
+package dev.keelson.status.streams;
 
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -14,7 +14,7 @@ public record ExposedStreams(int total, List<String> names) {
   private static final int MAX_NAMES = 100;
 
   /** Visits every partition, so it is called off the loop. Old replicas vote until a move ends. */
-  static ExposedStreams of(List<Topic> topics, List<Placement> placements) {
+  public static ExposedStreams of(List<Topic> topics, List<Placement> placements) {
     var exposed = new LongHashSet();
     for (Placement placement : placements) {
       if (placement.slots().size() < 3

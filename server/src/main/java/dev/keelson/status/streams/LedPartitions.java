@@ -1,4 +1,4 @@
-package dev.keelson.status;
+package dev.keelson.status.streams;
 
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.ReplicaStatus.Follower;
@@ -12,10 +12,10 @@ import java.util.Map;
 /**
  * The wire format of a node's answer to a query about partitions: the state of those that it leads.
  */
-final class LedPartitions {
+public final class LedPartitions {
   private LedPartitions() {}
 
-  static ByteBuffer encode(List<ReplicaStatus> led) {
+  public static ByteBuffer encode(List<ReplicaStatus> led) {
     var out = new Encoder();
     return led.isEmpty()
         ? out.written()
@@ -41,7 +41,7 @@ final class LedPartitions {
    * Nodes answer at different moments, so two may claim to lead one partition. The higher epoch
    * wins.
    */
-  static Map<Long, ReplicaStatus> decode(List<ByteBuffer> answers) {
+  public static Map<Long, ReplicaStatus> decode(List<ByteBuffer> answers) {
     var led = new HashMap<Long, ReplicaStatus>();
     for (ByteBuffer answer : answers) {
       var in = new Decoder(answer);

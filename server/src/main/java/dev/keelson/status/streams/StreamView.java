@@ -1,4 +1,4 @@
-package dev.keelson.status;
+package dev.keelson.status.streams;
 
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -60,7 +60,7 @@ public record StreamView(
     UNDER_REPLICATED,
     OK;
 
-    static Condition ofLed(ReplicaStatus led, @Nullable Placement placement) {
+    public static Condition ofLed(ReplicaStatus led, @Nullable Placement placement) {
       return led.stuck() ? STUCK : isUnderReplicated(led, placement) ? UNDER_REPLICATED : OK;
     }
 
@@ -82,7 +82,7 @@ public record StreamView(
     UNKNOWN
   }
 
-  static StreamView of(
+  public static StreamView of(
       Topic topic,
       Map<Long, Placement> placements,
       Set<Integer> down,
@@ -106,7 +106,7 @@ public record StreamView(
         false);
   }
 
-  static boolean isUnderReplicated(ReplicaStatus led, @Nullable Placement placement) {
+  public static boolean isUnderReplicated(ReplicaStatus led, @Nullable Placement placement) {
     int voters = 1;
     for (ReplicaStatus.Follower follower : led.followers()) {
       voters += follower.up() && follower.voter() ? 1 : 0;
@@ -114,7 +114,7 @@ public record StreamView(
     return placement != null && voters < placement.slots().size();
   }
 
-  static Partition partition(
+  public static Partition partition(
       int number, @Nullable Placement placement, Set<Integer> down, @Nullable ReplicaStatus led) {
     var replicas = new TreeMap<Integer, Replica>();
     if (placement != null) {

@@ -1,0 +1,64 @@
+# Messages that a recovery gave up come back in a stream of their own
+
+**The problem.** Two replicas of three were cut off, given up by a recovery, and acknowledged 20 more messages ([L15](bug-l15-cut-off-majority.md)). When the network healed, both had all 20 in files,
+and the status said that all was well. [L13](bug-l13-given-up-majority-restarts.md) and [a rollback with memory](bug-l2-old-disk-votes.md) end in the same way.
+Those pages prove that the acknowledgments cannot be prevented. The wrong guess was that the loss therefore could not be either.
+
+## Where they go
+
+| option | why not |
+|---|---|
+| append them unasked | It breaks producers' order, and in a compacted stream an old value replaces a new one. Only the operator knows whether that matters. |
+| only name the files in the status | The last copy stays on disks that have just failed, and the operator must merge several nodes' files by hand. |
+| **a read-only, replicated stream, and a degraded status** | Chosen. Every client can read it, and a drop is the ordinary deletion of a stream. |
+
+## Once each
+
+Several replicas have the same messages, compacted to different degrees. They return at any times, even after an append or a drop, and any node can fail in the middle of a copy. Only the last option was built.
+
+| option | why not |
+|---|---|
+| an idempotent producer for each leader's term, numbered by the old offsets | Numbers may have no gaps, and two replicas begin at different offsets, and have different holes. |
+| a header on each record with its old offset | Every record must be decoded and written again. One at the size limit no longer fits, and the headers are no longer the publisher's. |
+| the old offset in the batch's producer fields | They have 14 bytes, and an append needs them to find retries. As with headers, all is forgotten when the returned stream is deleted. |
+| each node appends if the partition ends where it last saw it end | That is safe only a batch at a time, so at most one message for each commit. |
+| an intent in the metadata, and the partition's end says how much of it was done | A leader can refuse one batch and save the next, so what is saved is no prefix. |
+| **one writer, and a ledger that is stored afterwards** | Chosen. |
+
+Nodes send batches, byte for byte, to the leader of the returned partition. After each chunk it stores the ranges of old offsets that it has, by leader epoch and term, and where the partition ended.
+A writer that finds batches beyond that end notes their fingerprints, and the next batch with the same bytes claims one in place of being saved.
+The controller takes a ledger only as the next revision. So a deposed writer records nothing, and an append shuts writers out by storing one revision.
+The ledger keeps 160 ranges for a partition. A recovery of the controller can take it back. Either way a message may then be returned twice, and is never left out.
+
+Since sending is harmless, a node keeps no durable place. It renames a file that it has gone through, and goes through it again after a further recovery, which may have lost what the stream had.
+
+## What counts as lost
+
+A log that is set aside whole also has what the stream has since expired, compacted or deleted, and that must not come back. A batch is returned unless the stream has it at that offset,
+or has nothing there and every later recovery kept that offset. Only headers are compared, so this runs on the control loop. A diverged replica's log has no such record, so it returns all that the stream lacks.
+
+## An append
+
+The origin's leader appends the same batches, with no producer's key, and stores its place in the same ledger. To publish them under their producers' own keys would have found retries for nothing,
+but a producer that has gone on has used those numbers for other messages. So the leader hashes up to 50,000 returned messages, reads the stream for them, and repeats.
+A Kafka client that is told of a gap sends its batches again in a new epoch, so the same producer, content and time count too, one for one.
+Two things stay out of its reach. A retry that comes after that reading looks new, since the partition's state never had the number. A tombstone that has been purged leaves no trace, so its key's returned value is appended.
+
+At first the command took the returned stream's disappearance for success, which a drop also causes. An append now records its end before it deletes the stream. To refuse a drop meanwhile would have left no way out of an append that has no room.
+
+## A diverged replica
+
+It sets its log aside and becomes a new member. After a rollback with memory, its return also exposes the node that went back. So two of three replicas are new, and the operator must run `recover`.
+Emptying the log under the old member id would avoid that. It was not built: while it replays the log, such a replica passes old memberships, and could elect itself in one where it was the only voter.
+
+Two cases are still lost, and have expected failures in `RestartRuleTest`. A leader whose power is cut just after an answer has not recorded that commit, and replaces the entry like any uncommitted one.
+And a replica that is sent a snapshot never compares the entries that it replaces.
+
+## Nodes that are still running
+
+`keelson recover` asks each absent node over HTTP, and refuses if one answers. The operator's machine is a third point of view, which the cut may not affect.
+`POST /v1/recovery` does not do so: a node has no HTTP client and no credentials for its peers' HTTP ports, and has already asked them in the way that nodes have. Its plan lists the addresses for the caller.
+
+## Files
+
+They are never deleted. They can mend the survivor, and are the last resort if the returned stream is lost too. A file of a deleted stream cannot be told from one whose stream a returning node has yet to bring back.
