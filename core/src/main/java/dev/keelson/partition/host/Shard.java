@@ -232,6 +232,7 @@ final class Shard {
     }
     if (replica.log().generation() == generation) {
       replica.assign(assignment);
+      hosted.appender.onAssigned();
       hosted.reviewLinks();
     }
   }

@@ -35,7 +35,8 @@ public enum Service {
   ADDRESSES,
   MOVING_PRODUCERS(0),
   MESSAGE_AGES(0),
-  RETURNED;
+  RETURNED,
+  INHERITED_POSITIONS;
 
   private final int partitionIdAt;
 

@@ -120,7 +120,7 @@ public final class PublishRoutes {
       }
 
       @Override
-      protected BatchSender onSend(DefaultRecordBatch header, long maxTimeMillis) {
+      protected BatchSender onSend(DefaultRecordBatch header) {
         return producer.sender();
       }
 
@@ -281,6 +281,8 @@ public final class PublishRoutes {
         // In a second round, the offset is not that of the request's first message.
         case Outcome.Duplicate(long offset, _) -> acknowledge(saved == 0 ? offset : -1, messages);
         case Outcome.OutOfSequence(int expected) -> resumeAt(expected);
+        case Outcome.Reused reused -> throw HttpProducer.problemFor(reused);
+        case Outcome.Used used -> throw HttpProducer.problemFor(used);
         case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
         case Outcome.Unknown() ->
             throw new Problem(
@@ -298,9 +300,7 @@ public final class PublishRoutes {
      */
     private void resumeAt(int expected) {
       long overlap = (long) expected - producer.sequence();
-      if (overlap >= messages) {
-        acknowledge(-1, messages);
-      } else if (overlap > saved) {
+      if (overlap > saved && overlap < messages) {
         saved = (int) overlap;
         build();
       } else {
@@ -308,7 +308,7 @@ public final class PublishRoutes {
                 Problem.Kind.SEQUENCE_GAP,
                 expected == 0
                     ? "Not stored: the partition knows no message of this Producer-Id, so the next Sequence is 0."
-                        + " If you first sent this message over a day ago, it may have been stored then."
+                        + " If you first sent this message over a day ago, it may have been stored, and have expired."
                     : "Not stored: Sequence is %d, but the next is %d. Send again from there."
                         .formatted(producer.sequence(), expected))
             .with("expected", expected);
@@ -339,7 +339,6 @@ public final class PublishRoutes {
               Problem.Kind.DISK_FULL,
               "Not stored: the partition's disks are full. Shorten retention, or add a node.");
       case TOO_MANY_PRODUCERS -> Problem.unavailable("Not stored: " + ProducerLimits.NO_ROOM);
-      case PERHAPS_FORGOTTEN -> throw new AssertionError("no device's batch is marked as old");
       case FENCED ->
           new Problem(Problem.Kind.CONFLICT, "Not stored: another producer has this Producer-Id.");
     };

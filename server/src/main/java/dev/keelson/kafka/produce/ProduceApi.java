@@ -1,7 +1,5 @@
 package dev.keelson.kafka.produce;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.door.OfferedBatch;
@@ -207,7 +205,6 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       private final PartitionProduceResponse answer;
       private long position;
       private int resends;
-      private boolean mayStart;
 
       Part(TopicProduceData topic, int index, MemoryRecords records) {
         super(Produce.this, topic.name(), Routing.idIn(topic.topicId()), index);
@@ -251,17 +248,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       }
 
       @Override
-      protected BatchSender onSend(DefaultRecordBatch header, long maxTimeMillis) {
+      protected BatchSender onSend(DefaultRecordBatch header) {
         position = RetryDetector.position(header.producerEpoch(), header.baseSequence());
         resends = producer.arrived(partitionId(), position);
         call.publishedTo(partitionId());
-        mayStart = producer.mayStartAnywhere();
-        boolean isOld =
-            mayStart && maxTimeMillis <= loop.wallMillis() - ProducerLimits.KEPT_MILLIS / 2;
-        boolean starts = mayStart && producer.hasGoneBack(resends);
-        boolean isNameUnused =
-            starts && !routing.metadata().mayHaveUsed(requireNonNull(topic()).name());
-        return producer.sender(starts, isOld, isNameUnused);
+        return producer.sender();
       }
 
       /** Later batches may meet the gap before it is known whether this refusal is final. */
@@ -282,8 +273,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
       @Override
       protected void onOutcome(Outcome outcome) {
-        Errors error =
-            producer.errorFor(outcome, partitionId(), position, resends, mayStart, loop.nanos());
+        Errors error = producer.errorFor(outcome, partitionId(), position, resends, loop.nanos());
         setError(error);
         call.published(outcome instanceof Outcome.Refused);
         if (outcome instanceof Outcome.Saved(long offset, long appendMillis)) {
@@ -291,6 +281,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         } else if (outcome instanceof Outcome.Duplicate(long offset, _)) {
           boolean isUnderstood = offset >= 0 || call.client().has(Quirk.KNOWS_UNKNOWN_OFFSET);
           answer.setBaseOffset(isUnderstood ? offset : FAR_BELOW_ZERO);
+        } else if (error == Errors.INVALID_RECORD) {
+          answer.setErrorMessage("Not stored: the producer's batch before this one is missing.");
         } else if (error == Errors.KAFKA_STORAGE_ERROR) {
           answer.setErrorMessage(
               "The partition's disks are full. Shorten retention, or add a node.");
