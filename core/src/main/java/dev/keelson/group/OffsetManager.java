@@ -9,6 +9,7 @@ import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.group.state.MergedOffsets;
 import dev.keelson.group.state.PartitionKey;
 import dev.keelson.loop.Nanos;
 import java.util.Arrays;
@@ -183,6 +184,7 @@ final class OffsetManager {
     if (!table.summaries().containsKey(group)) {
       state.put(GroupRecordKey.summary(group), Summary.ofNewGroup(state.nowMillis()));
     }
+    MergedOffsets.spareNamesakes(key, partitionId, state, cluster.metadata());
     state.put(key, offset);
     return Errors.NONE;
   }

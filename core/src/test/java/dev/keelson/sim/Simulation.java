@@ -8,7 +8,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
-import dev.keelson.cluster.metadata.History;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -217,6 +217,11 @@ public final class Simulation {
   public long partitionOf(String name) {
     return streams.computeIfAbsent(
         name, _ -> Objects.requireNonNull(metadata().topic(name), "no such topic").partitionId(0));
+  }
+
+  /** Has {@link #partitionOf} look the name up again, since another stream has it now. */
+  public void forgetName(String name) {
+    streams.remove(name);
   }
 
   /**

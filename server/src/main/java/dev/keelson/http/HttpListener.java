@@ -7,6 +7,7 @@ import dev.keelson.door.FrontDoor;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.groups.GroupRoutes;
+import dev.keelson.http.merges.MergeRoutes;
 import dev.keelson.http.network.HostNames;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.HttpBudget;
@@ -140,6 +141,7 @@ public final class HttpListener {
     routes.addAll(new FeatureRoutes(cluster).routes());
     routes.addAll(new QuotaRoutes(cluster).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
+    routes.addAll(new MergeRoutes(cluster).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());
     routes.addAll(FileRoutes.load());
