@@ -1,6 +1,5 @@
 package dev.keelson.cluster;
 
-import dev.keelson.cluster.metadata.ValueFamily;
 import static dev.keelson.cluster.metadata.ValueFamily.APPENDED;
 import static dev.keelson.cluster.metadata.ValueFamily.APPEND_ORDERS;
 import static dev.keelson.cluster.metadata.ValueFamily.LEDGERS;
@@ -10,6 +9,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings.Origin;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.ValueFamily.Values;
 import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;

@@ -45,7 +45,7 @@ class RandomRivalsTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void everySavedMessageIsKeptOrSetAside(long seed) {
+  void everySavedMessageIsKeptOrReturned(long seed) {
     random = new SplittableRandom(seed);
     cluster.history.mayHaveRivals = true;
     cluster.runFor(seconds(5));
@@ -69,10 +69,9 @@ class RandomRivalsTest {
     operator.awaitWhole();
 
     var found = new HashSet<String>();
-    cluster.nodes().forEach(node -> found.addAll(Operator.setAsideOn(node)));
     for (Topic topic : streamsIn(cluster.metadata())) {
       operator.save(topic.name(), "the end");
-      List<String> read = cluster.readAll(topic.name());
+      List<String> read = operator.readWithReturned(topic.name());
       assertThat(read).allMatch(text -> text.equals("the end") || text.endsWith(topic.name()));
       found.addAll(read);
     }
