@@ -33,6 +33,12 @@ public interface ReplicaManager {
 
     boolean isOn(Feature feature);
 
+    /** Whether the cluster has yet to reach {@link Feature#BASE_LEVEL}. */
+    boolean isMigrating();
+
+    /** Whether the operator has given the node up, and it has not been seen since. */
+    boolean isDead(int node);
+
     /**
      * The nodes that the metadata gives a replica of the partition, and those that it is leaving.
      */
@@ -87,14 +93,16 @@ public interface ReplicaManager {
    *
    * @param replicas in order of partition
    * @param damaged how many are known to be damaged on this disk, and are not yet repaired
+   * @param holes how many start later than their partition does
    */
   record Description(
       List<ReplicaStatus> replicas,
       int damaged,
+      int holes,
       List<Divergence> divergences,
       WaitingPartitions waiting) {
     public static final Description NONE =
-        new Description(List.of(), 0, List.of(), WaitingPartitions.NONE);
+        new Description(List.of(), 0, 0, List.of(), WaitingPartitions.NONE);
 
     public Description plus(Description other) {
       return new Description(
@@ -102,6 +110,7 @@ public interface ReplicaManager {
               .sorted(Comparator.comparingLong(ReplicaStatus::partitionId))
               .toList(),
           damaged + other.damaged,
+          holes + other.holes,
           Stream.concat(divergences.stream(), other.divergences.stream())
               .sorted(Comparator.comparingLong(Divergence::partitionId))
               .toList(),

@@ -23,7 +23,7 @@ public record ReplicaStatus(
   /**
    * A follower, as its leader sees it.
    *
-   * @param voter whether it has a vote, and is not kept from catching up
+   * @param voter whether it has a vote
    * @param backlogEntries the committed entries that are not yet durable there
    */
   public record Follower(int node, boolean voter, boolean up, long backlogEntries) {}

@@ -10,14 +10,20 @@ import java.util.regex.Pattern;
  * @param featureLevels the node runs only in a cluster whose level is among these
  */
 public record Release(String version, Range wireVersions, Range featureLevels) {
-  /** docs/formats.md says when to add a version, and lists what each one brought. */
+  /** docs/formats.md says when to add a version. */
   public static final Range WIRE_VERSIONS = new Range(4, 5);
 
+  private static final int FIRST_WIRE_VERSION_THAT_MIGRATES = 5;
   private static final Pattern VERSION = Pattern.compile("[ -~]{1,64}");
 
   /** All that this build can do. */
   public static Release ofThisBuild(String version) {
     return new Release(version, WIRE_VERSIONS, Feature.LEVELS);
+  }
+
+  /** Whether it migrates older folders to {@link Feature#BASE_LEVEL}, and does not run below. */
+  public boolean migrates() {
+    return wireVersions.max() >= FIRST_WIRE_VERSION_THAT_MIGRATES;
   }
 
   /** The same, but with no feature level above {@code level}. */

@@ -250,11 +250,10 @@ public interface StoredLog extends Log {
   void setAsideAfter(long index, long recoveryVersion, long savedOffset, Consumer<Cut> done);
 
   /**
-   * Durably puts the messages from {@code offset} on into files like those of {@link
-   * #setAsideAfter}, whose recovery version is 0. The log stays as it is, and may go on. Such files
-   * are neither made nor kept on a full disk.
+   * Durably puts the segments that have messages between these offsets into files like those of
+   * {@link #setAsideAfter}, whose recovery version is 0. The log stays as it is, and may go on.
    */
-  void setAsideFrom(long offset, Runnable done);
+  void setAsideBetween(long fromOffset, long endOffset, Runnable done);
 
   /** Removes the log and its files. The owner hears nothing more. */
   void delete();

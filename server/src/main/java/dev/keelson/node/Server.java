@@ -1,5 +1,6 @@
 package dev.keelson.node;
 
+import dev.keelson.cluster.Migration;
 import dev.keelson.core.Core;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.fault.FaultyCpu;
@@ -162,7 +163,7 @@ public final class Server {
   }
 
   private void announceWhenReady() {
-    if (core.cluster().isReady()) {
+    if (core.cluster().isReady() && !Migration.isGathering(core.cluster().metadata())) {
       LOG.info("Node {} is ready", settings.id());
     } else {
       loop.schedule(READY_POLL_NANOS, this::announceWhenReady);
@@ -180,7 +181,7 @@ public final class Server {
   }
 
   private void explainUnlessReady() {
-    if (!core.cluster().isReady()) {
+    if (!core.cluster().isReady() && !core.cluster().metadata().isMigrating()) {
       LOG.warn(
           "Node {} is still waiting to join. A new cluster needs `keelson init`. Check that"
               + " {} run, can be reached from here, and have the same --seeds and --security; and"

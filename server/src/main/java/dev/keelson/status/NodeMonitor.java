@@ -1,6 +1,7 @@
 package dev.keelson.status;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
@@ -149,6 +150,9 @@ public final class NodeMonitor {
       return "This node has not yet joined a cluster: it is empty, and waits for a member to answer."
           + " If the cluster is new, found it with `keelson init`.";
     }
+    if (Migration.isGathering(cluster.metadata())) {
+      return "This node is being upgraded: " + Migration.progress(cluster) + ".";
+    }
     if (partitions.isCutOff()) {
       return "This node can reach none of its peers.";
     }
@@ -193,6 +197,10 @@ public final class NodeMonitor {
 
   private List<Notice> allNotices() {
     var all = new ArrayList<>(notices.get());
+    String migration = Migration.progress(cluster);
+    if (migration != null) {
+      all.add(new Notice(true, migration));
+    }
     List<String> paused = PausedCleanup.streamsIn(cluster.metadata());
     if (!paused.isEmpty()) {
       all.add(

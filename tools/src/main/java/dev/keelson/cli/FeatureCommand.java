@@ -100,7 +100,7 @@ final class FeatureCommand {
       Thread.sleep(POLL_PAUSE);
       answer = api.persist(() -> client.get(CONFIRMED));
     }
-    api.print(answer, "The cluster is now at level " + wanted + ".");
+    api.print(answer, "The cluster is now at level " + statusIn(answer).level() + ".");
   }
 
   @Command(name = "cancel", description = "Call off a raise that is still waiting for some node.")

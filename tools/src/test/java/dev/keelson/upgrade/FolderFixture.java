@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import dev.keelson.node.Version;
+import dev.keelson.schema.Feature;
 import dev.keelson.security.SecureCluster;
 import dev.keelson.security.setup.Keyring;
+import dev.keelson.store.checkpoint.FolderFingerprint;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -41,9 +46,9 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * The data folder of a one-node cluster, packed together with a list of facts about what it holds.
- * Every later release must find those facts in it. A release may add kinds of fact, but must word
- * the old ones as before. {@code bin/make-fixture} runs this.
+ * The data folders of a three-node cluster, packed together with a list of facts about what they
+ * hold. Every later release must find those facts in them. A release may add kinds of fact, but
+ * must word the old ones as before. {@code bin/make-fixture} runs this.
  */
 public final class FolderFixture {
   static final Path KEPT = Path.of("tools/src/test/fixtures");
@@ -53,13 +58,17 @@ public final class FolderFixture {
 
   private static final String DEVICE_PUBLISH = "POST /v1/streams/devices/messages";
 
+  /** At feature level 1, node 3 alone has messages of this stream, which had rightly expired. */
+  static final String EXPIRED = "expired";
+
   private static final String SECRETS = "secrets";
+  private static final List<String> FOLDERS = List.of("n1", "n2", "n3");
   private static final Duration POLL = Duration.ofMillis(100);
 
   private FolderFixture() {}
 
   public static void main(String[] args) throws Exception {
-    Path archive = KEPT.resolve(Version.current() + ".tar.gz");
+    Path archive = KEPT.resolve((args.length > 0 ? args[0] : Version.current()) + ".tar.gz");
     if (Files.exists(archive)) {
       throw new IOException(archive + " exists, and a release's fixture never changes");
     }
@@ -73,13 +82,43 @@ public final class FolderFixture {
     System.out.println(archive);
   }
 
-  /** Starts the one node, on the folder {@code n1} that has been unpacked in {@code work}. */
-  static SecureCluster startOnCopy(Path work) throws IOException {
-    return start(work, node -> adoptCopy(node, new Keyring(work.resolve(SECRETS))));
+  /**
+   * Starts a node on each folder that has been unpacked in {@code work}. The first fixtures have
+   * one node, and are opened as a restored backup is.
+   */
+  static SecureCluster open(Path work) throws IOException {
+    if (!Files.exists(work.resolve("n3"))) {
+      return start(work, 1, node -> adoptCopy(node, new Keyring(work.resolve(SECRETS))));
+    }
+    for (String name : FOLDERS) {
+      passForTheOriginal(work.resolve(name));
+    }
+    return start(work, 3, _ -> {});
   }
 
-  private static SecureCluster start(Path work, SecureCluster.Watcher watcher) throws IOException {
-    return new SecureCluster(work.resolve(SECRETS), LocalCluster.ofNodes(1).in(work), watcher);
+  private static SecureCluster start(Path work, int nodes, SecureCluster.Watcher watcher)
+      throws IOException {
+    return new SecureCluster(work.resolve(SECRETS), LocalCluster.ofNodes(nodes).in(work), watcher);
+  }
+
+  /**
+   * An archive cannot keep the birth time by which a node tells its folder from a copy. So this
+   * puts a new one into the checkpoints, and changes nothing else.
+   */
+  private static void passForTheOriginal(Path folder) throws IOException {
+    int headerBytes = 20;
+    var bytes = ByteBuffer.wrap(Files.readAllBytes(folder.resolve("a.checkpoint")));
+    long number = bytes.getLong(headerBytes);
+    Files.delete(folder.resolve(FolderFingerprint.name(number)));
+    try (var disk = FileDisk.lock(folder)) {
+      bytes.putLong(headerBytes + Long.BYTES, FolderFingerprint.create(disk, number).stamp());
+    }
+    int end = bytes.limit() - Integer.BYTES;
+    var checksum = new CRC32C();
+    checksum.update(bytes.slice(headerBytes, end - headerBytes));
+    bytes.putInt(end, (int) checksum.getValue());
+    Files.write(folder.resolve("a.checkpoint"), bytes.array());
+    Files.write(folder.resolve("b.checkpoint"), bytes.array());
   }
 
   /** A copied folder's replicas do not vote until an operator has confirmed a recovery. */
@@ -96,16 +135,20 @@ public final class FolderFixture {
   }
 
   static void make(Path work, Path archive) throws Exception {
-    try (SecureCluster cluster = start(work, _ -> {})) {
-      LocalNode node = cluster.nodes().node(1);
+    try (SecureCluster cluster = start(work, 3, _ -> {})) {
+      boolean isFirstLevel = levelOf(cluster) == Feature.FIRST_LEVEL;
       cluster.keelson("stream create scans --partitions 2 --retention-size 1G");
       cluster.keelson("stream create devices --max-message-size 16K");
       cluster.keelson("stream create gone");
-      fillCompacted(cluster);
+      if (isFirstLevel) {
+        leaveAHole(cluster);
+      } else {
+        fillCompacted(cluster);
+      }
       Files.writeString(
           work.resolve(PASSWORD_FILE),
           cluster.addUser(USER, "--read scans --group night-*").password());
-      fill(cluster, "lz4", 0, 1_000);
+      fill(cluster, "scans", "lz4", 0, 1_000);
       commit(cluster, "night-shift", 100);
       publishAsDevice(cluster, 0);
       try (var admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
@@ -115,21 +158,75 @@ public final class FolderFixture {
       }
 
       // All that goes to segments and the checkpoint. What follows stays in the write-ahead log.
-      node.restart();
-      node.awaitReady();
+      for (LocalNode node : cluster.nodes().nodes()) {
+        node.restart();
+        node.awaitReady();
+        awaitHealth(cluster);
+      }
       cluster.keelson("stream create late");
-      fill(cluster, "none", 1_000, 1_040);
+      fill(cluster, "scans", "none", 1_000, 1_040);
       commit(cluster, "day-shift", 510);
       publishAsDevice(cluster, 1);
+      if (isFirstLevel) {
+        strandExpiredMessages(cluster);
+      }
       Files.write(work.resolve(FACTS), factsOf(cluster));
-      node.kill();
-      try (Stream<Path> files = Files.list(node.dataDirectory())) {
+      cluster.nodes().nodes().forEach(LocalNode::kill);
+      try (Stream<Path> files = Files.list(cluster.nodes().node(1).dataDirectory())) {
         assertThat(files).anyMatch(file -> file.toString().endsWith(".segment"));
       }
     }
     var tar = new ArrayList<>(List.of("tar", "--owner=0", "--group=0", "--sparse", "-czf"));
-    tar.addAll(List.of(archive.toString(), "-C", work.toString(), "n1", FACTS, PASSWORD_FILE));
+    tar.addAll(List.of(archive.toString(), "-C", work.toString(), FACTS, PASSWORD_FILE));
+    tar.addAll(FOLDERS);
     Ran.program(new byte[0], tar).output();
+  }
+
+  /** Node 3 misses that a retention is lifted, and then runs alone and expires its copy. */
+  private static void leaveAHole(SecureCluster cluster) throws Exception {
+    LocalCluster nodes = cluster.nodes();
+    cluster.keelson("stream create kept --partitions 2 --retention 15s");
+    fill(cluster, "kept", "none", 0, 100);
+    nodes.node(3).stop();
+    setRetention(cluster, "kept", -1);
+    nodes.node(1).stop();
+    nodes.node(2).stop();
+    nodes.node(3).start();
+    Thread.sleep(Duration.ofSeconds(30));
+    nodes.startAll();
+    awaitHealth(cluster);
+  }
+
+  /** Node 3 stays away while the others expire what it has, and more. */
+  private static void strandExpiredMessages(SecureCluster cluster) throws Exception {
+    cluster.keelson("stream create " + EXPIRED + " --partitions 2");
+    fill(cluster, EXPIRED, "none", 5_000, 5_100);
+    cluster.nodes().node(3).stop();
+    fill(cluster, EXPIRED, "none", 5_100, 5_101); // Only one partition leaves it behind.
+    setRetention(cluster, EXPIRED, 1_000);
+    Thread.sleep(Duration.ofSeconds(15));
+    setRetention(cluster, EXPIRED, -1);
+  }
+
+  private static void setRetention(SecureCluster cluster, String stream, long millis)
+      throws Exception {
+    var edit =
+        new AlterConfigOp(new ConfigEntry("retention.ms", "" + millis), AlterConfigOp.OpType.SET);
+    try (var admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, stream);
+      admin.incrementalAlterConfigs(Map.of(resource, List.of(edit))).all().get();
+    }
+  }
+
+  static void awaitHealth(SecureCluster cluster) throws InterruptedException {
+    while (!cluster.attempt("status").out().startsWith("healthy")) {
+      Thread.sleep(POLL);
+    }
+  }
+
+  static int levelOf(SecureCluster cluster) throws Exception {
+    String status = cluster.http(cluster.admin(), "GET /v1/features").body();
+    return new ObjectMapper().readTree(status).path("level").asInt();
   }
 
   /** Returns the node's answer. */
@@ -140,15 +237,15 @@ public final class FolderFixture {
     return response.body();
   }
 
-  private static void fill(SecureCluster cluster, String compression, int from, int to)
-      throws Exception {
+  private static void fill(
+      SecureCluster cluster, String stream, String compression, int from, int to) throws Exception {
     Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
     settings.putAll(Map.of("compression.type", compression, "batch.size", 2_000));
     var sent = new ArrayList<Future<RecordMetadata>>();
     try (var producer =
         new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       for (int n = from; n < to; n++) {
-        var message = new ProducerRecord<>("scans", n % 2, "parcel " + n % 97, "scan " + n);
+        var message = new ProducerRecord<>(stream, n % 2, "parcel " + n % 97, "scan " + n);
         message.headers().add("depot", ("gate " + n % 5).getBytes(UTF_8));
         sent.add(producer.send(message));
       }

@@ -5,15 +5,25 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.keelson.cli.Ran;
+import dev.keelson.local.LocalNode;
 import dev.keelson.node.Version;
+import dev.keelson.schema.Feature;
 import dev.keelson.security.SecureCluster;
 import dev.keelson.security.client.ClientAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -72,25 +82,71 @@ class FolderFixtureIT {
   private void check(Path archive) throws Exception {
     Path work = Files.createTempDirectory(folder, "unpacked");
     Ran.program("", "tar", "-xzf", archive.toString(), "-C", work.toString()).output();
+    List<String> kept = Files.readAllLines(work.resolve(FolderFixture.FACTS));
 
-    try (SecureCluster cluster = FolderFixture.startOnCopy(work)) {
-
-      var facts = FolderFixture.factsOf(cluster);
-
-      for (String fact : Files.readAllLines(work.resolve(FolderFixture.FACTS))) {
-        assertThat(facts).as(fact).anyMatch(found -> isSameButForAJump(found, fact));
+    try (SecureCluster cluster = FolderFixture.open(work)) {
+      while (FolderFixture.levelOf(cluster) < Feature.BASE_LEVEL) {
+        Thread.sleep(100);
       }
-      ClientAccess user =
-          cluster.access(
-              FolderFixture.USER, Files.readString(work.resolve(FolderFixture.PASSWORD_FILE)));
-      assertThat(cluster.http(user, "GET /v1/streams/scans").statusCode()).isEqualTo(200);
-      assertThat(cluster.http(user, "GET /v1/streams/devices").statusCode()).isEqualTo(403);
-      for (int sequence = 0; sequence < 2; sequence++) {
-        assertThat(FolderFixture.publishAsDevice(cluster, sequence)).contains("\"duplicate\":true");
+      FolderFixture.awaitHealth(cluster);
+      boolean isCopy = cluster.nodes().nodes().size() == 1;
+      for (LocalNode node : cluster.nodes().nodes()) {
+        leadEverythingFrom(node, cluster);
+        var facts = FolderFixture.factsOf(cluster);
+        for (String fact : kept) {
+          assertThat(facts)
+              .as("led by node %d: %s", node.id(), fact)
+              .anyMatch(found -> isCopy ? isSameButForAJump(found, fact) : found.equals(fact));
+        }
+        ClientAccess user =
+            cluster.access(
+                FolderFixture.USER, Files.readString(work.resolve(FolderFixture.PASSWORD_FILE)));
+        assertThat(cluster.http(node, user, "GET /v1/streams/scans").statusCode()).isEqualTo(200);
+        assertThat(cluster.refusalOf(user, "GET /v1/streams/devices")).isEqualTo(403);
+        for (int sequence = 0; sequence < 2; sequence++) {
+          assertThat(FolderFixture.publishAsDevice(cluster, sequence))
+              .contains("\"duplicate\":true");
+        }
       }
       assertThat(FolderFixture.publishAsDevice(cluster, 2))
-          .containsPattern("\"offset\":" + JUMPED + "\\b");
+          .containsPattern("\"offset\":" + (isCopy ? JUMPED : "2") + "\\b");
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
+      if (kept.stream().anyMatch(fact -> fact.startsWith("stream " + FolderFixture.EXPIRED))) {
+        assertThatNodeThreeWasMended(cluster.nodes().node(3));
+      }
+    }
+  }
+
+  private static void assertThatNodeThreeWasMended(LocalNode node) throws IOException {
+    assertThat(node.log()).contains("is copying older messages");
+    var words = new ArrayList<>(List.of("recover", "--read"));
+    try (Stream<Path> files = Files.list(node.dataDirectory())) {
+      files.map(Path::toString).filter(name -> name.contains("set-aside")).forEach(words::add);
+    }
+    assertThat(Ran.keelson(words.toArray(String[]::new)).output())
+        .contains(IntStream.range(5_000, 5_100).mapToObj(n -> "scan " + n).toList());
+  }
+
+  private static void leadEverythingFrom(LocalNode leader, SecureCluster cluster) throws Exception {
+    var order = new ArrayList<>(cluster.nodes().nodes().stream().map(LocalNode::id).toList());
+    Collections.rotate(order, 1 - leader.id());
+    try (var admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
+      var streams = admin.listTopics().names().get();
+      var moves = new HashMap<TopicPartition, Optional<NewPartitionReassignment>>();
+      do {
+        moves.clear();
+        for (var stream : admin.describeTopics(streams).allTopicNames().get().values()) {
+          for (var each : stream.partitions()) {
+            if (each.leader() == null || each.leader().id() != leader.id()) {
+              moves.put(
+                  new TopicPartition(stream.name(), each.partition()),
+                  Optional.of(new NewPartitionReassignment(order)));
+            }
+          }
+        }
+        admin.alterPartitionReassignments(moves).all().get();
+        Thread.sleep(500);
+      } while (!moves.isEmpty());
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.cluster.controller;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.audit.AuditArchiver;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.balance.LoadSurvey;
@@ -116,7 +117,7 @@ public final class Controller {
   }
 
   public void handle(ControllerRequest request, Consumer<ControllerReply> reply) {
-    if (waiting.size() >= MAX_WAITING) {
+    if (waiting.size() >= MAX_WAITING || awaitsMigration(request)) {
       reply.accept(new ControllerReply.NotNow());
     } else {
       waiting.add(new Waiting(request, reply, false));
@@ -218,8 +219,10 @@ public final class Controller {
             .add(new Answer(logic.decide(next.request()), next.reply()));
       }
     }
-    mover.contribute(delta);
-    balancer.contribute(delta);
+    if (!Migration.isGathering(cache.metadata())) {
+      mover.contribute(delta);
+      balancer.contribute(delta);
+    }
     partitionIds.end(delta);
     creations.creating(firstNewId, delta.nextPartitionId());
     if (!delta.changes().isEmpty() || !waiting.isEmpty()) {
@@ -244,6 +247,18 @@ public final class Controller {
     } else {
       busy = false;
     }
+  }
+
+  /** See {@link Migration}. */
+  private boolean awaitsMigration(ControllerRequest request) {
+    Command command = request instanceof ControllerRequest.Submit submit ? submit.command() : null;
+    if (request instanceof ControllerRequest.GrantCleanup
+        || command instanceof Command.SetFeatureLevel) {
+      return cache.metadata().isMigrating();
+    }
+    return Migration.isGathering(cache.metadata())
+        && !(request instanceof ControllerRequest.Register
+            || command instanceof Command.DeclareDead);
   }
 
   private boolean lacksSoundMajority() {

@@ -84,7 +84,7 @@ final class ControllerLogic {
 
   /** Adds what is due without a request. Call this before anything is decided. */
   void begin() {
-    featureLevels.finishRaise();
+    featureLevels.advance();
     deletions.begin();
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.cluster.controller;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.FeatureLevel;
@@ -32,11 +33,15 @@ final class FeatureLevelRules {
     this.isUp = isUp;
   }
 
-  /** Ends a raise for which every node is prepared. Call this while the delta is still empty. */
-  void finishRaise() {
+  /**
+   * Begins a {@link Migration} that has gathered, or ends a raise for which every node is prepared.
+   * Call this while the delta is still empty.
+   */
+  void advance() {
     FeatureLevel level = delta.featureLevel();
-    if (level.target() < Feature.BASE_LEVEL) {
-      if (set(Feature.BASE_LEVEL) == Verdict.DONE) {
+    if (Migration.isGathering(delta.committed())) {
+      if (!delta.nodes().isEmpty() && Migration.absentNodes(delta.committed(), isUp).isEmpty()) {
+        delta.add(new FeatureLevel(level.current(), Feature.BASE_LEVEL, delta.version()));
         PausedCleanup.record(delta);
       }
     } else if (level.isRising() && delta.committed().unpreparedNodes().isEmpty()) {
@@ -71,7 +76,8 @@ final class FeatureLevelRules {
   /** Whether the node may register. One that could not follow a raise under way calls it off. */
   boolean admit(Node node) {
     FeatureLevel level = delta.featureLevel();
-    if (!supports(node, level.current())) {
+    boolean isTooOld = delta.committed().isMigrating() && !node.release().migrates();
+    if (isTooOld || !supports(node, level.current())) {
       return false;
     }
     if (!supports(node, level.target())) {

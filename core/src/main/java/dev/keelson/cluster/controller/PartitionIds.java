@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
@@ -43,7 +44,7 @@ final class PartitionIds {
   /** Adds a claim, unless this controller has one that it can use. */
   void claim(MetadataDelta delta) {
     Metadata metadata = delta.committed();
-    if (!isClaimed(metadata)) {
+    if (!isClaimed(metadata) && !Migration.isGathering(metadata)) {
       boolean isFirst = claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
       proposed = Math.max(claimIn(metadata), metadata.nextPartitionId()) + (isFirst ? 0 : GAP);
       delta.add(new Change.ValuePut(CLAIM, ByteBuffer.allocate(Long.BYTES).putLong(0, proposed)));

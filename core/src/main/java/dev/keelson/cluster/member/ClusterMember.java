@@ -124,7 +124,9 @@ public final class ClusterMember implements Cluster {
     survey = new LoadSurvey(loop, peers, this::neighbours, settings.capacity());
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
     barrier = new MetadataBarrier(loop, client);
-    new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
+    var marker =
+        new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
+    new MigrationWatch(loop, this, replicaManager, marker);
     startRecord = new StartRecord(peers, cache, client);
     reconciler =
         new ReplicaReconciler(

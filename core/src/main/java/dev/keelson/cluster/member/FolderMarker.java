@@ -28,6 +28,7 @@ final class FolderMarker {
   private final ControllerReporter reporter;
   private FolderLevel written;
   private FolderLevel durable;
+  private boolean hasHoles = true;
 
   /**
    * Must be made before anything else that writes to the store when the metadata changes. The mark
@@ -50,11 +51,16 @@ final class FolderMarker {
     cache.onChange(_ -> follow(cache.metadata().featureLevel()));
   }
 
+  /** A migration ends only once no node has a log with a hole. */
+  void setHasHoles(boolean value) {
+    hasHoles = value;
+    reporter.reportSoon();
+  }
+
   private void follow(FeatureLevel level) {
     peers.compatibility().onFeatureLevel(level.current());
     int needed = supported.contains(level.target()) ? level.target() : level.current();
-    // After a restart the metadata may be older than the mark, and must not undo it. And a node
-    // that
+    // After a restart the metadata may be older than the mark, and must not undo it. A node that
     // could not follow a raise before it was upgraded marks its folder for the same raise now.
     if (level.version() > written.metadataVersion()
         || (level.version() == written.metadataVersion() && needed > written.level())) {
@@ -86,6 +92,7 @@ final class FolderMarker {
     boolean isDue =
         level.isRising()
             && durable.equals(new FolderLevel(level.target(), level.version()))
+            && !(cache.metadata().isMigrating() && hasHoles)
             && self != null
             && self.incarnation() == peers.incarnation()
             && !cache.metadata().isPrepared(self);

@@ -8,6 +8,7 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
@@ -60,6 +61,16 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     Loop caller = loop.loops().current();
     loop.execute(
         () -> grants.await(partitionId, () -> reconciler.whenAssigned(() -> caller.execute(done))));
+  }
+
+  @Override
+  public boolean isMigrating() {
+    return cluster.metadata().isMigrating();
+  }
+
+  @Override
+  public boolean isDead(int node) {
+    return ValueFamily.DEAD_NODES.has(cluster.metadata(), node);
   }
 
   @Override

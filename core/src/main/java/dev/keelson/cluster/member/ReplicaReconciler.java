@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
@@ -75,6 +76,9 @@ final class ReplicaReconciler {
 
   /** Whether {@link #wanted} reflects a pause of cleanup, whose end names no partition. */
   private boolean isCleanupPaused;
+
+  /** Whether an assignment waits for a {@link Migration}. */
+  private boolean hasHeldBack;
 
   private long savedVersion;
 
@@ -215,10 +219,19 @@ final class ReplicaReconciler {
    */
   private void assign(WantedReplica replica) {
     Assignment assignment = replica.assignment();
-    if (savedVersion >= Math.max(historyId(), assignment.recovery().version())
+    if (isFolderUnmarked() && assignment.partitionId() != ReplicaManager.CONTROLLER_PARTITION) {
+      hasHeldBack = true;
+    } else if (savedVersion >= Math.max(historyId(), assignment.recovery().version())
         && !forgotten.contains(assignment.partitionId(), replica.generation())) {
       replicaManager.assign(assignment);
     }
+  }
+
+  /** A replica with no assignment takes no message, and so stores nothing in a newer format. */
+  private boolean isFolderUnmarked() {
+    Metadata metadata = cache.metadata();
+    return Migration.isGathering(metadata)
+        || (metadata.isMigrating() && savedVersion < metadata.featureLevel().version());
   }
 
   private long historyId() {
@@ -260,7 +273,8 @@ final class ReplicaReconciler {
       long before = savedVersion;
       savedVersion = version;
       savedGenerations = generations;
-      if (before < cache.metadata().lastRecoveryVersion()) {
+      if (hasHeldBack || before < cache.metadata().lastRecoveryVersion()) {
+        hasHeldBack = false;
         wanted.values().forEach(this::assign);
       }
       List<Runnable> waiting = List.copyOf(awaitingAssignments);
@@ -290,6 +304,9 @@ final class ReplicaReconciler {
   private void deleteUnassigned() {
     if (savedVersion < cache.metadata().lastRecoveryVersion()) {
       return; // A log that is to be kept has yet to get its new slot.
+    }
+    if (isFolderUnmarked()) {
+      return; // The pause of an old recovery, which keeps some logs, is yet to be recorded.
     }
     long version = savedVersion;
     unknownLogs.keySet().removeAll(savedGenerations.keySet());

@@ -130,7 +130,11 @@ public final class Metadata implements Values {
   /** The ids of the nodes that a raise of the feature level is waiting for. */
   public List<Integer> unpreparedNodes() {
     return featureLevel.isRising()
-        ? nodes.values().stream().filter(node -> !isPrepared(node)).map(Node::id).toList()
+        ? nodes.values().stream()
+            .filter(node -> !isPrepared(node))
+            .map(Node::id)
+            .filter(id -> !(isMigrating() && ValueFamily.DEAD_NODES.has(this, id)))
+            .toList()
         : List.of();
   }
 
@@ -310,7 +314,8 @@ public final class Metadata implements Values {
 
   /** Whether the cluster's folders are still being brought up to {@link Feature#BASE_LEVEL}. */
   public boolean isMigrating() {
-    return featureLevel.current() < Feature.BASE_LEVEL;
+    // A node that has just joined knows only the level at which its cluster was founded.
+    return !nodes.isEmpty() && clusterId != 0 && featureLevel.current() < Feature.BASE_LEVEL;
   }
 
   /** What goes with a stream's deletion, for {@link #mayHaveUsed}. */

@@ -16,6 +16,7 @@ import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaRecovery;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -130,10 +131,10 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     metadata.apply(version, List.of(PausedCleanup.recordedFor(version)));
 
     Change.FeatureLevel level = newest.featureLevel();
-    if (level.isRising()) {
+    int target = Math.max(level.target(), Feature.BASE_LEVEL); // A migration gathers no longer.
+    if (target > level.current()) {
       // The raise may have been called off in a version that is lost, so the nodes prepare again.
-      metadata.apply(
-          version, List.of(new Change.FeatureLevel(level.current(), level.target(), version)));
+      metadata.apply(version, List.of(new Change.FeatureLevel(level.current(), target, version)));
     }
     // A leader ignores an assignment that is older than its membership, and a membership may have
     // followed an assignment that is now lost.

@@ -122,7 +122,7 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public long startOffset() {
-    // What this log lacks and another has is unavailable for now, but not out of range.
+    // The committed start: a hole in this log is unavailable for now, but not out of range.
     return startOffset;
   }
 

@@ -48,6 +48,16 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public boolean isMigrating() {
+    return real == null || real.isMigrating();
+  }
+
+  @Override
+  public boolean isDead(int node) {
+    return real != null && real.isDead(node);
+  }
+
+  @Override
   public boolean isUp(int node) {
     return real != null && real.isUp(node);
   }

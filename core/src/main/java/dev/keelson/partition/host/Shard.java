@@ -29,6 +29,7 @@ import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replication.CopyMemory;
 import dev.keelson.partition.replication.DamageRepair;
+import dev.keelson.partition.replication.HoleFiller;
 import dev.keelson.partition.replication.Replication;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.node.Peers;
@@ -138,12 +139,14 @@ final class Shard {
     producers =
         new RememberedProducers(
             loop, links, node.directory, node.producerRoom, replicas, this::replica);
-    replication = new Replication(loop, node.store, links, node.events);
+
     balancer =
         new LeaderBalancer(loop, links, node.directory, node.events, node.unsteadyUntilNanos);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
     repairs =
-        new DamageRepair(loop, node.store, links, node.copyMemory, this::replica, node.events);
+        new DamageRepair(
+            loop, node.store, links, node.directory, node.copyMemory, this::replica, node.events);
+    replication = new Replication(loop, node.store, links, repairs::maySendSnapshot, node.events);
     conflicts = new CommitConflicts(loop, node.events);
     forCleanup = new Cleanup.Shared(loop, links, node.directory);
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
@@ -273,6 +276,7 @@ final class Shard {
                 new ReplicaManager.Description(
                     described,
                     repairs.count(),
+                    (int) replicas.stream().filter(HoleFiller::hasHole).count(),
                     conflicts.divergences(),
                     ReplicaReports.waiting(replicas, links))));
   }

@@ -113,7 +113,6 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private boolean fenced;
 
   private final GivenUpEntries givenUp;
-  private final StrandedPrefix stranded;
 
   public Replica(
       Loop loop, LoopLinks links, Directory directory, StoredLog log, Listener listener) {
@@ -125,7 +124,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     this.log = log;
     this.comparison = new LogComparison(this, links, directory);
     this.givenUp = new GivenUpEntries(this);
-    this.stranded = new StrandedPrefix(log);
+
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
@@ -382,11 +381,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /** Only for a message that it {@link #accepts}. */
   public void receive(int fromNode, RaftCodec.Envelope envelope) {
-    if (envelope.message() instanceof Message.InstallSnapshot install
-        && install.term() >= raft.term()
-        && !stranded.isSafeFrom(install)) {
-      return;
-    }
+
     raft.receive(memberOf(fromNode, envelope), envelope.message());
   }
 

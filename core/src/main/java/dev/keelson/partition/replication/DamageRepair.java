@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replication.BatchCalls.Room;
@@ -69,6 +70,7 @@ public final class DamageRepair {
       Loop loop,
       Store store,
       LoopLinks links,
+      Directory directory,
       CopyMemory memory,
       LongFunction<@Nullable Replica> replicas,
       Consumer<NodeEvent> events) {
@@ -78,7 +80,7 @@ public final class DamageRepair {
     this.replicas = replicas;
     this.events = events;
     this.copier = new RetainedDataCopier(loop, store, links, calls, replicas);
-    this.holes = new HoleFiller(loop, links, replicas, copier);
+    this.holes = new HoleFiller(loop, links, directory, replicas, copier);
     calls.respond(
         Service.REPAIR,
         in -> new Request(in.getLong(), in.getLong()),
@@ -91,7 +93,11 @@ public final class DamageRepair {
   }
 
   public int count() {
-    return underWay.size() + holes.count();
+    return underWay.size();
+  }
+
+  public boolean maySendSnapshot(Replica leader) {
+    return holes.maySendSnapshot(leader);
   }
 
   /** Also copies the retained data, if the replica lacks it. */

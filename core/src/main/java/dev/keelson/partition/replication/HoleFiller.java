@@ -1,7 +1,10 @@
 package dev.keelson.partition.replication;
 
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
@@ -9,153 +12,246 @@ import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Migrates a log that has a <i>hole</i>: it starts later than its partition does. At feature level
- * 1 each replica expired its own segments, so one may lack messages that the others keep.
+ * Migrates a partition in which a log has a <i>hole</i>: it starts later than any committed entry
+ * says. At feature level 1 each replica expired its own segments. So one that missed a change of
+ * settings lacks messages that the stream keeps, and one that was away has some that have expired.
  *
- * <p>Once every replica has caught up as far as the end of the hole, this one copies what the
- * fullest has. What all of them lack is gone, and the leader commits the new start.
+ * <p>A message has expired if most replicas have let it go. The partition starts after those, and a
+ * replica that starts later still copies the difference from the fullest. One that starts earlier
+ * sets the difference aside, and only then does the leader commit the start. So a wrong guess loses
+ * nothing. Every step can be repeated, and only the logs say how far it has got.
  */
-final class HoleFiller {
+public final class HoleFiller {
+  private static final Logger LOG = LoggerFactory.getLogger(HoleFiller.class);
   private static final long PAUSE_NANOS = Nanos.seconds(1);
+  private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
 
-  /** Where a peer's log starts, and where its partition starts and ends as far as it knows. */
-  private record Range(long logStartOffset, long startOffset, long endOffset) {}
+  /** The first wire version whose {@link Question} has an offset. */
+  private static final int SET_ASIDE_WIRE_VERSION = 5;
+
+  /** Asks for a {@link Range}, once any messages below the offset have been set aside. */
+  private record Question(long partitionId, long setAsideBelow) {
+    ByteBuffer encode() {
+      var out = ByteBuffer.allocate(2 * Long.BYTES).putLong(partitionId);
+      return (setAsideBelow > 0 ? out.putLong(setAsideBelow) : out).flip();
+    }
+
+    static Question decode(ByteBuffer in) {
+      var question = new Question(in.getLong(), in.remaining() == Long.BYTES ? in.getLong() : 0);
+      in.position(in.limit()); // A leader of 0.3.0 may add three numbers about its own log.
+      return question;
+    }
+  }
+
+  /** Where a node's log starts, and where its partition starts and ends as far as it knows. */
+  private record Range(int node, long logStartOffset, long startOffset, long endOffset) {}
 
   private final Loop loop;
   private final LoopLinks links;
+  private final Directory directory;
   private final RetainedDataCopier copier;
   private final Set<Replica> underWay = new HashSet<>();
-  private int copies;
+
+  /** The leaders whose hole is to become the start of their partition. */
+  private final Set<Replica> settled = new HashSet<>();
 
   HoleFiller(
       Loop loop,
       LoopLinks links,
+      Directory directory,
       LongFunction<@Nullable Replica> replicas,
       RetainedDataCopier copier) {
     this.loop = loop;
     this.links = links;
+    this.directory = directory;
     this.copier = copier;
     links
         .rpc()
         .respond(
             Service.LOG_RANGE,
-            HoleFiller::decodeQuestion,
-            (_, partitionId, reply) -> reply.accept(rangeOf(replicas.apply(partitionId))));
+            Question::decode,
+            (_, question, reply) -> answer(replicas.apply(question.partitionId), question, reply));
   }
 
-  /** How many replicas are copying. */
-  int count() {
-    return copies;
+  public static boolean hasHole(Replica replica) {
+    return replica.log().startOffset() > replica.state().startOffset() && isComparable(replica);
+  }
+
+  private static boolean isComparable(Replica replica) {
+    return !replica.log().lacksRetainedData() && !replica.isDeleted() && !replica.isFenced();
+  }
+
+  /** A snapshot would pass the leader's hole on, and destroy what the follower has of it. */
+  boolean maySendSnapshot(Replica leader) {
+    return !hasHole(leader) || settled.contains(leader) || !directory.isMigrating();
   }
 
   void review(Replica replica) {
-    if (hasHole(replica) && replica.assignment() != null && underWay.add(replica)) {
-      var peers = Arrays.stream(replica.nodes()).distinct().filter(node -> node != links.self());
-      ask(replica, replica.member(), peers.boxed().toList(), new TreeMap<>());
+    if (hasHole(replica)) {
+      survey(replica);
+    } else if (!settled.isEmpty()) {
+      settled.remove(replica);
     }
   }
 
-  private static boolean hasHole(Replica replica) {
-    return replica.log().startOffset() > replica.state().startOffset()
-        && !replica.log().lacksRetainedData()
-        && !replica.isDeleted()
-        && !replica.isFenced();
-  }
-
-  /** Asks the peers in turn. After a recovery, which changes the member, it starts again. */
-  private void ask(Replica replica, long member, List<Integer> peers, Map<Integer, Range> ranges) {
-    if (!hasHole(replica) || replica.member() != member) {
-      pause(replica);
-    } else if (ranges.size() == peers.size()) {
-      fill(replica, ranges);
-    } else {
-      int peer = peers.get(ranges.size());
-      links
-          .rpc()
-          .call(
-              peer,
-              Service.LOG_RANGE,
-              ByteBuffer.allocate(Long.BYTES).putLong(0, replica.partitionId()),
-              PAUSE_NANOS,
-              HoleFiller::decodeRange,
-              reply -> {
-                Range range = reply == null ? null : reply.orElse(null);
-                long holeEnd = replica.log().startOffset();
-                // A peer may know of a committed start that this replica has yet to apply.
-                if (range == null || range.endOffset < holeEnd || range.startOffset >= holeEnd) {
-                  pause(replica);
-                } else {
-                  ranges.put(peer, range);
-                  ask(replica, member, peers, ranges);
-                }
-              });
+  private void survey(Replica replica) {
+    if (replica.assignment() != null && underWay.add(replica)) {
+      new Survey(replica).begin();
     }
   }
 
-  private void fill(Replica replica, Map<Integer, Range> ranges) {
-    long lowestOffset = replica.log().startOffset();
-    int fullest = links.self();
-    for (var peer : ranges.entrySet()) {
-      if (peer.getValue().logStartOffset < lowestOffset) {
-        lowestOffset = peer.getValue().logStartOffset;
-        fullest = peer.getKey();
-      }
-    }
-    if (fullest != links.self()) {
-      copies++;
-      copier.refill(
-          replica,
-          fullest,
-          lowestOffset,
-          _ -> {
-            copies--;
-            pause(replica);
-          });
+  private void answer(@Nullable Replica replica, Question question, Consumer<ByteBuffer> reply) {
+    if (replica == null || replica.assignment() == null || !isComparable(replica)) {
+      reply.accept(ByteBuffer.allocate(0));
       return;
     }
-    if (replica.raft().isAccepting()
-        && replica.raft().isEstablished()
-        && !replica.raft().isStalled()) {
-      var trim = new PartitionCommand.Trim(lowestOffset);
-      replica.raft().propose(Entry.Kind.COMMAND, 0, 0, trim.encode());
+    var range = ByteBuffer.allocate(3 * Long.BYTES).putLong(replica.log().startOffset());
+    range.putLong(replica.state().startOffset()).putLong(replica.state().endOffset()).flip();
+    setAside(replica, question.setAsideBelow, () -> reply.accept(range));
+    if (replica.raft().isLeader()) {
+      survey(replica); // The caller has a hole, though this log may have none.
     }
-    pause(replica);
   }
 
-  private void pause(Replica replica) {
-    loop.schedule(PAUSE_NANOS, () -> underWay.remove(replica));
-  }
-
-  private static long decodeQuestion(ByteBuffer in) {
-    long partitionId = in.getLong();
-    in.position(in.limit()); // A leader of 0.3.0 may add its log's base.
-    return partitionId;
-  }
-
-  private static ByteBuffer rangeOf(@Nullable Replica replica) {
-    var out = ByteBuffer.allocate(3 * Long.BYTES);
-    if (replica != null && !replica.isFenced() && !replica.log().lacksRetainedData()) {
-      out.putLong(replica.log().startOffset());
-      out.putLong(replica.state().startOffset()).putLong(replica.state().endOffset());
+  private static void setAside(Replica replica, long belowOffset, Runnable done) {
+    if (replica.startOffset() < belowOffset) {
+      replica.log().setAsideBetween(replica.startOffset(), belowOffset, done);
+    } else {
+      done.run();
     }
-    return out.flip();
   }
 
-  private static Optional<Range> decodeRange(ByteBuffer in) {
+  /** One attempt. It ends if any replica fails to answer, and the next review begins another. */
+  private final class Survey {
+    private final Replica replica;
+    private final long member;
+    private final List<Integer> peers;
+    private final List<Range> ranges = new ArrayList<>();
+
+    Survey(Replica replica) {
+      this.replica = replica;
+      member = replica.member();
+      peers =
+          Arrays.stream(replica.nodes())
+              .distinct()
+              .filter(node -> node != links.self() && !directory.isDead(node))
+              .boxed()
+              .toList();
+    }
+
+    void begin() {
+      askInTurn(peers.iterator(), 0, this::compare);
+    }
+
+    private void askInTurn(Iterator<Integer> nodes, long setAsideBelow, Runnable then) {
+      // After a recovery, which changes the member, the peers may have another history.
+      if (!isComparable(replica) || replica.member() != member) {
+        end();
+      } else if (!nodes.hasNext()) {
+        then.run();
+      } else {
+        int peer = nodes.next();
+        if (!links.isUp(peer)
+            || (setAsideBelow > 0 && links.wireVersionWith(peer) < SET_ASIDE_WIRE_VERSION)) {
+          end();
+          return;
+        }
+        links
+            .rpc()
+            .call(
+                peer,
+                Service.LOG_RANGE,
+                new Question(replica.partitionId(), setAsideBelow).encode(),
+                REPLY_WITHIN_NANOS,
+                in -> decodeRange(peer, in),
+                reply -> {
+                  if (reply == null || reply.isEmpty()) {
+                    end();
+                  } else {
+                    ranges.add(reply.get());
+                    askInTurn(nodes, setAsideBelow, then);
+                  }
+                });
+      }
+    }
+
+    private void compare() {
+      long ownStart = replica.log().startOffset();
+      ranges.add(new Range(links.self(), ownStart, replica.state().startOffset(), Long.MAX_VALUE));
+      ranges.sort(Comparator.comparingLong(Range::logStartOffset));
+      long expiredBelow = ranges.get((ranges.size() - 1) / 2).logStartOffset;
+      Range fullest =
+          ranges.stream().filter(range -> range.endOffset >= ownStart).findFirst().orElseThrow();
+      long start = Math.max(expiredBelow, fullest.logStartOffset);
+      long committedStart = ranges.stream().mapToLong(Range::startOffset).max().orElseThrow();
+      if (Math.max(start, committedStart) < ownStart) {
+        LOG.info(
+            "partition {} is copying older messages from node {}",
+            replica.partitionId(),
+            fullest.node);
+        replica.log().allow(replica.state().cleanup());
+        copier.refill(replica, fullest.node, start, _ -> end());
+      } else if (mayDecide()
+          && start > replica.state().startOffset()
+          && ranges.stream().noneMatch(this::mayYetReachThisLog)) {
+        askInTurn(
+            peers.iterator(), start, () -> setAside(replica, start, () -> commitStart(start)));
+      } else {
+        end();
+      }
+    }
+
+    /** Outside a migration, a new leader's hole is only a trim that it has yet to apply. */
+    private boolean mayDecide() {
+      return directory.isMigrating() ? replica.raft().isLeader() : replica.raft().isEstablished();
+    }
+
+    /** Such a follower may turn out to be the fullest, once it knows what has been committed. */
+    private boolean mayYetReachThisLog(Range range) {
+      return range.endOffset < replica.log().startOffset()
+          && replica.raft().followers().stream()
+              .filter(each -> nodeOf(each.member()) == range.node)
+              .filter(each -> !replica.hasLostItsDisk(each.member()))
+              .anyMatch(each -> each.nextIndex() > replica.log().baseIndex());
+    }
+
+    /** The first commit of a term may have to wait for a follower that needs a snapshot. */
+    private void commitStart(long offset) {
+      settled.add(replica);
+      if (replica.member() == member
+          && replica.raft().isAccepting()
+          && replica.raft().isEstablished()
+          && !replica.raft().isStalled()) {
+        var trim = new PartitionCommand.Trim(offset);
+        replica.raft().propose(Entry.Kind.COMMAND, 0, 0, trim.encode());
+      }
+      end();
+    }
+
+    private void end() {
+      loop.schedule(PAUSE_NANOS, () -> underWay.remove(replica));
+    }
+  }
+
+  private static Optional<Range> decodeRange(int node, ByteBuffer in) {
     return in.hasRemaining()
         ? Optional.of(
-            new Range(RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in)))
+            new Range(node, RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in)))
         : Optional.empty();
   }
 }

@@ -10,6 +10,7 @@ import dev.keelson.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** One shard's {@link Replicator}s, one for each peer. */
@@ -47,14 +48,21 @@ public final class Replication {
   private final Loop loop;
   private final Store store;
   private final LoopLinks links;
+  private final Predicate<Replica> maySendSnapshot;
   private final Consumer<NodeEvent> events;
   private final Int2ObjectHashMap<Replicator> byNode = new Int2ObjectHashMap<>();
   private final List<Replicator> replicators = new ArrayList<>();
 
-  public Replication(Loop loop, Store store, LoopLinks links, Consumer<NodeEvent> events) {
+  public Replication(
+      Loop loop,
+      Store store,
+      LoopLinks links,
+      Predicate<Replica> maySendSnapshot,
+      Consumer<NodeEvent> events) {
     this.loop = loop;
     this.store = store;
     this.links = links;
+    this.maySendSnapshot = maySendSnapshot;
     this.events = events;
   }
 
@@ -77,7 +85,7 @@ public final class Replication {
   private Replicator replicatorOf(int node) {
     Replicator replicator = byNode.get(node);
     if (replicator == null) {
-      replicator = new Replicator(loop, store, links, events, node);
+      replicator = new Replicator(loop, store, links, maySendSnapshot, events, node);
       byNode.put(node, replicator);
       replicators.add(replicator);
     }

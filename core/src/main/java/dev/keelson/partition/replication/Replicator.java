@@ -18,6 +18,7 @@ import dev.keelson.store.StoredLog.Read;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +129,7 @@ final class Replicator {
   private final Loop loop;
   private final Store store;
   private final LoopLinks links;
+  private final Predicate<Replica> maySendSnapshot;
 
   private final Consumer<NodeEvent> events;
   private final int peer;
@@ -157,10 +159,17 @@ final class Replicator {
 
   private boolean mayHaveUrgent;
 
-  Replicator(Loop loop, Store store, LoopLinks links, Consumer<NodeEvent> events, int peer) {
+  Replicator(
+      Loop loop,
+      Store store,
+      LoopLinks links,
+      Predicate<Replica> maySendSnapshot,
+      Consumer<NodeEvent> events,
+      int peer) {
     this.loop = loop;
     this.store = store;
     this.links = links;
+    this.maySendSnapshot = maySendSnapshot;
 
     this.events = events;
     this.peer = peer;
@@ -338,6 +347,9 @@ final class Replicator {
       return false;
     }
     if (cursor.follower.nextIndex() <= replica.log().baseIndex()) {
+      if (!maySendSnapshot.test(replica)) {
+        return false;
+      }
       pace(replica.raft().sendSnapshot(cursor.follower));
       return true;
     }

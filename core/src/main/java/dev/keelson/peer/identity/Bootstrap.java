@@ -387,7 +387,7 @@ final class Bootstrap {
       List<Hello> others =
           settings.seeds().stream()
               .map(answers::get)
-              .filter(hello -> hello != null && !compatibility.sharesWireVersion(hello))
+              .filter(hello -> hello != null && !compatibility.canSpeakWith(hello))
               .toList();
       if (others.size() > settings.seeds().size() / 2) {
         compatibility.refuseWireVersions(others.getFirst());

@@ -66,8 +66,8 @@ public final class Compatibility {
     if (!canReach(peer.featureLevel())) {
       return false;
     }
-    if (!sharesWireVersion(peer)) {
-      warn(noCommonWireVersion(peer));
+    if (!canSpeakWith(peer)) {
+      warn(whyCannotSpeakWith(peer));
       return false;
     }
     if (featureLevel > peer.release().featureLevels().max()) {
@@ -81,12 +81,12 @@ public final class Compatibility {
 
   /** Whether this node, which is empty, could join the member's cluster. */
   boolean couldJoin(Hello member) {
-    return sharesWireVersion(member) && member.featureLevel() <= release.featureLevels().max();
+    return canSpeakWith(member) && member.featureLevel() <= release.featureLevels().max();
   }
 
   /** As {@link #couldJoin}, but stops this node if it could not. */
   boolean requireJoinable(Hello seed) {
-    if (!sharesWireVersion(seed)) {
+    if (!canSpeakWith(seed)) {
       refuseWireVersions(seed);
       return false;
     }
@@ -101,7 +101,9 @@ public final class Compatibility {
     int level =
         seeds.stream().mapToInt(seed -> seed.release().featureLevels().max()).min().orElseThrow();
     for (Hello seed : seeds) {
-      if (!sharesWireVersion(seed) || !seed.release().featureLevels().contains(level)) {
+      if (level < Feature.BASE_LEVEL
+          || !canSpeakWith(seed)
+          || !seed.release().featureLevels().contains(level)) {
         refuse(
             "the seeds run releases that cannot work together: %s. Start them all on one release."
                 .formatted(seeds.stream().map(each -> each.release().version()).toList()));
@@ -111,13 +113,21 @@ public final class Compatibility {
     return OptionalInt.of(level);
   }
 
-  boolean sharesWireVersion(Hello peer) {
-    return release.wireVersions().overlaps(peer.release().wireVersions());
+  boolean canSpeakWith(Hello peer) {
+    return release.wireVersions().overlaps(peer.release().wireVersions())
+        && !runsBelowBaseLevel(peer);
+  }
+
+  /** A node that has no cluster yet knows of no level. */
+  private boolean runsBelowBaseLevel(Hello peer) {
+    return peer.founding() != null
+        && !peer.release().migrates()
+        && Math.max(featureLevel, peer.featureLevel()) < Feature.BASE_LEVEL;
   }
 
   /** Stops this node, because it cannot speak with a seed. */
   void refuseWireVersions(Hello seed) {
-    refuse(noCommonWireVersion(seed));
+    refuse(whyCannotSpeakWith(seed));
   }
 
   private boolean canReach(int level) {
@@ -128,9 +138,19 @@ public final class Compatibility {
     return true;
   }
 
-  private String noCommonWireVersion(Hello peer) {
+  private String whyCannotSpeakWith(Hello peer) {
+    if (runsBelowBaseLevel(peer)) {
+      return "node %d runs Keelson %s at feature level %d, and an upgrade to %s rolls only from 0.3.0 at level %d. Stop every node, and then start them all on %s. Until then, this node can go back to its earlier release."
+          .formatted(
+              peer.node(),
+              peer.release().version(),
+              peer.featureLevel(),
+              release.version(),
+              Feature.BASE_LEVEL,
+              release.version());
+    }
     return ("node %d runs Keelson %s (wire version %s), and this node runs %s (wire version %s), so"
-            + " they cannot speak. Upgrade a cluster by way of the releases in between.")
+            + " they cannot speak. Start the older node on the later release. If most nodes are older, stop them all first.")
         .formatted(
             peer.node(),
             peer.release().version(),

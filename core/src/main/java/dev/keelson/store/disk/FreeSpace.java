@@ -2,15 +2,8 @@ package dev.keelson.store.disk;
 
 import dev.keelson.store.StoreSettings;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The file system's free bytes and inodes, as last seen by a disk thread. Any loop may claim some.
@@ -21,9 +14,6 @@ import org.slf4j.LoggerFactory;
  *   <li>Its second quarter takes what compaction writes before it can free anything.
  *   <li>The rest is for checkpoints, the controller, consumer groups and the next start.
  * </ul>
- *
- * <p><i>Spare</i> files are kept only while there is room. They are deleted before the disk counts
- * as full.
  */
 public final class FreeSpace {
   public static final int BLOCK_BYTES = 4096;
@@ -31,88 +21,29 @@ public final class FreeSpace {
   /** The inodes that segments leave for checkpoints, the write-ahead log and the next start. */
   public static final int KEPT_FILES = 64;
 
-  private static final Logger LOG = LoggerFactory.getLogger(FreeSpace.class);
   private static final int RESERVE_FILES = 2 * KEPT_FILES;
 
   private record Seen(long bytes, long files) {}
-
-  private record Spare(String name, long bytes) {}
 
   private final Disk disk;
   private final DiskWorkers.Worker worker;
   private final long reserveBytes;
   private final AtomicLong freeBytes = new AtomicLong();
   private final AtomicLong freeFiles = new AtomicLong();
-  private final UnaryOperator<List<String>> spareAmong;
-  private final AtomicBoolean mayHaveSpareFiles = new AtomicBoolean(true);
   private volatile boolean full;
   private volatile boolean wasShort;
 
-  /**
-   * Blocks while it reads the free space for the first time.
-   *
-   * @param spareAmong picks the names of spare files. Those of one size go in this order.
-   */
-  public FreeSpace(
-      Disk disk,
-      StoreSettings settings,
-      DiskWorkers.Worker worker,
-      UnaryOperator<List<String>> spareAmong)
+  /** Blocks while it reads the free space for the first time. */
+  public FreeSpace(Disk disk, StoreSettings settings, DiskWorkers.Worker worker)
       throws IOException {
     this.disk = disk;
     this.worker = worker;
     this.reserveBytes = settings.reserveBytes();
-    this.spareAmong = spareAmong;
     update(look());
   }
 
   private Seen look() throws IOException {
-    var seen = new Seen(disk.freeBytes(), disk.freeFiles());
-    if (!isFull(seen) || !mayHaveSpareFiles.getAndSet(false)) {
-      return seen;
-    }
-    // A file system may take a while to show what a deletion has freed.
-    Seen expected = seen;
-    for (Spare spare : sparesLargestFirst()) {
-      if (!isFull(expected)) {
-        noteSpareFiles();
-        break;
-      }
-      if (delete(spare)) {
-        expected = new Seen(expected.bytes + spare.bytes, expected.files + 1);
-      }
-    }
-    return expected.equals(seen) ? seen : new Seen(disk.freeBytes(), disk.freeFiles());
-  }
-
-  /** A small file frees little, and is as likely as a large one to be needed. */
-  private List<Spare> sparesLargestFirst() throws IOException {
-    var spares = new ArrayList<Spare>();
-    for (String name : spareAmong.apply(disk.list())) {
-      try (Disk.File file = disk.open(name)) {
-        spares.add(new Spare(name, file.size()));
-      } catch (IOException e) {
-        LOG.warn("{}/{} cannot be opened: {}", disk, name, e.toString());
-      }
-    }
-    spares.sort(Comparator.comparingLong(Spare::bytes).reversed());
-    return spares;
-  }
-
-  private boolean delete(Spare spare) {
-    try {
-      disk.delete(spare.name);
-    } catch (IOException e) {
-      LOG.warn("{}/{} cannot be deleted: {}", disk, spare.name, e.toString());
-      return false;
-    }
-    LOG.warn("{}/{} has been deleted, since the disk has no room for it", disk, spare.name);
-    return true;
-  }
-
-  /** To be called after any have been made. */
-  public void noteSpareFiles() {
-    mayHaveSpareFiles.set(true);
+    return new Seen(disk.freeBytes(), disk.freeFiles());
   }
 
   /** What messages may yet take, the reserve's first quarter included. It can be negative. */

@@ -28,7 +28,6 @@ import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Scrubber;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.segment.SegmentFiles;
-import dev.keelson.store.segment.SetAsideFile;
 import dev.keelson.store.wal.HighWaterMark;
 import dev.keelson.store.wal.Wal;
 import dev.keelson.store.wal.WalRecord;
@@ -94,7 +93,7 @@ public final class DiskStore implements Store {
     this.mark = start.mark();
     this.wal =
         new Wal(loop, disk, settings, workers, checkpoint.salt(), checkpoint.replayFrom(), mark);
-    this.space = new FreeSpace(disk, settings, workers.flush.getFirst(), SetAsideFile::spareAmong);
+    this.space = new FreeSpace(disk, settings, workers.flush.getFirst());
     var checkpointFiles = new CheckpointFiles(disk, settings, start.fingerprintNumber());
     var checkpointer =
         new Checkpointer(

@@ -471,8 +471,8 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
-  public void setAsideFrom(long offset, Runnable done) {
-    cutter.setAsideFrom(this, offset, done);
+  public void setAsideBetween(long fromOffset, long endOffset, Runnable done) {
+    cutter.setAsideBetween(this, fromOffset, endOffset, done);
   }
 
   /** See {@link Cut#apply}. {@code segment} is null if the point is beyond all segments. */

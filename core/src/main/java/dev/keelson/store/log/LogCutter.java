@@ -84,19 +84,16 @@ public final class LogCutter {
     }
   }
 
-  /** It does not wait for room, which only the snapshot that follows may free. */
-  void setAsideFrom(DiskLog log, long offset, Runnable done) {
+  void setAsideBetween(DiskLog log, long fromOffset, long endOffset, Runnable done) {
     if (log.isDeleted()) {
       return;
     }
-    if (space.isFull()) {
-      LOG.warn(
-          "partition {} has no room to set aside its messages from offset {} on", log.id(), offset);
-      done.run();
-    } else if (prepare(log)) {
-      setAside(log, new Cut(log, -1, offset, 0, 0), _ -> done.run());
+    if (prepare(log)) {
+      var cut = new Cut(log, -1, fromOffset, 0, 0);
+      cut.endAt(endOffset);
+      setAside(log, cut, _ -> done.run());
     } else {
-      loop.schedule(RETRY_NANOS, () -> setAsideFrom(log, offset, done));
+      loop.schedule(RETRY_NANOS, () -> setAsideBetween(log, fromOffset, endOffset, done));
     }
   }
 
@@ -157,7 +154,7 @@ public final class LogCutter {
       LogState state = log.state();
       this.log = log;
       this.recoveryVersion = recoveryVersion;
-      segments = state.allAndSuperseded();
+      segments = new ArrayList<>(state.allAndSuperseded());
       retained = state.retained().segments();
       cleanedOffset = Math.min(state.marks().cleanedOffset(), savedOffset);
       divided = index < log.baseIndex() ? null : state.segmentAt(index + 1);
@@ -171,6 +168,14 @@ public final class LogCutter {
       }
       point =
           new Point(0, index + 1, index < log.baseIndex() ? fromOffset : offset, Long.MIN_VALUE);
+    }
+
+    /** Leaves out the segments that begin at this offset or later. */
+    void endAt(long offset) {
+      segments.removeIf(segment -> segment.firstOffset() >= offset);
+      if (unflushed.firstOffset() >= offset) {
+        bodies.clear();
+      }
     }
 
     /** Runs on the disk thread, and returns the place of the cut. */
@@ -200,14 +205,14 @@ public final class LogCutter {
       }
       if (!names.isEmpty()) {
         disk.syncFolder();
-        if (recoveryVersion == 0) {
-          space.noteSpareFiles();
-        }
+
         LOG.warn(
             "{} has given up this node's messages of partition {} from offset {} on. They"
                 + " are set aside as {}/stream{}-*.set-aside-{}-*, and may be the only copy. Read"
                 + " them with `keelson recover --read`, and then delete the files.",
-            recoveryVersion > 0 ? "A recovery" : "A leader whose log has a hole",
+            recoveryVersion > 0
+                ? "A recovery"
+                : "The migration, since most replicas had expired them,",
             unflushed.log(),
             at.offset(),
             disk,

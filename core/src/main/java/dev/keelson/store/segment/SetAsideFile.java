@@ -48,19 +48,6 @@ public record SetAsideFile(
         : null;
   }
 
-  /**
-   * The files that snapshots have left, the oldest first. Most hold what has rightly expired, so
-   * they must not keep a node from catching up.
-   */
-  public static List<String> spareAmong(List<String> names) {
-    return names.stream()
-        .map(SetAsideFile::named)
-        .filter(file -> file != null && file.recoveryVersion == 0)
-        .sorted(Comparator.comparingLong(SetAsideFile::serial))
-        .map(SetAsideFile::name)
-        .toList();
-  }
-
   public String name() {
     return "stream"
         + log

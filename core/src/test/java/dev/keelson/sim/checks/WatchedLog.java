@@ -160,9 +160,9 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
-  public void setAsideFrom(long offset, Runnable done) {
-    node.trace(() -> history + " sets aside its messages from " + offset);
-    log.setAsideFrom(offset, done);
+  public void setAsideBetween(long fromOffset, long endOffset, Runnable done) {
+    node.trace(() -> history + " sets aside its messages from " + fromOffset);
+    log.setAsideBetween(fromOffset, endOffset, done);
   }
 
   private final class WatchedCut implements Cut {

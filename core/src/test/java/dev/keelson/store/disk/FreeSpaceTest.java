@@ -8,7 +8,6 @@ import dev.keelson.store.StoreSettings;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 
@@ -18,42 +17,14 @@ class FreeSpaceTest {
   private final StoreSettings settings = SimDisk.settings(1, 128 << 10);
 
   @Test
-  void aSmallSpareFileOutlastsALargeOne() throws IOException {
-    fillWithSpareFiles();
-
-    assertThat(spaceOf(disk).isFull()).isFalse();
-    assertThat(disk.list()).containsExactly("a-small");
-  }
-
-  @Test
-  void aSpareFileThatCannotBeDeletedOnlyLeavesTheDiskFull() throws IOException {
-    fillWithSpareFiles();
-    Callable<Object> refusal =
-        () -> {
-          throw new IOException("Operation not permitted");
-        };
-
-    assertThat(spaceOf(answering("delete", refusal)).isFull()).isTrue();
-  }
-
-  @Test
   void theDiskIsFullWhileAWriteWaitsForRoom() throws IOException {
     assertThat(spaceOf(disk).isFull()).isFalse();
     assertThat(spaceOf(answering("waitsForRoom", () -> true)).isFull()).isTrue();
   }
 
-  private void fillWithSpareFiles() throws IOException {
-    try (var small = disk.openOrCreate("a-small");
-        var large = disk.openOrCreate("b-large")) {
-      small.write(ByteBuffer.allocate(1_000), 0);
-      large.write(ByteBuffer.allocate(100_000), 0);
-    }
-    disk.setCapacityBytes(disk.usedBytes() + settings.reserveBytes() - 10_000);
-  }
-
   private FreeSpace spaceOf(Disk seen) throws IOException {
     var worker = DiskWorkers.open(disk.queues(), loop, _ -> {}).maintenance;
-    return new FreeSpace(seen, settings, worker, names -> names.stream().sorted().toList());
+    return new FreeSpace(seen, settings, worker);
   }
 
   /** The disk, but for one method. */

@@ -6,12 +6,14 @@ import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.FeatureStatus;
+import dev.keelson.cluster.Migration;
 import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
+import dev.keelson.schema.Feature;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record FeatureRoutes(Cluster cluster) {
   /** The body of a PUT. */
   record LevelRequest(@Nullable Integer level) {
-    Command command() {
+    Command.SetFeatureLevel command() {
       if (level == null) {
-        throw Problem.badRequest("Give the level, as in {\"level\":2}.");
+        throw Problem.badRequest("Give the level, as in {\"level\":5}.");
       }
       return new Command.SetFeatureLevel(level);
     }
@@ -40,7 +42,16 @@ public record FeatureRoutes(Cluster cluster) {
                     command -> set(exchange, command))));
   }
 
-  private void set(Exchange exchange, Command command) {
+  private void set(Exchange exchange, Command.SetFeatureLevel command) {
+    String migration = Migration.progress(cluster);
+    if (migration != null) {
+      throw Problem.unavailable("Nothing changed, since " + migration + ".");
+    }
+    if (command.level() >= Feature.FIRST_LEVEL && command.level() < Feature.BASE_LEVEL) {
+      // Every cluster has what such a level brought.
+      ConfirmedMetadata.require(cluster, exchange, () -> showAsLastHeard(exchange));
+      return;
+    }
     new CommandSubmitter(cluster)
         .submit(
             exchange,
