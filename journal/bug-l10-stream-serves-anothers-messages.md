@@ -1,5 +1,7 @@
 # L10: One stream serves another's messages
 
+*What this page leaves open for older builds was closed by [shedding the old releases](shedding-old-releases.md).*
+
 **Found by** the outside audit.
 
 **How it showed.** A controller was cut off with the creation of a stream in its log. Its successor created another stream, which took messages. The controller was then recovered from the first node,

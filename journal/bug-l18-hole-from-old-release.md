@@ -1,5 +1,7 @@
 # L18: A hole that 0.2.0 made outlives the upgrade
 
+*What this page leaves open for older builds was closed by [shedding the old releases](shedding-old-releases.md).*
+
 **Found by** the outside audit.
 
 **How it showed.** A node on 0.2.0 was cut off while a retention was lifted, and expired its copy. After the upgrade it served none of the messages that the others

@@ -1,5 +1,7 @@
 # N25: A recovery undoes a change that the survivor has in its log
 
+*What this page leaves open for older builds was closed by [shedding the old releases](shedding-old-releases.md).*
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** A retention was lifted, and a moment later all nodes crashed. The controller was recovered from the node that had answered. The old retention came back and deleted every message,

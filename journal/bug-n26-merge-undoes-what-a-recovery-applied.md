@@ -1,5 +1,7 @@
 # N26: A merge undoes a change that the recovery applied, with the messages saved since
 
+*What this page leaves open for older builds was closed by [shedding the old releases](shedding-old-releases.md).*
+
 **Found by** a tester of recoveries.
 
 **How it showed.** A controller died with a new stream or partition in its log that never committed. It was recovered beside a backup of another voter, so the entry was applied, and messages were saved in it.

@@ -13,6 +13,7 @@ import dev.keelson.schema.Feature;
 import dev.keelson.security.SecureCluster;
 import dev.keelson.security.setup.Keyring;
 import dev.keelson.store.checkpoint.FolderFingerprint;
+import dev.keelson.store.disk.FileDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

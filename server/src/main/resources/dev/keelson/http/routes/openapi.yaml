@@ -526,6 +526,7 @@ paths:
       description: >
         Every node must be up and support the level. A raise cannot be undone. The answer is 202 while nodes are still
         marking their data folders: ask with GET until `risingTo` is null. Until then, the present level calls the raise off.
+        Every cluster is past levels 1 to 3, so a request for one of those is answered with the present level.
       x-needs: ALTER on the cluster
       requestBody:
         required: true
