@@ -69,7 +69,7 @@ public final class FolderFixture {
   private FolderFixture() {}
 
   public static void main(String[] args) throws Exception {
-    Path archive = KEPT.resolve((args.length > 0 ? args[0] : Version.current()) + ".tar.gz");
+    Path archive = KEPT.resolve((args.length > 0 ? args[0] : Version.current()) + ".tar.xz");
     if (Files.exists(archive)) {
       throw new IOException(archive + " exists, and a release's fixture never changes");
     }
@@ -177,7 +177,7 @@ public final class FolderFixture {
         assertThat(files).anyMatch(file -> file.toString().endsWith(".segment"));
       }
     }
-    var tar = new ArrayList<>(List.of("tar", "--owner=0", "--group=0", "--sparse", "-czf"));
+    var tar = new ArrayList<>(List.of("tar", "--owner=0", "--group=0", "--sparse", "-cJf"));
     tar.addAll(List.of(archive.toString(), "-C", work.toString(), FACTS, PASSWORD_FILE));
     tar.addAll(FOLDERS);
     Ran.program(new byte[0], tar).output();

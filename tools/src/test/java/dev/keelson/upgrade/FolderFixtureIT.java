@@ -53,14 +53,14 @@ class FolderFixtureIT {
     if (!Version.current().endsWith("-SNAPSHOT")) {
       assertThat(kept())
           .as("the kept folders; bin/make-fixture makes one")
-          .contains(FolderFixture.KEPT.resolve(Version.current() + ".tar.gz"));
+          .contains(FolderFixture.KEPT.resolve(Version.current() + ".tar.xz"));
     }
   }
 
   /** So that the next release's fixture can still be made when the time comes. */
   @Test
   void aFolderFromThisBuildIsRead() throws Exception {
-    Path archive = folder.resolve("fresh.tar.gz");
+    Path archive = folder.resolve("fresh.tar.xz");
     FolderFixture.make(Files.createDirectory(folder.resolve("making")), archive);
 
     check(archive);
@@ -68,7 +68,7 @@ class FolderFixtureIT {
 
   private static List<Path> kept() throws IOException {
     try (Stream<Path> files = Files.list(FolderFixture.KEPT)) {
-      return files.filter(file -> file.toString().endsWith(".tar.gz")).sorted().toList();
+      return files.filter(file -> file.toString().contains(".tar.")).sorted().toList();
     }
   }
 
@@ -81,7 +81,7 @@ class FolderFixtureIT {
 
   private void check(Path archive) throws Exception {
     Path work = Files.createTempDirectory(folder, "unpacked");
-    Ran.program("", "tar", "-xzf", archive.toString(), "-C", work.toString()).output();
+    Ran.program("", "tar", "-xf", archive.toString(), "-C", work.toString()).output();
     List<String> kept = Files.readAllLines(work.resolve(FolderFixture.FACTS));
 
     try (SecureCluster cluster = FolderFixture.open(work)) {

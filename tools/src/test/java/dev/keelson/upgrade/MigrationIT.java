@@ -1,22 +1,13 @@
 package dev.keelson.upgrade;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
-import dev.keelson.node.Version;
 import dev.keelson.schema.Feature;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.FeatureUpdate;
-import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,7 +31,11 @@ class MigrationIT {
     keelson("publish scans --producer-id depot first").output();
 
     LocalNode third = upgrade(3);
-    assertThatThrownBy(() -> { third.start(); third.awaitReady(); })
+    assertThatThrownBy(
+            () -> {
+              third.start();
+              third.awaitReady();
+            })
         .hasMessageContainingAll("has exited", "at feature level 3", "Stop every node");
     startAllOnPrevious();
 

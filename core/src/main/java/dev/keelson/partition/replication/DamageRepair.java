@@ -92,8 +92,12 @@ public final class DamageRepair {
     holes.review(replica);
   }
 
+  /** How many voters here are not whole. No partition counts on a learner or a deleted replica. */
   public int count() {
-    return underWay.size();
+
+    long voters =
+        underWay.stream().map(replicas::apply).filter(r -> r != null && r.raft().isVoter()).count();
+    return (int) voters;
   }
 
   public boolean maySendSnapshot(Replica leader) {

@@ -182,12 +182,16 @@ public final class LogCutter {
     Point setAside() throws IOException {
       Point at = divided == null ? point : files.pointBefore(divided, point.index());
       var names = new ArrayList<String>();
+      // A migration may ask again while the segments go, and must not unlink their last names.
+      List<String> kept = recoveryVersion == 0 ? disk.list() : List.of();
       for (Segment segment : segments) {
         if (segment.end().offset() > Math.max(at.offset(), segment.firstOffset())) {
           String name = nameFor(segment, at);
-          disk.delete(name);
           try {
-            disk.link(segment.fileName(), name);
+            if (!kept.contains(name)) {
+              disk.delete(name);
+              disk.link(segment.fileName(), name);
+            }
             names.add(name);
           } catch (NoSuchFileException _) {
             // Damage or retention has left nothing of this segment to keep.

@@ -256,7 +256,13 @@ class LastCopyTest {
     assertThat(replyBytes(Service.REPAIR, request)).isLessThan(AHEAD.getFirst().length());
   }
 
-  private int replyBytes(Service service, ByteBuffer request) {
+  private int replyBytes(Service service, ByteBuffer question) {
+    int roomBytes = 1 << 20;
+    var request =
+        ByteBuffer.allocate(question.remaining() + Integer.BYTES)
+            .put(question)
+            .putInt(roomBytes)
+            .flip();
     var replies = new ArrayList<@Nullable Integer>();
     survivor
         .core()

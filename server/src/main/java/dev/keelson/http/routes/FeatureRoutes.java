@@ -7,7 +7,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.Migration;
-import dev.keelson.http.network.ConfirmedMetadata;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
@@ -49,7 +48,7 @@ public record FeatureRoutes(Cluster cluster) {
     }
     if (command.level() >= Feature.FIRST_LEVEL && command.level() < Feature.BASE_LEVEL) {
       // Every cluster has what such a level brought.
-      ConfirmedMetadata.require(cluster, exchange, () -> showAsLastHeard(exchange));
+      exchange.requireConfirmation(() -> showAsLastHeard(exchange));
       return;
     }
     new CommandSubmitter(cluster)
@@ -68,7 +67,7 @@ public record FeatureRoutes(Cluster cluster) {
   /** Probes need an answer at once, with or without a controller. */
   private void show(Exchange exchange) {
     if ("true".equals(exchange.request().parameter("confirmed"))) {
-      ConfirmedMetadata.require(cluster, exchange, () -> showAsLastHeard(exchange));
+      exchange.requireConfirmation(() -> showAsLastHeard(exchange));
     } else {
       showAsLastHeard(exchange);
     }

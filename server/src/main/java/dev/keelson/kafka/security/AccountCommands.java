@@ -1,5 +1,6 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.access.StoredAccounts;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
@@ -8,7 +9,6 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Unheard;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.security.StoredAccounts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,16 +84,16 @@ final class AccountCommands {
       return;
     }
     long version = cluster.metadata().version();
-    new Unheard(call.loop(), cluster)
-        .await(
-            pending -> pending.awaitedForAccounts(version),
-            nodes -> {
-              if (!nodes.isEmpty()) {
-                var error = new ApiError(Errors.REQUEST_TIMED_OUT, Unheard.explain(nodes));
-                revocations.forEach(revocation -> revocation.accept(error));
-              }
-              done.run();
-            });
+    var unheard = new Unheard(call.loop(), cluster);
+    unheard.await(
+        pending -> pending.awaitedForAccounts(version),
+        nodes -> {
+          if (!nodes.isEmpty()) {
+            var error = new ApiError(Errors.REQUEST_TIMED_OUT, unheard.explain(nodes));
+            revocations.forEach(revocation -> revocation.accept(error));
+          }
+          done.run();
+        });
   }
 
   private void submitRest(Runnable whenAllDecided) {

@@ -3,6 +3,7 @@ package dev.keelson.bench.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.bench.job.ClientSettings;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -101,7 +102,7 @@ class ProduceFramesTest {
     request
         .topicData()
         .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
-    var header = new RequestHeader(ApiKeys.PRODUCE, version, ClientConnection.CLIENT_ID, 0);
+    var header = new RequestHeader(ApiKeys.PRODUCE, version, ClientSettings.CLIENT_ID, 0);
     return RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
   }
 }
