@@ -119,11 +119,11 @@ class FolderFixtureIT {
 
   private static void assertThatNodeThreeWasMended(LocalNode node) throws IOException {
     assertThat(node.log()).contains("is copying older messages");
-    var words = new ArrayList<>(List.of("recover", "--read"));
+    var words = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "recover", "--read"));
     try (Stream<Path> files = Files.list(node.dataDirectory())) {
       files.map(Path::toString).filter(name -> name.contains("set-aside")).forEach(words::add);
     }
-    assertThat(Ran.keelson(words.toArray(String[]::new)).output())
+    assertThat(Ran.program(new byte[0], words).output())
         .contains(IntStream.range(5_000, 5_100).mapToObj(n -> "scan " + n).toList());
   }
 

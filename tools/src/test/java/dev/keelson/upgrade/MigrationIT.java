@@ -46,7 +46,7 @@ class MigrationIT {
     keelson("publish scans second").output();
 
     startTwoOfThreeUpgraded();
-    keelson("node dead 3").output();
+    keelson("node dead 3 --yes").output();
     cluster.node(1).awaitLog("the migration is done");
     keelson("publish scans third").output();
 
