@@ -367,7 +367,7 @@ public final class FolderFixture {
         .formatted(partition, start, end, checksum.getValue());
   }
 
-  private static KafkaConsumer<String, String> consumer(Map<String, Object> settings) {
+  static KafkaConsumer<String, String> consumer(Map<String, Object> settings) {
     return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
   }
 }

@@ -112,19 +112,33 @@ class FolderFixtureIT {
           .containsPattern("\"offset\":" + (isCopy ? JUMPED : "2") + "\\b");
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
       if (kept.stream().anyMatch(fact -> fact.startsWith("stream " + FolderFixture.EXPIRED))) {
-        assertThatNodeThreeWasMended(cluster.nodes().node(3));
+        assertThat(cluster.nodes().node(3).log()).contains("is copying older messages");
+        assertThatExpiredMessagesReturn(cluster);
       }
     }
   }
 
-  private static void assertThatNodeThreeWasMended(LocalNode node) throws IOException {
-    assertThat(node.log()).contains("is copying older messages");
-    var words = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "recover", "--read"));
-    try (Stream<Path> files = Files.list(node.dataDirectory())) {
-      files.map(Path::toString).filter(name -> name.contains("set-aside")).forEach(words::add);
+  private static void assertThatExpiredMessagesReturn(SecureCluster cluster) throws Exception {
+    cluster.keelson("feature raise --yes");
+    Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
+    settings.putAll(
+        Map.of(
+            "group.id",
+            "returned",
+            "auto.offset.reset",
+            "earliest",
+            "allow.auto.create.topics",
+            false));
+    var returned = new ArrayList<String>();
+    try (var reader = FolderFixture.consumer(settings)) {
+      reader.subscribe(List.of(FolderFixture.EXPIRED + ".returned"));
+      while (returned.size() < 100) {
+        reader.poll(Duration.ofMillis(100)).forEach(each -> returned.add(each.value()));
+      }
     }
-    assertThat(Ran.program(new byte[0], words).output())
-        .contains(IntStream.range(5_000, 5_100).mapToObj(n -> "scan " + n).toList());
+    assertThat(returned)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(5_000, 5_100).mapToObj(n -> "scan " + n).toList());
   }
 
   private static void leadEverythingFrom(LocalNode leader, SecureCluster cluster) throws Exception {
