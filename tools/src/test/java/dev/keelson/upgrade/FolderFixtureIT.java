@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.keelson.cli.Ran;
+import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import dev.keelson.node.Version;
 import dev.keelson.schema.Feature;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -114,32 +114,18 @@ class FolderFixtureIT {
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
       if (kept.stream().anyMatch(fact -> fact.startsWith("stream " + FolderFixture.EXPIRED))) {
         assertThat(cluster.nodes().node(3).log()).contains("is copying older messages");
-        assertThatExpiredMessagesReturn(cluster);
+        assertThatExpiredMessagesAreSetAside(cluster.nodes().node(3));
       }
     }
   }
 
-  private static void assertThatExpiredMessagesReturn(SecureCluster cluster) throws Exception {
-    cluster.keelson("feature raise --yes");
-    Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
-    settings.putAll(
-        Map.of(
-            "group.id",
-            "returned",
-            "auto.offset.reset",
-            "earliest",
-            "allow.auto.create.topics",
-            false));
-    var returned = new ArrayList<String>();
-    try (var reader = FolderFixture.consumer(settings)) {
-      reader.subscribe(List.of(FolderFixture.EXPIRED + ".returned"));
-      while (returned.size() < 100) {
-        reader.poll(Duration.ofMillis(100)).forEach(each -> returned.add(each.value()));
-      }
+  private static void assertThatExpiredMessagesAreSetAside(LocalNode node) throws IOException {
+    var words = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "recover", "--read"));
+    try (Stream<Path> files = Files.list(node.dataDirectory())) {
+      files.map(Path::toString).filter(name -> name.contains("set-aside")).forEach(words::add);
     }
-    assertThat(returned)
-        .containsExactlyInAnyOrderElementsOf(
-            IntStream.range(5_000, 5_100).mapToObj(n -> "scan " + n).toList());
+    assertThat(Ran.program(new byte[0], words).output())
+        .contains(IntStream.range(5_000, 5_100).mapToObj(n -> "scan " + n).toList());
   }
 
   private static void leadEverythingFrom(LocalNode leader, SecureCluster cluster) throws Exception {
