@@ -24,6 +24,7 @@ import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
 import dev.keelson.partition.replica.LogComparison;
 import dev.keelson.partition.replica.LogReport;
+import dev.keelson.partition.replica.MessageAges;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
@@ -72,7 +73,7 @@ final class Shard {
       ColdReadThrottle coldReads,
       CopyMemory copyMemory,
       ProducerRoom producerRoom,
-      Map<Integer, Long> unsteadyUntilNanos,
+      LeaderBalancer.Shared balancing,
       BooleanSupplier isCutOff,
       BiConsumer<int[], int[]> onLinksWanted,
       Consumer<NodeEvent> events,
@@ -139,9 +140,7 @@ final class Shard {
     producers =
         new RememberedProducers(
             loop, links, node.directory, node.producerRoom, replicas, this::replica);
-
-    balancer =
-        new LeaderBalancer(loop, links, node.directory, node.events, node.unsteadyUntilNanos);
+    balancer = new LeaderBalancer(loop, links, node.directory, node.events, node.balancing);
     elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
     repairs =
         new DamageRepair(
@@ -152,6 +151,12 @@ final class Shard {
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.rpc().receive(Service.CLEANUP, CleanupReport::decode, this::receive);
     links.rpc().receive(Service.COMPARE_LOGS, LogReport::decode, this::receive);
+    links
+        .rpc()
+        .receive(
+            Service.MESSAGE_AGES,
+            MessageAges::decode,
+            (_, ages) -> ages.deliverTo(replica(ages.partitionId())));
     links.onNewIncarnation(
         () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
     links.onTick(this::tick);
@@ -302,7 +307,7 @@ final class Shard {
   private void receive(int from, LogReport report) {
     Hosted hosted = byPartition.get(report.partitionId());
     if (hosted != null) {
-      hosted.replica.comparison().receive(from, report);
+      hosted.replica.receive(from, report);
     } else {
       LogComparison.receiveWithoutLog(from, report, links, node.directory);
     }
@@ -430,7 +435,7 @@ final class Shard {
     @Override
     boolean isQuiet() {
       return replica.raft().isQuiet()
-          && !replica.comparison().isInDoubt()
+          && !replica.isInDoubt()
           && appender.isQuiet()
           && (!replica.raft().isLeader() || Reconfiguration.isSettled(replica, links));
     }
@@ -462,7 +467,7 @@ final class Shard {
         return;
       }
       catchUpOnLinks();
-      replica.comparison().tick();
+      replica.compareLogsIfInDoubt();
       if (replica.isController()) {
         reviewLinks();
       }
@@ -526,8 +531,7 @@ final class Shard {
       int[] wanted =
           replica.isDeleted()
               ? NO_NODES
-              : IntStream.concat(Arrays.stream(replica.nodes()), replica.comparison().bystanders())
-                  .toArray();
+              : IntStream.concat(Arrays.stream(replica.nodes()), replica.bystanders()).toArray();
       if (!Arrays.equals(linkedNodes, wanted)) {
         node.onLinksWanted.accept(linkedNodes, wanted);
       }

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +30,11 @@ import org.jspecify.annotations.Nullable;
  * out, it stays shut until every peer within reach has said what it knows, in a new heartbeat.
  *
  * <p>The peers that know may all be out of reach. So a node that has started or woken is
- * <i>informed</i> only once it has heard a peer that is, or all of the cluster's nodes but one: a
- * node that is alone can save nothing after a recovery. Until then the partitions that it shares
- * with the missing nodes wait, and so does the controller. Nodes that have been given up or
- * replaced are not missed if all others have been heard. But they may have joined a single absent
- * node in a recovery, so with them that one is not alone.
+ * <i>informed</i> only once it has heard a peer that is, or all of the nodes in service but one: a
+ * node that is alone can save nothing after a recovery. Until then each partition with an unheard
+ * voter waits, and so does the controller. Nodes that have been given up or replaced are not missed
+ * if all others have been heard. But they may have joined a single absent node in a recovery, so
+ * with them that one is not alone.
  *
  * <p>It belongs to the control loop. A shard learns of an opening by message, and so only after the
  * messages that stop its replicas.
@@ -76,10 +75,7 @@ public final class RecoveryFence {
   /** The peers that a recovery has gone on without, and that have had no link here since. */
   private final Set<Integer> givenUp = new TreeSet<>();
 
-  /** The nodes that the metadata lists. There are none until this node has some metadata. */
   private Supplier<List<Integer>> cluster = List::of;
-
-  /** Whether a node has been down for so long that its replicas are rebuilt elsewhere. */
   private IntPredicate isAway = _ -> false;
 
   /** Whether the operator has named a node as lost, in the last plan that was confirmed. */
@@ -117,6 +113,11 @@ public final class RecoveryFence {
     this.isFounder = isFounder;
   }
 
+  /**
+   * @param nodes those that no operator has taken out of service. There are none until this node
+   *     has some metadata.
+   * @param isAway whether a node has been down for so long that its replicas are rebuilt elsewhere
+   */
   public void setCluster(Supplier<List<Integer>> nodes, IntPredicate isAway) {
     cluster = nodes;
     this.isAway = isAway;
@@ -180,15 +181,10 @@ public final class RecoveryFence {
   private void countMissing(Set<Integer> peers, boolean hasWaited, boolean isOverLimit) {
     List<Integer> nodes = cluster.get();
     missing =
-        Stream.concat(peers.stream(), nodes.stream())
-            .filter(node -> node != self && !heard.contains(node))
-            .distinct()
-            .sorted()
-            .toList();
+        (nodes.isEmpty() ? peers : nodes)
+            .stream().filter(node -> node != self && !heard.contains(node)).sorted().toList();
     boolean areAllWrittenOff =
-        missing.stream()
-            .allMatch(
-                node -> givenUp.contains(node) || (isAway.test(node) && !peers.contains(node)));
+        missing.stream().allMatch(node -> givenUp.contains(node) || isAway.test(node));
     if (areAllWrittenOff || (hasWaited && (missing.size() <= 1 || isOverLimit))) {
       missing = List.of();
     }

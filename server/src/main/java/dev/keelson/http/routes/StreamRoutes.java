@@ -17,6 +17,8 @@ import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
+import dev.keelson.http.etag.EntityTag;
+import dev.keelson.http.etag.StreamTag;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Permission;
@@ -132,10 +134,34 @@ public final class StreamRoutes {
         Route.of("GET /v1/streams", Route.onCluster(DESCRIBE), this::list),
         Route.of("GET /v1/streams/*", StreamRoutes::toDescribe, this::describe),
         Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
-        Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), this::alter),
-        Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), this::grow),
-        Route.of("DELETE /v1/streams/*/pins", Route.onCluster(ALTER), this::unpin),
-        Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), this::delete));
+        Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), ifMatch(this::alter)),
+        Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), ifMatch(this::grow)),
+        Route.of("DELETE /v1/streams/*/pins", Route.onCluster(ALTER), ifMatch(this::unpin)),
+        Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), ifMatch(this::delete)));
+  }
+
+  /** A tag may come from a node whose metadata is newer. */
+  private static Consumer<Exchange> ifMatch(Consumer<Exchange> change) {
+    return exchange -> {
+      if (StreamTag.requiredBy(exchange.request()) == null) {
+        change.accept(exchange);
+      } else {
+        exchange.requireConfirmation(() -> change.accept(exchange));
+      }
+    };
+  }
+
+  /** Also has the controller refuse the change if the stream has had another since its If-Match. */
+  private void requireChangeable(Exchange exchange, Topic topic) {
+    TopicLookup.refuseInternal(topic);
+    StreamTag.requireSameStream(exchange.request(), topic);
+    StreamTag tag = StreamTag.requiredBy(exchange.request());
+    if (tag != null) {
+      if (!tag.isOfHistory(cluster.metadata())) {
+        throw Problem.changedSinceRead(topic.name());
+      }
+      exchange.onlyIfUnchangedSince(tag.version());
+    }
   }
 
   /** Whoever may list all streams has seen the same there. */
@@ -191,6 +217,9 @@ public final class StreamRoutes {
       throw new Problem(Problem.Kind.CONFLICT, "Somebody deleted " + name + " meanwhile.");
     }
     boolean isNew = verdict == Verdict.DONE;
+    if (!isNew && "*".equals(exchange.request().header("If-None-Match"))) {
+      throw new Problem(Problem.Kind.PRECONDITION_FAILED, name + " exists already.");
+    }
     if (!isNew && !wanted.isMetBy(topic, first)) {
       throw new Problem(Problem.Kind.CONFLICT, name + " exists already, with other settings.");
     }
@@ -234,7 +263,7 @@ public final class StreamRoutes {
 
   /** Finding that many partitions is a success, so that a request can be repeated. */
   private void grow(Exchange exchange, Topic topic, int total) {
-    TopicLookup.refuseInternal(topic);
+    requireChangeable(exchange, topic);
     commands.submit(
         exchange,
         new Command.AddPartitions(topic.id(), total),
@@ -266,7 +295,7 @@ public final class StreamRoutes {
     if (topic == null) {
       confirmDeletion(exchange, name, Verdict.NOT_FOUND);
     } else {
-      TopicLookup.refuseInternal(topic);
+      requireChangeable(exchange, topic);
       commands.submit(
           exchange,
           new Command.DeleteTopics(List.of(topic.id())),
@@ -294,7 +323,7 @@ public final class StreamRoutes {
     topics.find(
         exchange,
         topic -> {
-          TopicLookup.refuseInternal(topic);
+          requireChangeable(exchange, topic);
           commands.carryOut(exchange, command.apply(topic), TopicLookup.noSuchStream(topic.name()));
         });
   }
@@ -313,11 +342,15 @@ public final class StreamRoutes {
   private void describe(Exchange exchange, UnaryOperator<StreamView> mark) {
     topics.find(
         exchange,
-        topic ->
-            collector.describe(
-                List.of(topic),
-                exchange::isAbandoned,
-                views -> reply(exchange, () -> mark.apply(views.get().getFirst()))));
+        topic -> {
+          String tag = new StreamTag(topic.id().toString(), cluster.metadata().version()).text();
+          collector.describe(
+              List.of(topic),
+              exchange::isAbandoned,
+              views ->
+                  exchange.replyFromWorker(
+                      () -> EntityTag.json(mark.apply(views.get().getFirst()), tag)));
+        });
   }
 
   private void list(Exchange exchange) {
