@@ -46,6 +46,10 @@ class MigrationIT {
     keelson("publish scans second").output();
 
     startTwoOfThreeUpgraded();
+    // Nodes that have just started give a peer some seconds before they call it down.
+    while (!keelson("node list").out().contains(" down ")) {
+      Thread.sleep(100);
+    }
     keelson("node dead 3 --yes").output();
     cluster.node(1).awaitLog("the migration is done");
     keelson("publish scans third").output();
