@@ -95,7 +95,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   /**
    * The batch is going to its partition. This follows {@link #producerKey}, and names its sender.
    */
-  protected abstract BatchSender onSend(DefaultRecordBatch header, long maxTimeMillis);
+  protected abstract BatchSender onSend(DefaultRecordBatch header);
 
   /**
    * The batch is not going to its partition. This comes in the batch's turn, whereas its answer may
@@ -245,9 +245,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
     if (refusal != null) {
       return refusal;
     }
-    long maxTimeMillis = header.maxTimestamp();
     if (scan instanceof RecordScan.Sound records) {
-      maxTimeMillis = records.maxTimeMillis();
       refusal = settings().recordRules().admit(header, records, door().wallMillis);
     }
     if (refusal != null) {
@@ -256,7 +254,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
       messages = header.countOrNull();
       long key = producerKey(header);
       publication.countUp();
-      door().partitions.publish(partitionId, key, onSend(header, maxTimeMillis), bytes, this);
+      door().partitions.publish(partitionId, key, onSend(header), bytes, this);
     }
     return null;
   }
@@ -300,13 +298,18 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
       return;
     }
     publication.countUp();
-    SequenceQuestion.about(partitionId, producerKey(header), header)
-        .ask(door().partitions, answer -> judge(answer, refusal));
+    SequenceQuestion.ask(
+        door().partitions,
+        partitionId,
+        producerKey(header),
+        bytes,
+        answer -> judge(answer, refusal));
   }
 
   private void judge(Outcome answer, Refusal refusal) {
     switch (answer) {
       case Outcome.Duplicate(long offset, _) -> onOutcome(new Outcome.Duplicate(offset));
+      case Outcome.Reused _, Outcome.Used _ -> onOutcome(answer);
       case Outcome.OutOfSequence(int expected) -> {
         expectedSequence = expected;
         refuseOnceConfirmed(refusal);

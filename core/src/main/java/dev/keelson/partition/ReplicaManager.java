@@ -54,6 +54,12 @@ public interface ReplicaManager {
     long streamOf(long partitionId);
 
     /**
+     * A hash of the name and number by which clients know the partition, which a stream that is
+     * made again has too. It is 0 if the metadata has no such partition.
+     */
+    long placeOf(long partitionId);
+
+    /**
      * Whether the cluster believes the node to be running, whether or not this one can reach it.
      */
     boolean isUp(int node);
@@ -64,6 +70,9 @@ public interface ReplicaManager {
      * assignment is moving.
      */
     void settled(long partitionId, long version);
+
+    /** Has this node's replica of that generation deleted, and an empty one made in its place. */
+    void renewSlot(long partitionId, long generation);
 
     /** Tells all nodes which replicas the leader of this epoch, which is here, cannot count on. */
     void behind(long partitionId, int epoch, List<Integer> nodes);

@@ -4,8 +4,10 @@ import static dev.keelson.sim.checks.Invariant.MEMORY_IS_BOUNDED;
 import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.returned.ReturnedMessages;
 import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
+import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
@@ -55,6 +57,7 @@ public final class SimNode {
   private final List<NodeEvent> events = new ArrayList<>();
   private boolean mayDiverge;
   private @Nullable Running process;
+  private @Nullable ReturnedMessages returned;
   private @Nullable FrontDoor door;
   private @Nullable SimListener listener;
   private @Nullable SimLoop lastLoop;
@@ -358,6 +361,14 @@ public final class SimNode {
     WatchedStore store = promises.passTo(opened);
     Core.Settings settings = setup.settingsOf(id, machine, why -> exitSoon(loop, why));
     var core = new Core(loop, host.start(loop), store, settings);
+    returned =
+        new ReturnedMessages(
+            loop,
+            core.cluster(),
+            core.partitions(),
+            core.peers().rpc(),
+            store.setAsideFiles(),
+            task -> loop.schedule(loop.random().nextLong(Nanos.millis(5)), task));
     var links = (Links) core.peers();
     var linked = loop.loops().each(each -> new LinkedProcesses(simulation, links.of(each)));
     door = null;
@@ -368,6 +379,11 @@ public final class SimNode {
     loop.afterEachCycle(this::checkBounds);
     simulation.started(this);
     reached(Moment.START, -1);
+  }
+
+  /** Whether the node runs, and has set-aside files that it has yet to go through. */
+  public boolean isReturningMessages() {
+    return isRunning() && !Objects.requireNonNull(returned).waiting().isEmpty();
   }
 
   private void diskFailed(SimLoop loop, Throwable cause) {

@@ -4,6 +4,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.Gossip;
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
@@ -103,6 +104,14 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   }
 
   @Override
+  public long placeOf(long partitionId) {
+    Topic topic = cluster.metadata().topicOf(partitionId);
+    return topic == null
+        ? 0
+        : Hash.of(Hash.of(topic.name()), topic.partitionIds().indexOf(partitionId));
+  }
+
+  @Override
   public long streamOf(long partitionId) {
     Topic topic = cluster.metadata().topicOf(partitionId);
     return topic == null ? partitionId : topic.partitionId(0);
@@ -137,6 +146,11 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   @Override
   public void behind(long partitionId, int epoch, List<Integer> nodes) {
     loop.execute(() -> gossip.leaders().announceBehind(partitionId, epoch, nodes));
+  }
+
+  @Override
+  public void renewSlot(long partitionId, long generation) {
+    loop.execute(() -> reconciler.renew(partitionId, generation));
   }
 
   @Override

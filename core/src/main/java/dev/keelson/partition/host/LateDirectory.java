@@ -43,6 +43,11 @@ final class LateDirectory implements Directory {
   }
 
   @Override
+  public long placeOf(long partitionId) {
+    return real == null ? 0 : real.placeOf(partitionId);
+  }
+
+  @Override
   public long streamOf(long partitionId) {
     return real == null ? partitionId : real.streamOf(partitionId);
   }
@@ -79,6 +84,11 @@ final class LateDirectory implements Directory {
     if (real != null) {
       real.behind(partitionId, epoch, nodes);
     }
+  }
+
+  @Override
+  public void renewSlot(long partitionId, long generation) {
+    Objects.requireNonNull(real, "no feature is on yet").renewSlot(partitionId, generation);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.ForgottenBelow;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
@@ -75,6 +76,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     /** See {@link Host#admitElection}. */
     boolean admitElection();
   }
+
+  /** A compacted partition's leader serves reads for this long after it has begun a ReadIndex. */
+  public static final long READ_LEASE_NANOS = Nanos.seconds(1);
 
   /** The partition, and the low halves of the sending and the receiving member's ids. */
   private static final int ENVELOPE_BYTES = 16;
@@ -256,7 +260,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public void keepThroughRecovery(Assignment next, long generation, Runnable retry) {
     long newName = new ReplicaSlot(links.self(), generation).member(links.incarnation());
     RecoveryPoint point = next.recovery();
-    state.forgetBelow(0); // What a leader said of entries to come is not true of the new history.
+    state.forgetBelow(
+        ForgottenBelow
+            .NOBODY); // What a leader said of entries to come is not true of the new history.
     long kept = givenUp.keptIndex(point, next.initialVoters().contains(newName));
     if (givenUp.areSetAside(point, kept, retry) && kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
@@ -415,6 +421,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     }
   }
 
+  public void receive(MessageAges told) {
+    if (!isDeleted() && !isFenced() && told.member() == member()) {
+      log.learn(told.ages().shiftedBy(log.serviceMillis()));
+    }
+  }
+
   /** See {@link LogComparison#bystanders}. */
   public IntStream bystanders() {
     return isController() && standing() instanceof Standing.InDoubt doubt
@@ -527,7 +539,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     Membership present = raft.membership();
     if (!present.equals(lastMembership)
         && !present.members().containsAll(lastMembership.members())) {
-      log.restartTombstoneClock(Nanos.toMillis(Cleanup.READ_LEASE_NANOS));
+      log.restartTombstoneClock(Nanos.toMillis(READ_LEASE_NANOS));
     }
     lastMembership = present;
   }
@@ -600,7 +612,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
           message, out.putLong(partitionId).putInt((int) raft.self()).putInt((int) to));
       if (message instanceof Message.AppendEntries append && append.probe()) {
         ForgottenProducers.tell(links, this, to);
-        MessageAges.tell(links, this, to);
+        MessageAges.tell(links, log, to);
       }
     }
   }
@@ -627,8 +639,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public ByteBuffer encodeState() {
-    var out = ByteBuffer.allocate(16 + state.encodedBytes()).putLong(log.base().offset());
-    state.encode(out);
+    ByteBuffer out = state.encode(Long.BYTES, Long.BYTES).putLong(0, log.base().offset());
     if (log.startOffset() < log.base().offset()) {
       out.putLong(log.startOffset()); // The follower must copy the retained data from there.
     }
@@ -686,10 +697,11 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   }
 
   @Override
+  @SuppressWarnings("ByteBufferBackingArray") // The state allocates it, at just this size.
   public Snapshot snapshot() {
     Membership membership = raft.committedMembership();
-    var out = ByteBuffer.allocate(1 + membership.encodedBytes() + state.encodedBytes());
-    state.encode(membership.encode(out.put(SNAPSHOT_VERSION)));
+    ByteBuffer out = state.encode(1 + membership.encodedBytes(), 0).rewind();
+    membership.encode(out.put(SNAPSHOT_VERSION));
     return new Snapshot(state.appliedIndex(), out.array());
   }
 

@@ -34,7 +34,9 @@ public enum Service {
   CLEANUP_BARRIER,
   ADDRESSES,
   MOVING_PRODUCERS(0),
-  MESSAGE_AGES(0);
+  MESSAGE_AGES(0),
+  RETURNED,
+  INHERITED_POSITIONS;
 
   private final int partitionIdAt;
 

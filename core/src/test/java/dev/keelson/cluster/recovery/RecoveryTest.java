@@ -6,7 +6,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
@@ -261,22 +260,6 @@ class RecoveryTest {
     assertThat(survivor.core().peers().recoveryFence().state().orderedAbove())
         .as("the recoveries that would end this node's wait for the others")
         .isEqualTo(Long.MAX_VALUE);
-  }
-
-  /** The operator's word is wrong, and nothing tells either side: see the journal. */
-  @Test
-  @KnownBug(id = "L15", failsWith = "COMMITTED_NEVER_CHANGES")
-  void anOldMajorityThatIsOnlyCutOffAcknowledgesNothingAfterARecovery() {
-    saveEverywhere("parcel 1");
-    survivor.host().isolate();
-    cluster.runFor(seconds(3));
-    operator.recover(survivor);
-    cluster.runFor(seconds(1));
-
-    Publish publish = cluster.publish(others.getFirst(), "scans", "doomed");
-    cluster.await("an answer", publish::isAnswered);
-
-    assertThat(publish.isSaved()).isFalse();
   }
 
   @Test

@@ -24,6 +24,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/producerId"
         - $ref: "#/components/parameters/sequence"
+        - $ref: "#/components/parameters/sameStream"
         - {name: key, in: query, description: "The message's key, which may be any bytes. A + stands for a space.", schema: {type: string}}
       requestBody:
         content:
@@ -94,6 +95,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/producerId"
         - $ref: "#/components/parameters/sequence"
+        - $ref: "#/components/parameters/sameStream"
       requestBody:
         required: true
         content:
@@ -707,6 +709,24 @@ paths:
         - {name: lost, in: query, description: "Your word that these nodes are stopped and may be given up: the plan's `absent`, with commas between.", schema: {type: string}}
       responses: *recoveryPlan
 
+  /v1/recovery/append:
+    post:
+      operationId: appendReturned
+      summary: Append a returned stream's messages to the stream that lost them, and then delete it.
+      description: Messages that producers have retried are left out. The append goes on by itself. To see whether it has ended, repeat the request with the answer's `id`.
+      x-needs: ALTER on the cluster
+      parameters:
+        - {name: stream, in: query, required: true, description: "The returned stream, such as `scans.returned`.", schema: {type: string}}
+        - {name: id, in: query, description: From an earlier answer. A later stream of the same name is then left alone., schema: {type: string}}
+      responses:
+        "200":
+          description: The returned stream with that id is gone.
+          content: &appending
+            application/json:
+              schema: {type: object, properties: {id: {type: string}, done: {type: boolean}}}
+        "202": {description: The append is under way., content: *appending}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/recovery/resume-cleanup:
     post:
       operationId: resumeCleanup
@@ -851,6 +871,11 @@ components:
       in: header
       description: The `etag` that a GET gave. If the stream, or the group's offsets, have been changed since, the answer is 412.
       schema: {type: string}
+    sameStream:
+      name: If-Match
+      in: header
+      description: The stream's `etag`. If the stream has been made again since, the answer is 412. Other changes do not count.
+      schema: {type: string}
     producerId:
       name: Producer-Id
       in: header
@@ -863,7 +888,7 @@ components:
       schema: {type: integer, minimum: 0, maximum: 2147483646}
 
   responses:
-    Gap: {description: "Not stored. `expected` is the next sequence number; all before it are saved.", content: *problem}
+    Gap: {description: "Not stored. A number was skipped, or is used and cannot be compared (go on from `expected`), or belongs to a different message (number this one `next`).", content: *problem}
     NotDone: {description: This request stored nothing. Send it again., content: *problem}
     Unknown: {description: It may or may not be stored. Send it again with the same Sequence., content: *problem}
     Problem: {description: "An error. Only 500 and 504 leave the outcome open.", content: *problem}
@@ -875,6 +900,7 @@ components:
         id: {type: string, description: "Changes if the partitions, their survivors or what they may lose do."}
         unreachable: &nodeIds {type: array, items: {type: integer}}
         absent: {type: array, items: {type: integer}, description: The unreachable nodes that must be named in `lost`.}
+        httpAddresses: {type: object, additionalProperties: {type: string}, description: "The absent nodes' HTTP addresses, by id. Do not give up a node that answers there."}
         rivals: {type: array, items: {type: integer}, description: Nodes that a rival recovery has left with another history.}
         partitions:
           type: array
@@ -918,6 +944,8 @@ components:
             - urn:keelson:no-such-node
             - urn:keelson:method-not-allowed
             - urn:keelson:sequence-gap
+            - urn:keelson:sequence-reused
+            - urn:keelson:sequence-used
             - urn:keelson:conflict
             - urn:keelson:precondition-failed
             - urn:keelson:too-large
@@ -934,6 +962,8 @@ components:
         status: {type: integer}
         detail: {type: string, description: What happened and what to do.}
         expected: {type: integer}
+        sequence: {type: integer, description: The first number that a different message has.}
+        next: {type: integer, description: The first number that the producer has not used.}
         maxBytes: {type: integer}
         startOffset: {type: integer}
         endOffset: {type: integer}
