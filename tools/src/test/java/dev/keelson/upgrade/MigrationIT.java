@@ -54,7 +54,10 @@ class MigrationIT {
     cluster.node(1).awaitLog("the migration is done");
     keelson("publish scans third").output();
 
-    assertThat(keelson("tail scans --from start").output())
+    String server = cluster.node(1).http().toString();
+    assertThat(
+            Ran.program("", LocalCluster.launcher().toString(), "tail", "scans", "-s", server)
+                .output())
         .containsSubsequence("first", "second", "third");
     assertThat(keelson("feature raise --to 2").output()).contains("at level " + Feature.BASE_LEVEL);
   }
