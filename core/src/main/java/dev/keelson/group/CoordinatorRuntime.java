@@ -4,6 +4,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.group.state.Compaction;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.group.state.MergedOffsets;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ServiceClock;
@@ -48,6 +49,7 @@ final class CoordinatorRuntime {
   private final Deque<OpenRequest> unstarted = new ArrayDeque<>();
   private final GroupRequestBudget budget;
   private final LateRequests lateRequests;
+  private @Nullable MergedOffsets mergedOffsets;
   private boolean loaded;
   private long nextWarningNanos = Long.MIN_VALUE;
 
@@ -74,9 +76,19 @@ final class CoordinatorRuntime {
     state.load(
         () -> {
           loaded = true;
-          startRequests();
+          mergedOffsets =
+              new MergedOffsets(
+                  loop, cluster, partitions, leadership, state, coordinator::removeMembers);
+          onMetadataChange();
           coordinator.startExpiry(partitions);
         });
+  }
+
+  void onMetadataChange() {
+    if (mergedOffsets != null) {
+      mergedOffsets.followMerges();
+    }
+    startRequests();
   }
 
   long stateBytes() {

@@ -1,6 +1,7 @@
 package dev.keelson.status;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.MergeReport;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.Unheard;
@@ -201,6 +202,10 @@ public final class NodeMonitor {
     String migration = Migration.progress(cluster);
     if (migration != null) {
       all.add(new Notice(true, migration));
+    }
+    List<MergeReport> merges = MergeReport.allIn(cluster.metadata());
+    if (!merges.isEmpty()) {
+      all.add(Notice.ofMerges(merges));
     }
     List<String> paused = PausedCleanup.streamsIn(cluster.metadata());
     if (!paused.isEmpty()) {

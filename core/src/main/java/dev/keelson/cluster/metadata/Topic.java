@@ -17,9 +17,26 @@ public record Topic(String name, UUID id, List<Long> partitionIds, TopicSettings
   /** The internal topic that holds the consumer groups. */
   public static final String GROUPS = "__consumer_offsets";
 
+  /** Follows the name of a stream that has had to leave its name to another in a merge. */
+  private static final String DISPLACED = ".displaced";
+
+  /** Leaves room for {@link #DISPLACED} and a number. */
+  private static final int MAX_STEM_CHARS = 230;
+
   /** Kafka's rule, so that every topic can be reached through both the Kafka protocol and HTTP. */
   public static boolean isValidName(String name) {
     return org.apache.kafka.common.internals.Topic.isValid(name);
+  }
+
+  /** NAME.displaced for number 1, then NAME.displaced-2 and so on. */
+  public String displacedName(int number) {
+    String first = name.substring(0, Math.min(name.length(), MAX_STEM_CHARS)) + DISPLACED;
+    return number == 1 ? first : first + "-" + number;
+  }
+
+  public static String nameBeforeDisplacement(String name) {
+    int end = name.lastIndexOf(DISPLACED);
+    return end < 0 ? name : name.substring(0, end);
   }
 
   public int partitions() {
