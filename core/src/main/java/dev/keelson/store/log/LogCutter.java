@@ -87,19 +87,16 @@ public final class LogCutter {
     }
   }
 
-  /** It does not wait for room, which only the snapshot that follows may free. */
-  void setAsideFrom(DiskLog log, long offset, Runnable done) {
+  void setAsideBetween(DiskLog log, long fromOffset, long endOffset, Runnable done) {
     if (log.isDeleted()) {
       return;
     }
-    if (space.isFull()) {
-      LOG.warn(
-          "partition {} has no room to set aside its messages from offset {} on", log.id(), offset);
-      done.run();
-    } else if (prepare(log)) {
-      setAside(log, new Cut(log, -1, offset, 0, 0), _ -> done.run());
+    if (prepare(log)) {
+      var cut = new Cut(log, -1, fromOffset, 0, 0);
+      cut.endAt(endOffset);
+      setAside(log, cut, _ -> done.run());
     } else {
-      loop.schedule(RETRY_NANOS, () -> setAsideFrom(log, offset, done));
+      loop.schedule(RETRY_NANOS, () -> setAsideBetween(log, fromOffset, endOffset, done));
     }
   }
 
@@ -161,7 +158,7 @@ public final class LogCutter {
       LogState state = log.state();
       this.log = log;
       this.recoveryVersion = recoveryVersion;
-      segments = state.allAndSuperseded();
+      segments = new ArrayList<>(state.allAndSuperseded());
       retained = state.retained().segments();
       cleanedOffset = Math.min(state.marks().cleanedOffset(), savedOffset);
       divided = index < log.baseIndex() ? null : state.segmentAt(index + 1);
@@ -177,16 +174,28 @@ public final class LogCutter {
           new Point(0, index + 1, index < log.baseIndex() ? fromOffset : offset, Long.MIN_VALUE);
     }
 
+    /** Leaves out the segments that begin at this offset or later. */
+    void endAt(long offset) {
+      segments.removeIf(segment -> segment.firstOffset() >= offset);
+      if (unflushed.firstOffset() >= offset) {
+        bodies.clear();
+      }
+    }
+
     /** Runs on the disk thread, and returns the place of the cut. */
     Point setAside() throws IOException {
       Point at = divided == null ? point : files.pointBefore(divided, point.index());
       var names = new ArrayList<String>();
+      // A migration may ask again while the segments go, and must not unlink their last names.
+      List<String> kept = recoveryVersion == 0 ? disk.list() : List.of();
       for (Segment segment : segments) {
         if (segment.end().offset() > Math.max(at.offset(), segment.firstOffset())) {
           String name = nameFor(segment, at);
-          disk.delete(name);
           try {
-            disk.link(segment.fileName(), name);
+            if (!kept.contains(name)) {
+              disk.delete(name);
+              disk.link(segment.fileName(), name);
+            }
             names.add(name);
           } catch (NoSuchFileException _) {
             // Damage or retention has left nothing of this segment to keep.
@@ -204,14 +213,12 @@ public final class LogCutter {
       }
       if (!names.isEmpty()) {
         disk.syncFolder();
-        if (recoveryVersion == 0) {
-          space.noteSpareFiles();
-        }
+
         LOG.warn(
             "{} has given up this node's messages of partition {} from offset {} on. They"
                 + " are set aside as {}/stream{}-*.set-aside-{}-*, and may be the only copy. Those"
                 + " that its stream lacks will appear in STREAM.returned.",
-            recoveryVersion > 0 ? "A recovery" : "A leader whose log has a hole",
+            recoveryVersion > 0 ? "A recovery" : "The migration",
             unflushed.log(),
             at.offset(),
             disk,
