@@ -105,8 +105,8 @@ Another tester found two stalls that the record had caused.
 - A node whose `--restart-wait` passed before it registered wanted no record, so that of its earlier boot stayed, and passed for a clone's once the option was removed. Such a node now replaces that record.
   `nodeThatRebootedWithALimitOnTheWaitFindsNoCloneOnceThatIsRemoved`.
 
-Each has a narrow rest, with an expected failure. A reboot still silences the controller until the thaw, as any other write does, if it registers before the freeze shows, which on idle disks takes up to about 2 s: `norDoesARebootJustAsItFreezes`.
-And a node still finds a false clone if the option is removed before the controller could save the new record: `norDoesItIfTheLimitIsRemovedBeforeItHasReachedTheController`.
+Each has a narrow rest, with an expected failure. A reboot still silences the controller until the thaw, as any other write does, if it registers before the freeze shows, which on idle disks takes up to about 2 s: `rebootJustAsTheControllersMajorityFreezesDoesNotSilenceIt`.
+And a node still finds a false clone if the option is removed before the controller could save the new record: `rebootedNodeFindsNoCloneIfTheLimitOnTheWaitIsRemovedBeforeItReachesTheController`.
 
 **Cost.** The registration after a reboot now waits for that look, 0.3 s at most, and needs a write by the controller, and the metadata has about 40 bytes for each node that has rebooted. A clone that runs an earlier release leaves no record, and a node with a `--restart-wait` does not heed one.
 A node that reboots before it has saved its last record needs a second write. Once a node has found a real clone, the replicas that it had trusted only for being new compare logs at its next start, even a clean one, and so wait for an absent peer.
@@ -114,10 +114,10 @@ A node that reboots before it has saved its last record needs a second write. On
 
 ## Still open
 
-`RestartRuleTest` has an expected failure for each of two cases. Both need every peer that remembers better to be out of reach. In each, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
+Two cases cannot be prevented. Both need every peer that remembers better to be out of reach. In each, two runs give the nodes that are left the same disks, memory and messages, and one of the runs must serve.
 
 - **A virtual machine goes back with its memory** (its messages are now [returned](returned-streams.md#a-diverged-replica)). Node 3 is cut off, and node 2 stands still at some moment. In one run node 1 then dies, and node 2 goes on from that moment. In the other, node 2 first goes on, saves a message with node 1,
   and is put back to that moment as node 1 dies. Node 3 returns. Only node 1 saw the difference. To wait for it in the second run is to wait in the first, where one node of three has died.
   To put a node in doubt after every pause or restart would not end it, since its clocks can go back with its memory. It then sees only that a link has gone, so every election would need every voter. A clone that gets the memory too is the same case.
-- **The first node goes back to before any other had joined, and hears nobody** (`firstNodeThatGoesBackToBeforeAnyOtherJoinedWaitsToo`). In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either, or was drained or replaced at the time.
-  Only an operator can tell the two runs apart, so a fix would have every cluster of one wait for its operator after every reboot.
+- **The first node goes back to before any other had joined, and hears nobody**. In one run it is a cluster of one that has rebooted. In the other, the cluster grew in between. The same goes for a snapshot of two nodes, if the second has not heard of the growth either, or was drained or replaced at the time.
+  Only an operator can tell the two runs apart, so a fix would have every cluster of one wait for its operator after every reboot. [What it acknowledges is now kept](bug-l2-first-node.md).

@@ -1,5 +1,7 @@
 # N26: A merge undoes a change that the recovery applied, with the messages saved since
 
+*What this page leaves open for older builds was closed by [shedding the old releases](shedding-old-releases.md).*
+
 **Closed.** The rules below have been replaced: see [one rule for a merge](one-rule-for-a-merge.md).
 
 **Found by** a tester of recoveries.

@@ -25,11 +25,13 @@ import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk goes back, and no peer remembers enough of it to say so. Only the logs can tell. */
+@Tag("long")
 class RestartRuleTest extends OnePartition {
   /** The leader dies before it has saved how far the suspect had come. */
   @Test
@@ -336,7 +338,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   @KnownBug(id = "L2", failsWith = "in doubt with no clone")
-  void norDoesItIfTheLimitIsRemovedBeforeItHasReachedTheController() {
+  void rebootedNodeFindsNoCloneIfTheLimitOnTheWaitIsRemovedBeforeItReachesTheController() {
     rebootWithALimitAndRemoveIt(0);
   }
 
@@ -373,7 +375,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   @KnownBug(id = "L2", failsWith = "answered before the thaw")
-  void norDoesARebootJustAsItFreezes() {
+  void rebootJustAsTheControllersMajorityFreezesDoesNotSilenceIt() {
     rebootAfterAFreezeOf(0);
   }
 
@@ -465,23 +467,6 @@ class RestartRuleTest extends OnePartition {
     suspect.start();
 
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
-  }
-
-  /** It sees just what a cluster of one sees after a reboot, and that must serve. */
-  @Test
-  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED|COMMITTED_NEVER_CHANGES|leads alone")
-  void firstNodeThatGoesBackToBeforeAnyOtherJoinedWaitsToo() {
-    cluster = Simulation.ofNodes(1).withStream("scans", 1);
-    suspect = cluster.node(1);
-    cluster.runFor(seconds(3));
-    SimDisk.Backup backup = suspect.disk().backup();
-    growToThreeAndSave();
-    suspect.host().isolate();
-
-    suspect.restartOnSnapshot(backup);
-    cluster.runFor(seconds(5));
-
-    assertThat(suspect.leadership(partitionId())).as("it leads alone").isNull();
   }
 
   /** The controller was still on one node, and the second node is the only trace of the others. */

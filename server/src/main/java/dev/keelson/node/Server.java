@@ -1,6 +1,7 @@
 package dev.keelson.node;
 
 import dev.keelson.access.Accounts;
+import dev.keelson.cluster.Migration;
 import dev.keelson.core.Core;
 import dev.keelson.fault.FaultLayer;
 import dev.keelson.fault.FaultyCpu;
@@ -168,7 +169,7 @@ public final class Server {
   }
 
   private void announceWhenReady() {
-    if (core.cluster().isReady()) {
+    if (core.cluster().isReady() && !Migration.isGathering(core.cluster().metadata())) {
       LOG.info("Node {} is ready", settings.id());
     } else {
       loop.schedule(READY_POLL_NANOS, this::announceWhenReady);
@@ -186,7 +187,7 @@ public final class Server {
   }
 
   private void explainUnlessReady() {
-    if (!core.cluster().isReady()) {
+    if (!core.cluster().isReady() && !core.cluster().metadata().isMigrating()) {
       LOG.warn(
           "Node {} is still waiting to join. A new cluster needs `keelson init`. Check that"
               + " {} run, can be reached from here, and have the same --seeds and --security; and"

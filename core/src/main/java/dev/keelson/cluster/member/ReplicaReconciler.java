@@ -1,6 +1,7 @@
 package dev.keelson.cluster.member;
 
 import dev.keelson.cluster.History;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
@@ -76,6 +77,12 @@ final class ReplicaReconciler {
   /** Whether {@link #wanted} reflects a pause of cleanup, whose end names no partition. */
   private boolean isCleanupPaused;
 
+  /** Whether {@link #wanted} reflects a history in which this node had strayed from the others. */
+  private boolean isStray;
+
+  /** Whether an assignment waits for a {@link Migration}. */
+  private boolean hasHeldBack;
+
   private long savedVersion;
 
   /** The saved version whose deletions every shard has carried out. */
@@ -121,6 +128,9 @@ final class ReplicaReconciler {
           }
           isCleanupPaused = PausedCleanup.isOn(cache.metadata());
           wantedVersion = cache.version();
+          if (changed.delta() == null) {
+            isStray = History.lineageOf(cache.metadata()).size() == 1;
+          }
           checkpoint.save();
         });
   }
@@ -160,12 +170,16 @@ final class ReplicaReconciler {
   /**
    * Whether this node is given back a slot that it had lost. That happens when a recovery of the
    * controller undoes a move. The replica may have been deleted meanwhile, and an empty replica
-   * must not vote under the old one's member id.
+   * must not vote under the old one's member id. Nor must a node that has strayed keep a log that
+   * the others have continued otherwise.
    */
   private boolean returnsOldSlot(long partitionId) {
     Placement placement = cache.metadata().placement(partitionId);
     ReplicaSlot slot = placement == null ? null : placement.slotOf(self);
     WantedReplica before = wanted.get(partitionId);
+    if (isStray && placement != null && placement.allSlots().size() > 1) {
+      return slot != null && slot.generation() <= wantedVersion;
+    }
     return slot != null
         && slot.generation() <= wantedVersion
         && slot.generation() != unknownLogs.getOrDefault(partitionId, -1L)
@@ -192,7 +206,12 @@ final class ReplicaReconciler {
         Math.max(recoveryOf(partitionId).version(), wantedVersion < historyId() ? historyId() : 0);
     replicaManager
         .recovery()
-        .fence(partitionId, recovered, replica == null ? -1 : replica.generation());
+        .fence(
+            partitionId,
+            recovered,
+            replica == null || forgotten.contains(partitionId, replica.generation())
+                ? -1
+                : replica.generation());
     WantedReplica before = wanted.get(partitionId);
     if (Objects.equals(replica, before)) {
       return;
@@ -221,10 +240,19 @@ final class ReplicaReconciler {
    */
   private void assign(WantedReplica replica) {
     Assignment assignment = replica.assignment();
-    if (savedVersion >= Math.max(historyId(), assignment.recovery().version())
+    if (isFolderUnmarked() && assignment.partitionId() != ReplicaManager.CONTROLLER_PARTITION) {
+      hasHeldBack = true;
+    } else if (savedVersion >= Math.max(historyId(), assignment.recovery().version())
         && !forgotten.contains(assignment.partitionId(), replica.generation())) {
       replicaManager.assign(assignment);
     }
+  }
+
+  /** A replica with no assignment takes no message, and so stores nothing in a newer format. */
+  private boolean isFolderUnmarked() {
+    Metadata metadata = cache.metadata();
+    return Migration.isGathering(metadata)
+        || (metadata.isMigrating() && savedVersion < metadata.featureLevel().version());
   }
 
   private long historyId() {
@@ -266,7 +294,8 @@ final class ReplicaReconciler {
       long before = savedVersion;
       savedVersion = version;
       savedGenerations = generations;
-      if (before < cache.metadata().lastRecoveryVersion()) {
+      if (hasHeldBack || before < cache.metadata().lastRecoveryVersion()) {
+        hasHeldBack = false;
         wanted.values().forEach(this::assign);
       }
       List<Runnable> waiting = List.copyOf(awaitingAssignments);
@@ -296,6 +325,9 @@ final class ReplicaReconciler {
   private void deleteUnassigned() {
     if (savedVersion < cache.metadata().lastRecoveryVersion()) {
       return; // A log that is to be kept has yet to get its new slot.
+    }
+    if (isFolderUnmarked()) {
+      return; // The pause of an old recovery, which keeps some logs, is yet to be recorded.
     }
     long version = savedVersion;
     unknownLogs.keySet().removeAll(savedGenerations.keySet());

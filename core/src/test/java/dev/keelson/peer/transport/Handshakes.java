@@ -26,6 +26,8 @@ public final class Handshakes {
             List.of(),
             Release.ofThisBuild("test"),
             1,
+            List.of(),
+            List.of(),
             List.of())
         .encode();
   }
