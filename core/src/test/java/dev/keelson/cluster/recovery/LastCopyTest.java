@@ -767,7 +767,7 @@ class LastCopyTest {
   }
 
   @Test
-  void aStreamWhoseNameTheRecoveredControllerHasGivenAwayIsSetAside() {
+  void aStreamWhoseNameTheRecoveredControllerHasGivenAwayIsKeptUnderAnother() {
     survivor.host().isolate();
     cluster.runFor(seconds(3));
     cluster.submit(others.getFirst(), new Command.CreateTopics(List.of(NewTopic.named("lost"))));
@@ -782,13 +782,13 @@ class LastCopyTest {
 
     others.forEach(SimNode::start);
     operator.awaitWhole();
-    others.forEach(node -> assertThat(setAsideOn(node)).containsExactly("parcel 1"));
+    assertThat(cluster.readAll("lost.displaced")).containsExactly("parcel 1");
 
     operator.save("scans", "deleted on purpose");
     var id = requireNonNull(cluster.metadata().topic("scans")).id();
     cluster.submit(new Command.DeleteTopics(List.of(id)));
     cluster.runFor(seconds(2));
-    others.forEach(node -> assertThat(setAsideOn(node)).containsExactly("parcel 1"));
+    others.forEach(node -> assertThat(setAsideOn(node)).isEmpty());
   }
 
   @Test
