@@ -1,5 +1,9 @@
 # L14: Copies that were set aside cannot repair the survivor
 
+**Closed.** The survivor now passes over a record that no disk within reach has, after twenty rounds of asking. The case below that kept it from that is no longer silent:
+the given-up message that replaced the record is [returned](returned-streams.md), and the status is degraded. That key was out of date since the recovery either way, and an append puts it right.
+The test that demanded the stop was replaced by `aDamagedValueThatOnlyALostMessageReplacedIsPassedOverAndThatMessageIsReturned`.
+
 **Found by** the outside audit.
 
 **How it showed.** The survivor had one damaged sector. The two replicas that returned had good copies, but could not be cut, and were set aside whole. Reads stopped at the damage for good.
@@ -18,7 +22,7 @@ To keep the old replica alive until the new ones vote was not taken: the new rep
 
 **Cost.** Such a request steps through a file's headers on the maintenance thread. Compacted data needs feature level 4 at the time of the recovery.
 
-**Still open.** The repair stops at an offset that the survivor cannot read, and that compaction has removed from the other copies. A read steps over a damaged entry whose length is intact (`soDoesWhatTheDamageOnlyHides`).
+**Still open.** The repair stops at an offset that the survivor cannot read, and that compaction has removed from the other copies. A read steps over a damaged entry whose length is intact (`whatDamageOnlyHidesOutlivesARepairFromCompactedReplicas`).
 Otherwise the survivor cannot read up to the next slot of the segment's index: to search for the next entry would let a message pose as one.
 For a damaged record no fix is safe in general. If a saved message replaced it, nothing is lost by going on. If only a given-up message did, it was its key's last value or tombstone, and an older value would pass for the latest.
 Its key is on no disk, so the two cases look the same. Going on was tried, and broke the simulator's `LATEST_VALUE_SURVIVES`. Reads stop with an error instead, and the partition gets no new voters.

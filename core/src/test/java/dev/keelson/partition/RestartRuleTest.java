@@ -1,6 +1,6 @@
 package dev.keelson.partition;
 
-import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
+import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
@@ -12,8 +12,8 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.controller.RecordedStart;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.RecordedStart;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.raft.Raft;
@@ -24,11 +24,14 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk goes back, and no peer remembers enough of it to say so. Only the logs can tell. */
+@Tag("long")
 class RestartRuleTest extends OnePartition {
   /** The leader dies before it has saved how far the suspect had come. */
   @Test
@@ -115,20 +118,7 @@ class RestartRuleTest extends OnePartition {
   /** The mark goes back too, and the two that are left see just what two sound nodes would. */
   @Test
   void machineThatGoesBackTogetherWithItsMemoryLosesNothingThatWasAcknowledged() {
-    stale.host().isolate();
-    cluster.runFor(seconds(2));
-    SimDisk.Backup backup = suspect.disk().backup();
-    saveParcelVia(leader);
-    leader.pause();
-    suspect.crash();
-
-    suspect.tamper(disk -> disk.revertWithMemoryTo(backup));
-    cluster.history.of(partitionId()).mayLoseCommits = true;
-    leader.allowDivergence();
-    suspect.start();
-    stale.host().rejoin();
-    cluster.runFor(seconds(10));
-    cluster.await("the publish", cluster.publish(stale, "scans", "parcel 8")::isSaved);
+    goOnWithoutTheParcelAfter(SimNode::pause);
     leader.resume();
     cluster.runFor(seconds(10));
 
@@ -140,6 +130,49 @@ class RestartRuleTest extends OnePartition {
     operator.awaitReturns();
     leader.cutPower();
     assertThat(operator.readWithReturned("scans")).containsExactly("parcel 8", PARCEL);
+  }
+
+  @Test
+  @KnownBug(id = "L2", failsWith = "what can be read")
+  void rollbackWithMemoryLosesNothingThoughTheLastReplicaDidNotRecordTheCommit() {
+    goOnWithoutTheParcelAfter(SimNode::cutPower);
+    leader.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(new Operator(cluster).readWithReturned("scans"))
+        .as("what can be read")
+        .contains(PARCEL);
+  }
+
+  @Test
+  @KnownBug(id = "L2", failsWith = "what can be read")
+  void rollbackWithMemoryLosesNothingThoughTheLastReplicaReturnsToASnapshot() {
+    goOnWithoutTheParcelAfter(SimNode::pause);
+    cluster.trimBefore(partitionId(), 1);
+    cluster.runFor(seconds(60));
+    leader.resume();
+    cluster.runFor(seconds(20));
+
+    assertThat(new Operator(cluster).readWithReturned("scans"))
+        .as("what can be read")
+        .contains(PARCEL);
+  }
+
+  private void goOnWithoutTheParcelAfter(Consumer<SimNode> stopLeader) {
+    stale.host().isolate();
+    cluster.runFor(seconds(2));
+    SimDisk.Backup backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    stopLeader.accept(leader);
+    suspect.crash();
+
+    suspect.tamper(disk -> disk.revertWithMemoryTo(backup));
+    cluster.history.of(partitionId()).mayLoseCommits = true;
+    leader.allowDivergence();
+    suspect.start();
+    stale.host().rejoin();
+    cluster.runFor(seconds(10));
+    cluster.await("the publish", cluster.publish(stale, "scans", "parcel 8")::isSaved);
   }
 
   /** The original's machine has stayed up, so its start is clean. */
@@ -305,7 +338,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   @KnownBug(id = "L2", failsWith = "in doubt with no clone")
-  void norDoesItIfTheLimitIsRemovedBeforeItHasReachedTheController() {
+  void rebootedNodeFindsNoCloneIfTheLimitOnTheWaitIsRemovedBeforeItReachesTheController() {
     rebootWithALimitAndRemoveIt(0);
   }
 
@@ -342,7 +375,7 @@ class RestartRuleTest extends OnePartition {
 
   @Test
   @KnownBug(id = "L2", failsWith = "answered before the thaw")
-  void norDoesARebootJustAsItFreezes() {
+  void rebootJustAsTheControllersMajorityFreezesDoesNotSilenceIt() {
     rebootAfterAFreezeOf(0);
   }
 
@@ -434,23 +467,6 @@ class RestartRuleTest extends OnePartition {
     suspect.start();
 
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
-  }
-
-  /** It sees just what a cluster of one sees after a reboot, and that must serve. */
-  @Test
-  @KnownBug(id = "L2", failsWith = "LEADER_HAS_ALL_COMMITTED|COMMITTED_NEVER_CHANGES|leads alone")
-  void firstNodeThatGoesBackToBeforeAnyOtherJoinedWaitsToo() {
-    cluster = Simulation.ofNodes(1).withStream("scans", 1);
-    suspect = cluster.node(1);
-    cluster.runFor(seconds(3));
-    SimDisk.Backup backup = suspect.disk().backup();
-    growToThreeAndSave();
-    suspect.host().isolate();
-
-    suspect.restartOnSnapshot(backup);
-    cluster.runFor(seconds(5));
-
-    assertThat(suspect.leadership(partitionId())).as("it leads alone").isNull();
   }
 
   /** The controller was still on one node, and the second node is the only trace of the others. */

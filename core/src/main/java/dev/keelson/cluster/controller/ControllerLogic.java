@@ -1,6 +1,6 @@
 package dev.keelson.cluster.controller;
 
-import static dev.keelson.cluster.metadata.ValueFamily.STARTS;
+import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
@@ -9,18 +9,17 @@ import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
-import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.RecordedStart;
 import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
@@ -85,7 +84,7 @@ final class ControllerLogic {
 
   /** Adds what is due without a request. Call this before anything is decided. */
   void begin() {
-    featureLevels.finishRaise();
+    featureLevels.advance();
     deletions.begin();
   }
 

@@ -1,9 +1,15 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.cluster.metadata.Change;
+import static dev.keelson.cluster.metadata.ValueFamily.CLAIMED_IDS;
+import static dev.keelson.cluster.metadata.ValueFamily.ONLY;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
-import java.nio.ByteBuffer;
+import dev.keelson.cluster.metadata.Placement;
+import java.util.random.RandomGenerator;
 
 /**
  * The partition ids of one leadership of the controller. A deposed controller may have a creation
@@ -12,7 +18,6 @@ import java.nio.ByteBuffer;
  * can have used, and only then gives them out.
  */
 final class PartitionIds {
-  private static final String CLAIM = "ids/partitions";
 
   /** More partitions than the metadata has room for, and so than one delta can create. */
   private static final long GAP = 1_000_000;
@@ -41,14 +46,23 @@ final class PartitionIds {
   }
 
   /** Adds a claim, unless this controller has one that it can use. */
-  void claim(MetadataDelta delta) {
+  void claim(MetadataDelta delta, RandomGenerator random) {
     Metadata metadata = delta.committed();
-    if (!isClaimed(metadata)) {
+    if (!isClaimed(metadata) && !Migration.isGathering(metadata)) {
       boolean isFirst = claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
-      proposed = Math.max(claimIn(metadata), metadata.nextPartitionId()) + (isFirst ? 0 : GAP);
-      delta.add(new Change.ValuePut(CLAIM, ByteBuffer.allocate(Long.BYTES).putLong(0, proposed)));
+      proposed =
+          Math.max(claimIn(metadata), metadata.nextPartitionId())
+              + (isFirst ? 0 : gapIn(metadata, random));
+      delta.add(CLAIMED_IDS.put(ONLY, proposed));
       metadata.firstMarkOfUsedNames().forEach(delta::add);
     }
+  }
+
+  /** A controller with one replica may have been rolled back, and have forgotten any claim. */
+  private static long gapIn(Metadata metadata, RandomGenerator random) {
+    Placement controller = metadata.placement(Cluster.CONTROLLER_PARTITION);
+    return GAP
+        + (controller != null && controller.slots().size() == 1 ? random.nextLong(1L << 36) : 0);
   }
 
   private boolean isClaimed(Metadata metadata) {
@@ -56,7 +70,6 @@ final class PartitionIds {
   }
 
   private static long claimIn(Metadata metadata) {
-    ByteBuffer value = metadata.value(CLAIM);
-    return value == null ? 0 : value.getLong();
+    return requireNonNullElse(CLAIMED_IDS.get(metadata, ONLY), 0L);
   }
 }

@@ -4,10 +4,10 @@ import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
-import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
@@ -16,6 +16,7 @@ import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaRecovery;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -52,7 +53,6 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
    * @param overruled the rival histories that the new one succeeds
    * @param aboveVersion of the highest recovery that those nodes have heard of, or that is
    *     overruled. They would take a lower version for an older recovery, and go on waiting.
-   * @param stalled the partitions in which those nodes have no majority of the voters
    * @param unknownLogs those nodes' logs of partitions that are newer than the metadata
    */
   record Start(
@@ -61,9 +61,13 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
       List<Integer> present,
       List<Long> overruled,
       long aboveVersion,
-      List<Long> stalled,
       List<Long> unknownLogs,
-      boolean pausesCleanup) {}
+      boolean pausesCleanup) {
+    /** See {@link StrayHistory}. No node was asked, and the new history succeeds none. */
+    static Start ofStray(long version) {
+      return new Start(version, 0, List.of(), List.of(), 0, List.of(), true);
+    }
+  }
 
   /**
    * Does nothing, and answers false, unless this node's metadata is at the planned version and
@@ -82,13 +86,13 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
         replicaRecovery,
         cache.metadata(),
         new ControllerTail.Evidence(start.certainOffset, start.present, start.unknownLogs),
-        tail -> {
+        newest -> {
           boolean unchanged = cache.version() == plannedVersion;
           if (unchanged) {
-            cache.replace(audited(recovered(tail, start, order), actor, order));
+            cache.replace(audited(recovered(newest, start, order), actor, order));
             LOG.warn(
                 "Recovered the controller from version {} of the metadata, as version {}",
-                tail.metadata().version(),
+                newest.version(),
                 cache.version());
           }
           done.accept(unchanged);
@@ -104,8 +108,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     return metadata;
   }
 
-  private Metadata recovered(ControllerTail.Result tail, Start start, RecoveryOrder order) {
-    Metadata newest = tail.metadata();
+  private Metadata recovered(Metadata newest, Start start, RecoveryOrder order) {
     long jump = Math.max(MIN_JUMP, loop.wallMillis()) + loop.random().nextLong(MAX_RANDOM_JUMP);
     long version = Math.max(newest.version(), start.aboveVersion) + jump;
     var metadata =
@@ -116,13 +119,9 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     metadata.apply(version, newest.asChanges());
     metadata.apply(
         version,
-        History.begin(
-            version,
-            newest,
-            tail.replacedPasswords(),
-            start.present,
-            start.stalled,
-            start.overruled));
+        start.present.isEmpty()
+            ? History.beginApart(version, newest)
+            : History.begin(version, newest, start.present, start.overruled));
 
     if (start.pausesCleanup || PausedCleanup.isUnrecorded(newest)) {
       metadata.apply(version, PausedCleanup.below(metadata.nextPartitionId(), metadata));
@@ -130,10 +129,10 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     metadata.apply(version, List.of(PausedCleanup.recordedFor(version)));
 
     Change.FeatureLevel level = newest.featureLevel();
-    if (level.isRising()) {
+    int target = Math.max(level.target(), Feature.BASE_LEVEL); // A migration gathers no longer.
+    if (target > level.current()) {
       // The raise may have been called off in a version that is lost, so the nodes prepare again.
-      metadata.apply(
-          version, List.of(new Change.FeatureLevel(level.current(), level.target(), version)));
+      metadata.apply(version, List.of(new Change.FeatureLevel(level.current(), target, version)));
     }
     // A leader ignores an assignment that is older than its membership, and a membership may have
     // followed an assignment that is now lost.

@@ -4,10 +4,10 @@ import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest.Merge;
 import dev.keelson.cluster.gossip.Gossip;
-import dev.keelson.cluster.metadata.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataUpdate;
@@ -96,8 +96,7 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
           replicas,
           known,
           new ControllerTail.Evidence(0, List.of(), unknownLogs()),
-          tail -> {
-            Metadata logged = tail.metadata();
+          logged -> {
             if (cache.version() != version) {
               decline.run();
             } else {

@@ -1,5 +1,6 @@
 package dev.keelson.group.state;
 
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
@@ -72,7 +73,7 @@ public final class GroupSurvey {
       GroupRecordKey key = record.getKey();
       if (own.size() + 2 > roomForSeries) {
         break;
-      } else if (record.getValue() instanceof Offset at) {
+      } else if (record.getValue() instanceof Offset at && Topic.isValidName(key.name())) {
         own.add(new CommittedOffset(group, key.name(), key.partition(), at.offset()));
       } else if (key.kind() == GroupRecord.Kind.MEMBERSHIP) {
         members++;

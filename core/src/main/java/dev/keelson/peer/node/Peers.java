@@ -9,6 +9,7 @@ import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.Lineage;
+import dev.keelson.peer.identity.LoneRuns;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.transport.BootstrapRpc;
@@ -95,6 +96,8 @@ public interface Peers {
   RestartWait restartWait();
 
   Lineage lineage();
+
+  LoneRuns loneRuns();
 
   Compatibility compatibility();
 

@@ -48,12 +48,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that return after a recovery, and may hold the last good copy of saved messages. */
+@Tag("long")
 class LastCopyTest {
   private static final List<String> SHARED = texts("shared", 100);
   private static final List<String> AHEAD = texts("ahead", 30);
@@ -257,7 +259,13 @@ class LastCopyTest {
     assertThat(replyBytes(Service.REPAIR, request)).isLessThan(AHEAD.getFirst().length());
   }
 
-  private int replyBytes(Service service, ByteBuffer request) {
+  private int replyBytes(Service service, ByteBuffer question) {
+    int roomBytes = 1 << 20;
+    var request =
+        ByteBuffer.allocate(question.remaining() + Integer.BYTES)
+            .put(question)
+            .putInt(roomBytes)
+            .flip();
     var replies = new ArrayList<@Nullable Integer>();
     survivor
         .core()
@@ -337,7 +345,7 @@ class LastCopyTest {
   /** A lost message has replaced the second, which only the survivor still has. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whatIsSoundOnTheSurvivorOutlivesSuchARepair(boolean survivorHasCompacted) {
+  void whatIsSoundOnTheSurvivorOutlivesARepairFromCompactedReplicas(boolean survivorHasCompacted) {
     List<String> shared = keyedTexts(0, 20);
     loseTheOthersAfterTheyCompact(shared, keyedTexts(1, 2), survivorHasCompacted);
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
@@ -353,7 +361,7 @@ class LastCopyTest {
   /** The fifth lies just after the damage, and a lost message has replaced it on the others. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soDoesWhatTheDamageOnlyHides(boolean survivorHasCompacted) {
+  void whatDamageOnlyHidesOutlivesARepairFromCompactedReplicas(boolean survivorHasCompacted) {
     List<String> shared = keyedTexts(0, 20);
     loseTheOthersAfterTheyCompact(shared, keyedTexts(4, 5), survivorHasCompacted);
     survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
@@ -434,21 +442,24 @@ class LastCopyTest {
     return read;
   }
 
-  /** No disk has that key's last saved value, and to go on without it would hide the loss. */
+  /** No disk has the value that the recovery kept for that key, but one has its last value. */
   @Test
-  void aDamagedValueThatOnlyALostMessageReplacedIsNotPassedOver() {
-    List<String> shared = keyedTexts(0, 20);
-    loseTheOthersAfterTheyCompact(shared, keyedTexts(3, 4), false);
-    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+  void aDamagedValueThatOnlyALostMessageReplacedIsPassedOverAndThatMessageIsReturned() {
+    var shared = new ArrayList<>(keyedTexts(0, 20));
+    loseTheOthersAfterTheyCompact(shared, List.of(keyed(3) + "lost"), false);
+    String damaged = shared.remove(3);
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, damaged));
+    cluster.history.of(cluster.partitionOf("scans")).compaction.isOnNoDisk(3);
     operator.recover(survivor);
-    others.forEach(SimNode::start);
 
-    assertThat(readForAWhile()).isSubsetOf(shared.subList(0, 3));
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(shared);
+    assertThat(operator.returnedOf("scans")).containsExactly(keyed(3) + "lost");
   }
 
-  /** No disk has that message's key, so this looks just like the case before. */
   @Test
-  @KnownBug(id = "L14", failsWith = "waited in vain for every replica to vote")
   void aDamagedValueThatASavedMessageReplacedStopsNothing() {
     var shared = new ArrayList<>(keyedTexts(0, 20));
     shared.add(keyed(3) + "newer");
@@ -458,6 +469,9 @@ class LastCopyTest {
 
     others.forEach(SimNode::start);
     operator.awaitWhole();
+
+    shared.remove(3);
+    assertThat(cluster.readAll("scans")).isEqualTo(shared);
   }
 
   @Test
@@ -561,7 +575,7 @@ class LastCopyTest {
 
   /** It would be out of range there, and by default would go on from the end. */
   @Test
-  void butNotToBeforeTheStartOfTheLog() {
+  void aReaderWithALostEpochIsNotSentToBeforeTheStartOfTheLog() {
     int lostEpoch = recoverFromALeaderThatWasCutOff();
     operator.save("scans", "new");
     cluster.trimBefore(cluster.partitionOf("scans"), 2);
@@ -571,7 +585,7 @@ class LastCopyTest {
   }
 
   @Test
-  void soIsOneThatStayedAwayThroughASecondRecovery() {
+  void aReaderThatStayedAwayThroughTwoRecoveriesIsSentBackToWhatOnlyTheSurvivorHad() {
     int lostEpoch = recoverFromALeaderThatWasCutOff();
     operator.save("scans", "new");
     recoverAgain();
@@ -581,7 +595,7 @@ class LastCopyTest {
   }
 
   @Test
-  void soIsOneIfTheSurvivorKnewOfNoSavedMessage() {
+  void aReaderWithALostEpochIsSentBackThoughTheSurvivorKnewOfNoSavedMessage() {
     int lostEpoch = recoverFromALeaderThatWasCutOffAfter(List.of());
     operator.save("scans", "new");
     assertThat(operator.readByOffset("scans")).containsEntry(0L, "unsaved");
@@ -605,7 +619,7 @@ class LastCopyTest {
   }
 
   @Test
-  void soDoesOneThatStayedAwayThroughTwoJumpsUnlessAMessageLayBetweenThem() {
+  void aReaderThatStayedAwayThroughTwoDeletedJumpsGoesOnUnlessAMessageLayBetweenThem() {
     recoverFromALeaderThatWasCutOff();
     recoverAgain();
     operator.save("scans", "between");
@@ -757,7 +771,7 @@ class LastCopyTest {
   }
 
   @Test
-  void aStreamWhoseNameTheRecoveredControllerHasGivenAwayIsSetAside() {
+  void aStreamWhoseNameTheRecoveredControllerHasGivenAwayIsKeptUnderAnother() {
     survivor.host().isolate();
     cluster.runFor(seconds(3));
     cluster.submit(others.getFirst(), new Command.CreateTopics(List.of(NewTopic.named("lost"))));
@@ -772,13 +786,13 @@ class LastCopyTest {
 
     others.forEach(SimNode::start);
     operator.awaitWhole();
-    others.forEach(node -> assertThat(setAsideOn(node)).containsExactly("parcel 1"));
+    assertThat(cluster.readAll("lost.displaced")).containsExactly("parcel 1");
 
     operator.save("scans", "deleted on purpose");
     var id = requireNonNull(cluster.metadata().topic("scans")).id();
     cluster.submit(new Command.DeleteTopics(List.of(id)));
     cluster.runFor(seconds(2));
-    others.forEach(node -> assertThat(setAsideOn(node)).containsExactly("parcel 1"));
+    others.forEach(node -> assertThat(setAsideOn(node)).isEmpty());
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Time after time a few nodes run while all others are off, and are recovered by themselves. In the
  * end all meet, and the operator chooses among the rivals. No disk is lost.
  */
+@Tag("long")
 class RandomRivalsTest {
   private final List<String> saved = new ArrayList<>();
   private final List<String> deleted = new ArrayList<>();
@@ -45,7 +47,7 @@ class RandomRivalsTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void everySavedMessageIsKeptOrSetAside(long seed) {
+  void everySavedMessageIsKeptOrReturned(long seed) {
     random = new SplittableRandom(seed);
     cluster.history.mayHaveRivals = true;
     cluster.runFor(seconds(5));
@@ -69,10 +71,9 @@ class RandomRivalsTest {
     operator.awaitWhole();
 
     var found = new HashSet<String>();
-    cluster.nodes().forEach(node -> found.addAll(Operator.setAsideOn(node)));
     for (Topic topic : streamsIn(cluster.metadata())) {
       operator.save(topic.name(), "the end");
-      List<String> read = cluster.readAll(topic.name());
+      List<String> read = operator.readWithReturned(topic.name());
       assertThat(read).allMatch(text -> text.equals("the end") || text.endsWith(topic.name()));
       found.addAll(read);
     }

@@ -539,6 +539,7 @@ paths:
       description: >
         Every node must be up and support the level. A raise cannot be undone. The answer is 202 while nodes are still
         marking their data folders: ask with GET until `risingTo` is null. Until then, the present level calls the raise off.
+        Every cluster is past levels 1 to 3, so a request for one of those is answered with the present level.
       x-needs: ALTER on the cluster
       requestBody:
         required: true
@@ -641,6 +642,37 @@ paths:
       x-needs: ALTER_CONFIGS on the cluster
       responses: *done
 
+  /v1/merges:
+    get:
+      operationId: listMerges
+      summary: The changes with which nodes have returned after a recovery of the controller
+      x-needs: ALTER on the cluster
+      responses:
+        "200":
+          description: The merges that have not been dismissed.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  merges:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer}
+                        omitted: {type: integer, description: How many more items did not fit.}
+                        items:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              action: {type: string, description: As in the audit log.}
+                              target: {type: string}
+                              details: {type: string}
+                              taken: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/audit:
     get:
       operationId: readAuditLog
@@ -722,7 +754,7 @@ paths:
         - {name: id, in: query, description: From an earlier answer. A later stream of the same name is then left alone., schema: {type: string}}
       responses:
         "200":
-          description: The returned stream with that id is gone.
+          description: The returned stream with that id has been appended and deleted. If it was deleted sooner, the answer is 409.
           content: &appending
             application/json:
               schema: {type: object, properties: {id: {type: string}, done: {type: boolean}}}
@@ -733,6 +765,15 @@ paths:
     post:
       operationId: resumeCleanup
       summary: Let retention and compaction go by the streams' settings again, after a recovery of the controller has paused them.
+      x-needs: ALTER on the cluster
+      responses: *done
+
+  /v1/merges/{merge}:
+    parameters:
+      - {name: merge, in: path, required: true, description: The `id` in the list of merges., schema: {type: integer}}
+    delete:
+      operationId: dismissMerge
+      summary: Remove a merge from the list and from the status
       x-needs: ALTER on the cluster
       responses: *done
 
