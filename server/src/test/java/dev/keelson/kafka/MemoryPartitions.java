@@ -3,7 +3,9 @@ package dev.keelson.kafka;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.state.BatchFilter;
@@ -128,7 +130,7 @@ final class MemoryPartitions implements Partitions {
   }
 
   /** One partition that this node leads. */
-  final class Led implements LeaderHandle {
+  final class Led implements LeaderHandle, PartitionReader {
     final List<Runnable> watchers = new ArrayList<>();
     final List<Runnable> diskReads = new ArrayList<>();
     boolean onDisk;
@@ -156,6 +158,11 @@ final class MemoryPartitions implements Partitions {
     @Override
     public TrafficCounters traffic() {
       return new TrafficCounters();
+    }
+
+    @Override
+    public PartitionReader reader() {
+      return this;
     }
 
     void save(ByteBuffer batch) {
@@ -213,11 +220,12 @@ final class MemoryPartitions implements Partitions {
         return;
       }
       if (offset < startOffset || offset > endOffset) {
-        done.accept(new ReadResult.OutOfRange(startOffset, endOffset));
+        done.accept(new ReadResult.OutOfRange(startOffset, endOffset, ReadHistory.UNTOLD));
         return;
       }
       List<ByteBuffer> found = find(offset, maxBytes);
-      var result = new ReadResult.Batches(found, startOffset, endOffset, onDisk);
+      var result =
+          new ReadResult.Batches(found, startOffset, endOffset, onDisk, ReadHistory.UNTOLD);
       if (onDisk) {
         diskReads.add(() -> done.accept(result));
       } else {

@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -34,7 +35,7 @@ class ForwardedFetchTest {
     cluster.read(follower, partitionId, 1, 1, 0, results::add);
     cluster.runFor(millis(100));
 
-    assertThat(results).containsExactly(new ReadResult.Batches(List.of(), 0, 1));
+    assertThat(results).containsExactly(nothingUpTo(1));
   }
 
   @Test
@@ -114,6 +115,10 @@ class ForwardedFetchTest {
 
     cluster.runFor(seconds(121));
 
-    assertThat(results).containsExactly(new ReadResult.Batches(List.of(), 0, 0));
+    assertThat(results).containsExactly(nothingUpTo(0));
+  }
+
+  private static ReadResult nothingUpTo(long endOffset) {
+    return new ReadResult.Batches(List.of(), 0, endOffset, false, new ReadHistory(1, List.of()));
   }
 }
