@@ -54,3 +54,5 @@ The survivor's disk and the reader's request are the same in both, so the answer
 Nodes that return separate the worlds, but by then other readers may have read X at offset 1, so it can be neither dropped nor moved. Only offsets that jump at every election would separate them beforehand,
 and then no stream's offsets would count its messages. The last choice is taken, because X had then not been acknowledged when the reader passed it. A retry after the recovery may be.
 `aReaderThatWasAheadMissesNoMessageThatOnlyTheSurvivorHad` shows it, and is expected to fail.
+
+**Since then** HTTP readers have [positions](reader-positions.md), and one with a bare offset is taken back or told. What is left concerns only Kafka consumers with no epoch.

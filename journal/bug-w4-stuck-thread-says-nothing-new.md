@@ -12,3 +12,6 @@ HTTP reads are also [confirmed](bug-w3-stale-end-over-http.md), which a stuck sh
 **Test.** `StaleAnswersTest.replacedLeaderWithAStuckThreadDoesNotSayThatNothingIsNew`, `UnconfirmedAnswersTest.nodeWhoseControlLoopIsStuckDoesNotSayThatNothingIsNew`.
 
 **Cost.** After a pause of the whole process for over a second, a consumer may have to connect again. One that then tries the stuck node waits for its own timeout, as with a silent machine.
+
+**Seen since.** Only the control loop closes sockets, so while it is stuck the consumer hears nothing, and goes on after its own 30 s. In one run of four, on an overloaded machine, it had not gone on after 100 s.
+That was not traced. The node was refusing reads by then, and the client may have kept connecting to it again.

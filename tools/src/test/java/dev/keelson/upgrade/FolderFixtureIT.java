@@ -5,15 +5,26 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.keelson.cli.Ran;
+import dev.keelson.local.LocalNode;
 import dev.keelson.node.Version;
+import dev.keelson.schema.Feature;
 import dev.keelson.security.SecureCluster;
 import dev.keelson.security.client.ClientAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -43,14 +54,14 @@ class FolderFixtureIT {
     if (!Version.current().endsWith("-SNAPSHOT")) {
       assertThat(kept())
           .as("the kept folders; bin/make-fixture makes one")
-          .contains(FolderFixture.KEPT.resolve(Version.current() + ".tar.gz"));
+          .contains(FolderFixture.KEPT.resolve(Version.current() + ".tar.xz"));
     }
   }
 
   /** So that the next release's fixture can still be made when the time comes. */
   @Test
   void aFolderFromThisBuildIsRead() throws Exception {
-    Path archive = folder.resolve("fresh.tar.gz");
+    Path archive = folder.resolve("fresh.tar.xz");
     FolderFixture.make(Files.createDirectory(folder.resolve("making")), archive);
 
     check(archive);
@@ -58,7 +69,7 @@ class FolderFixtureIT {
 
   private static List<Path> kept() throws IOException {
     try (Stream<Path> files = Files.list(FolderFixture.KEPT)) {
-      return files.filter(file -> file.toString().endsWith(".tar.gz")).sorted().toList();
+      return files.filter(file -> file.toString().contains(".tar.")).sorted().toList();
     }
   }
 
@@ -71,26 +82,86 @@ class FolderFixtureIT {
 
   private void check(Path archive) throws Exception {
     Path work = Files.createTempDirectory(folder, "unpacked");
-    Ran.program("", "tar", "-xzf", archive.toString(), "-C", work.toString()).output();
+    Ran.program("", "tar", "-xf", archive.toString(), "-C", work.toString()).output();
+    List<String> kept = Files.readAllLines(work.resolve(FolderFixture.FACTS));
 
-    try (SecureCluster cluster = FolderFixture.startOnCopy(work)) {
-
-      var facts = FolderFixture.factsOf(cluster);
-
-      for (String fact : Files.readAllLines(work.resolve(FolderFixture.FACTS))) {
-        assertThat(facts).as(fact).anyMatch(found -> isSameButForAJump(found, fact));
+    try (SecureCluster cluster = FolderFixture.open(work)) {
+      while (FolderFixture.levelOf(cluster) < Feature.BASE_LEVEL) {
+        Thread.sleep(100);
       }
-      ClientAccess user =
-          cluster.access(
-              FolderFixture.USER, Files.readString(work.resolve(FolderFixture.PASSWORD_FILE)));
-      assertThat(cluster.http(user, "GET /v1/streams/scans").statusCode()).isEqualTo(200);
-      assertThat(cluster.http(user, "GET /v1/streams/devices").statusCode()).isEqualTo(403);
-      for (int sequence = 0; sequence < 2; sequence++) {
-        assertThat(FolderFixture.publishAsDevice(cluster, sequence)).contains("\"duplicate\":true");
+      FolderFixture.awaitHealth(cluster);
+      boolean isCopy = cluster.nodes().nodes().size() == 1;
+      for (LocalNode node : cluster.nodes().nodes()) {
+        leadEverythingFrom(node, cluster);
+        var facts = FolderFixture.factsOf(cluster);
+        for (String fact : kept) {
+          assertThat(facts)
+              .as("led by node %d: %s", node.id(), fact)
+              .anyMatch(found -> isCopy ? isSameButForAJump(found, fact) : found.equals(fact));
+        }
+        ClientAccess user =
+            cluster.access(
+                FolderFixture.USER, Files.readString(work.resolve(FolderFixture.PASSWORD_FILE)));
+        assertThat(cluster.http(node, user, "GET /v1/streams/scans").statusCode()).isEqualTo(200);
+        assertThat(cluster.refusalOf(user, "GET /v1/streams/devices")).isEqualTo(403);
+        for (int sequence = 0; sequence < 2; sequence++) {
+          assertThat(FolderFixture.publishAsDevice(cluster, sequence))
+              .contains("\"duplicate\":true");
+        }
       }
       assertThat(FolderFixture.publishAsDevice(cluster, 2))
-          .containsPattern("\"offset\":" + JUMPED + "\\b");
+          .containsPattern("\"offset\":" + (isCopy ? JUMPED : "2") + "\\b");
       assertThat(cluster.nodes().logs()).doesNotContain("damage", "may have lost data");
+      if (kept.stream().anyMatch(fact -> fact.startsWith("stream " + FolderFixture.EXPIRED))) {
+        assertThat(cluster.nodes().node(3).log()).contains("is copying older messages");
+        assertThatExpiredMessagesReturn(cluster);
+      }
+    }
+  }
+
+  private static void assertThatExpiredMessagesReturn(SecureCluster cluster) throws Exception {
+    cluster.keelson("feature raise --yes");
+    Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
+    settings.putAll(
+        Map.of(
+            "group.id",
+            "returned",
+            "auto.offset.reset",
+            "earliest",
+            "allow.auto.create.topics",
+            false));
+    var returned = new ArrayList<String>();
+    try (var reader = FolderFixture.consumer(settings)) {
+      reader.subscribe(List.of(FolderFixture.EXPIRED + ".returned"));
+      while (returned.size() < 100) {
+        reader.poll(Duration.ofMillis(100)).forEach(each -> returned.add(each.value()));
+      }
+    }
+    assertThat(returned)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(5_000, 5_100).mapToObj(n -> "scan " + n).toList());
+  }
+
+  private static void leadEverythingFrom(LocalNode leader, SecureCluster cluster) throws Exception {
+    var order = new ArrayList<>(cluster.nodes().nodes().stream().map(LocalNode::id).toList());
+    Collections.rotate(order, 1 - leader.id());
+    try (var admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
+      var streams = admin.listTopics().names().get();
+      var moves = new HashMap<TopicPartition, Optional<NewPartitionReassignment>>();
+      do {
+        moves.clear();
+        for (var stream : admin.describeTopics(streams).allTopicNames().get().values()) {
+          for (var each : stream.partitions()) {
+            if (each.leader() == null || each.leader().id() != leader.id()) {
+              moves.put(
+                  new TopicPartition(stream.name(), each.partition()),
+                  Optional.of(new NewPartitionReassignment(order)));
+            }
+          }
+        }
+        admin.alterPartitionReassignments(moves).all().get();
+        Thread.sleep(500);
+      } while (!moves.isEmpty());
     }
   }
 }

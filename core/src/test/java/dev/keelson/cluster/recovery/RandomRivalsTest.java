@@ -1,6 +1,5 @@
 package dev.keelson.cluster.recovery;
 
-import dev.keelson.cluster.ReturnedStreams;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
 import static dev.keelson.loop.Nanos.millis;
@@ -72,13 +71,9 @@ class RandomRivalsTest {
     operator.awaitWhole();
 
     var found = new HashSet<String>();
-    operator.awaitReturns();
-    for (Topic returned : ReturnedStreams.allIn(cluster.metadata())) {
-      found.addAll(operator.readAll(returned.partitionId(0)));
-    }
     for (Topic topic : streamsIn(cluster.metadata())) {
       operator.save(topic.name(), "the end");
-      List<String> read = cluster.readAll(topic.name());
+      List<String> read = operator.readWithReturned(topic.name());
       assertThat(read).allMatch(text -> text.equals("the end") || text.endsWith(topic.name()));
       found.addAll(read);
     }

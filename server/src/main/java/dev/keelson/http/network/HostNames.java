@@ -1,7 +1,5 @@
 package dev.keelson.http.network;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
 import java.util.List;
 import java.util.Locale;
@@ -14,12 +12,13 @@ import java.util.Locale;
 public sealed interface HostNames {
   HostNames ANY = new Any();
 
-  boolean admits(HttpHeaders headers);
+  /** {@code host} may have a port. */
+  boolean admits(String host, boolean mayBeBrowser);
 
   /** For a node that has certificates, or that its operator has opened to the network. */
   record Any() implements HostNames {
     @Override
-    public boolean admits(HttpHeaders headers) {
+    public boolean admits(String host, boolean mayBeBrowser) {
       return true;
     }
   }
@@ -27,15 +26,10 @@ public sealed interface HostNames {
   /** Addresses, which cannot be rebound; localhost; and the names that the node was given. */
   record Own(List<String> names) implements HostNames {
     @Override
-    public boolean admits(HttpHeaders headers) {
-      // Small clients often send one word, such as "x". The local network can answer for such a
-      // name, so a browser may not use it. No page can keep a browser from sending Accept-Encoding.
-      boolean mayBeBrowser =
-          headers.contains(HttpHeaderNames.ACCEPT_ENCODING)
-              || headers.contains(HttpHeaderNames.ORIGIN);
-      return headers.getAll(HttpHeaderNames.HOST).stream()
-          .map(Own::withoutPort)
-          .allMatch(host -> isOwn(host) || (!mayBeBrowser && host.indexOf('.') < 0));
+    public boolean admits(String host, boolean mayBeBrowser) {
+      // Proxies and small clients often send one word, such as "x". The local network can answer
+      // for such a name, so a browser may not use it.
+      return isOwn(withoutPort(host)) || (!mayBeBrowser && host.indexOf('.') < 0);
     }
 
     private boolean isOwn(String host) {

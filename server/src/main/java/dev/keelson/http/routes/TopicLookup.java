@@ -6,8 +6,10 @@ import dev.keelson.door.FrontDoor;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
+import dev.keelson.schema.Feature;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Turns the name in a path into a topic, and a {@code partition} parameter into a partition id. Any
@@ -24,12 +26,20 @@ public final class TopicLookup {
 
   /** Passes on the topic that the request names, or answers that there is none. */
   void find(Exchange exchange, Consumer<Topic> found) {
+    find(exchange, _ -> true, found);
+  }
+
+  /** A topic that is not the one expected is passed on only from confirmed metadata. */
+  void find(Exchange exchange, Predicate<Topic> isExpected, Consumer<Topic> found) {
     String name = exchange.request().name();
     long partition = exchange.request().parameter("partition", 0, Integer.MAX_VALUE, 0);
     BooleanSupplier isKnown =
         () -> {
           Topic topic = cluster.metadata().topic(name);
-          return door.hasCaughtUp() && topic != null && partition < topic.partitions();
+          return door.hasCaughtUp()
+              && topic != null
+              && partition < topic.partitions()
+              && isExpected.test(topic);
         };
     Consumer<Boolean> lookUp =
         isFinal -> {
@@ -56,8 +66,13 @@ public final class TopicLookup {
     return Problem.unavailable("This node has not yet caught up with the cluster.");
   }
 
-  boolean exists(long partitionId) {
-    return cluster.metadata().topicOf(partitionId) != null;
+  boolean hasName(long partitionId, String name) {
+    Topic topic = cluster.metadata().topicOf(partitionId);
+    return topic != null && topic.name().equals(name);
+  }
+
+  boolean isOn(Feature feature) {
+    return cluster.metadata().isOn(feature);
   }
 
   /**

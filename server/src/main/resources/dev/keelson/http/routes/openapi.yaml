@@ -43,14 +43,14 @@ paths:
       operationId: read
       summary: Read saved messages, by long poll or as server-sent events
       description: |
-        With `Accept: text/event-stream` the answer has no end. Each event's `id` is an offset and its
-        `data` a Message; an event named `problem` ends the stream and holds a Problem.
+        With `Accept: text/event-stream` the answer has no end. Each event's `id` is a position and its
+        `data` a Message. An event named `recovered` holds a Recovered; one named `problem` ends the stream and holds a Problem.
       x-needs: READ on the stream
       parameters:
         - name: from
           in: query
           description: |
-            An offset, `start`, `end`, `-N` for N offsets before the end, or a time such as
+            A page's `position`, an offset, `start`, `end`, `-N` for N offsets before the end, or a time such as
             `2027-01-05T09:30:00Z` for the first message with that timestamp or a later one.
           schema: {type: string, default: start}
         - name: wait
@@ -63,8 +63,8 @@ paths:
           schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}
         - name: Last-Event-ID
           in: header
-          description: Events resume after this offset, whatever `from` says.
-          schema: {type: integer, minimum: -1}
+          description: Events resume after this id or offset, whatever `from` says.
+          schema: {type: string}
       responses:
         "200":
           description: Consecutive messages, but for those that compaction has removed; none if the wait ran out.
@@ -78,6 +78,9 @@ paths:
           content: &problem
             application/problem+json:
               schema: {$ref: "#/components/schemas/Problem"}
+        "410":
+          description: The position is of another partition, or of an earlier stream with this name.
+          content: *problem
         "422":
           description: "A stored message unpacks to more than 8 MiB, has more than 10,000 headers, or is malformed. `next` follows its batch."
           content: *problem
@@ -536,6 +539,7 @@ paths:
       description: >
         Every node must be up and support the level. A raise cannot be undone. The answer is 202 while nodes are still
         marking their data folders: ask with GET until `risingTo` is null. Until then, the present level calls the raise off.
+        Every cluster is past levels 1 to 3, so a request for one of those is answered with the present level.
       x-needs: ALTER on the cluster
       requestBody:
         required: true
@@ -750,7 +754,7 @@ paths:
         - {name: id, in: query, description: From an earlier answer. A later stream of the same name is then left alone., schema: {type: string}}
       responses:
         "200":
-          description: The returned stream with that id is gone.
+          description: The returned stream with that id has been appended and deleted. If it was deleted sooner, the answer is 409.
           content: &appending
             application/json:
               schema: {type: object, properties: {id: {type: string}, done: {type: boolean}}}
@@ -986,8 +990,14 @@ components:
             - urn:keelson:sequence-reused
             - urn:keelson:sequence-used
             - urn:keelson:conflict
+            - urn:keelson:other-stream
             - urn:keelson:precondition-failed
             - urn:keelson:too-large
+            - urn:keelson:address-too-long
+            - urn:keelson:headers-too-large
+            - urn:keelson:expectation-failed
+            - urn:keelson:unknown-method
+            - urn:keelson:unsupported-version
             - urn:keelson:unsupported-encoding
             - urn:keelson:out-of-range
             - urn:keelson:unreadable-batch
@@ -1054,12 +1064,21 @@ components:
               valueBase64: *base64
     Page:
       type: object
-      required: [messages, next, startOffset, endOffset]
+      required: [messages, position, next, startOffset, endOffset]
       properties:
         messages: {type: array, items: {$ref: "#/components/schemas/Message"}}
-        next: {type: integer, description: The `from` of the next read.}
+        position: {type: string, description: The `from` of the next read.}
+        next: {type: integer, description: "The offset of that position, to compare with `endOffset`."}
         startOffset: {type: integer}
         endOffset: {type: integer}
+        recovered: {$ref: "#/components/schemas/Recovered"}
+    Recovered:
+      type: object
+      description: Because of a recovery, what this reader had read from `safeOffset` on may not be in the stream.
+      required: [safeOffset, rewound]
+      properties:
+        safeOffset: {type: integer}
+        rewound: {type: boolean, description: Whether the messages that follow begin there.}
     Settings:
       type: object
       additionalProperties: false
