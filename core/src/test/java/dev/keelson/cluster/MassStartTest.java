@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** For the full size: {@code mvn test -Dtest=MassStartTest -Dnodes=1000 -Dtest.heap=20g}. */
+@Tag("long")
 class MassStartTest {
   private static final int NODES = Integer.getInteger("nodes", 150);
 

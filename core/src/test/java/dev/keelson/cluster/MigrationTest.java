@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * with the present code, by lowering the level and having replicas expire by themselves. {@code
  * FolderFixtureIT} opens what the real builds wrote.
  */
+@Tag("long")
 class MigrationTest {
   private static final Release OLD = new Release("old", new Range(4, 4), new Range(1, 4));
   private static final int COUNT = 50;

@@ -1,6 +1,5 @@
 package dev.keelson.partition;
 
-import dev.keelson.cluster.Actor;
 import static dev.keelson.cluster.controller.RecordedStart.STARTS;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -9,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
@@ -249,7 +249,6 @@ class RestartRuleTest extends OnePartition {
     stale = cluster.node(2);
     suspect = cluster.node(3);
   }
-
 
   @Test
   void replicaThatHasComparedLogsButNotCaughtUpVotesForNoShorterLog() {

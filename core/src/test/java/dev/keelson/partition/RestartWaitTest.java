@@ -13,11 +13,13 @@ import dev.keelson.store.disk.SimDisk;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node restarts while the only peer that could know its disk to be old is away. */
+@Tag("long")
 class RestartWaitTest extends OnePartition {
   private static final long LIMIT_NANOS = seconds(30);
 

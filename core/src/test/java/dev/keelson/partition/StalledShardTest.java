@@ -13,11 +13,13 @@ import dev.keelson.sim.clients.SimProducer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard of one node stands still, under a steady load. The node's other loops go on. */
+@Tag("long")
 class StalledShardTest {
   private static final int STREAMS = 24;
 

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.sim.checks.WatchedLog;
 import dev.keelson.store.disk.SimDisk;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Partitions whose leader is well, and whose other disks are all frozen. */
+@Tag("long")
 class StuckPartitionsTest {
   private static final int STREAMS = 60;
   private static final int MEMORY_BYTES = 256 << 10;

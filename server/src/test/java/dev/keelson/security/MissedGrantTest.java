@@ -99,14 +99,14 @@ class MissedGrantTest {
   @Test
   void nodeThatWakesFromAPauseRefusesNobodyUntilItHasCaughtUp() {
     for (String user : List.of("bob", "cy", "di")) {
-    node.pause();
-    addUser(user);
-    cluster.runFor(millis(1_500));
-    node.resume();
+      node.pause();
+      addUser(user);
+      cluster.runFor(millis(1_500));
+      node.resume();
 
-    assertThat(get(READ, user)).isIn(403, 503);
-    cluster.runFor(seconds(4));
-    assertThat(get(READ, user)).isEqualTo(403);
+      assertThat(get(READ, user)).isIn(403, 503);
+      cluster.runFor(seconds(4));
+      assertThat(get(READ, user)).isEqualTo(403);
     }
   }
 

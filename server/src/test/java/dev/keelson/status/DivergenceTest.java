@@ -1,12 +1,12 @@
 package dev.keelson.status;
 
-import dev.keelson.cluster.Operator;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cluster.Operator;
 import dev.keelson.http.SimHttp;
 import dev.keelson.raft.Message;
 import dev.keelson.raft.Raft;

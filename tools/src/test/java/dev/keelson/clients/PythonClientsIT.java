@@ -1,10 +1,10 @@
 package dev.keelson.clients;
 
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.local.LocalCluster;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +33,9 @@ class PythonClientsIT {
   }
 
   private long stalls() {
-    return Pattern.compile("stood still|gone silent|too sick").matcher(cluster.logs()).results().count();
+    return Pattern.compile("stood still|gone silent|too sick")
+        .matcher(cluster.logs())
+        .results()
+        .count();
   }
 }

@@ -1,6 +1,5 @@
 package dev.keelson.http;
 
-import dev.keelson.http.client.ApiException;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +10,7 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.Route.FulfillOptions;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
 import dev.keelson.http.network.Json;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
@@ -42,7 +42,8 @@ class ConsoleIT {
   private static final Instant FIRST_SCAN = Instant.parse("2026-03-01T09:00:00Z");
   private static final int SCANS = 3000;
   private static final int LOST_SCAN = 1234;
-  private static final String STALL_OF_NODE_2 = "(Node|Nodes|and|,) 2( and 3)? (was far later|were far later|lost the majority|lost contact)";
+  private static final String STALL_OF_NODE_2 =
+      "(Node|Nodes|and|,) 2( and 3)? (was far later|were far later|lost the majority|lost contact)";
 
   private static final ConsoleBrowser BROWSER = new ConsoleBrowser();
   private static final LocalCluster CLUSTER = LocalCluster.ofNodes(3).flags("--faults").start();
@@ -100,7 +101,8 @@ class ConsoleIT {
 
     assertThat(page.locator("#reason")).containsText("Node 2's disk is slow");
     // A stall of the machine may have taken the node's partitions before its disk could.
-    assertThat(page.locator("#events")).containsText(Pattern.compile("Node 2 handed off|" + STALL_OF_NODE_2));
+    assertThat(page.locator("#events"))
+        .containsText(Pattern.compile("Node 2 handed off|" + STALL_OF_NODE_2));
     assertThat(second).containsClass("heat-4");
     assertThat(second.locator("dd").first()).hasText("0 partitions");
     tab.photograph("slow-disk");

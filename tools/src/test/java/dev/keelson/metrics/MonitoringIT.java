@@ -1,12 +1,12 @@
 package dev.keelson.metrics;
 
-import dev.keelson.local.LocalNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cli.Ran;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.network.Json;
 import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +23,8 @@ class MonitoringIT {
   private static final Path RULES = Path.of("deploy/prometheus/rules.yml");
   private static final Path DASHBOARD = Path.of("deploy/grafana/keelson.json");
   private static final Pattern METRIC = Pattern.compile("(?<![:\\w])keelson_\\w+");
-  private static final Pattern LATE = Pattern.compile("none of its peers|standing still|losing packets|further away");
+  private static final Pattern LATE =
+      Pattern.compile("none of its peers|standing still|losing packets|further away");
 
   @Test
   void aNodeWithAFrozenDiskServesEveryMetricThatIsUsed() throws IOException {

@@ -1,6 +1,5 @@
 package dev.keelson.cluster.recovery;
 
-import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
@@ -9,6 +8,7 @@ import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.recovery.RecoveryPlanner.Planned;
@@ -328,7 +328,12 @@ public final class RecoveryCoordinator implements Recoveries {
   }
 
   /** A stall ends a link and its calls. The node is absent only if no new link comes either. */
-  private <T> void call(int node, ByteBuffer request, long deadlineNanos, Function<ByteBuffer, T> decoder, Consumer<@Nullable T> done) {
+  private <T> void call(
+      int node,
+      ByteBuffer request,
+      long deadlineNanos,
+      Function<ByteBuffer, T> decoder,
+      Consumer<@Nullable T> done) {
     boolean wasLinked = peers.isUp(node);
     Consumer<@Nullable T> answered =
         answer -> {
@@ -402,7 +407,9 @@ public final class RecoveryCoordinator implements Recoveries {
               actor,
               start,
               order,
-              recovered -> reply.accept(new Encoder().flag(recovered || isCarriedOut(order)).end().written()));
+              recovered ->
+                  reply.accept(
+                      new Encoder().flag(recovered || isCarriedOut(order)).end().written()));
     }
   }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Streams are created, moved, changed and deleted while the nodes stop one by one. The controller
  * is recovered from those that stopped first, and the rest return in any order. No disk is lost.
  */
+@Tag("long")
 class RandomHistoryTest {
   private final Map<String, List<String>> savedByStream = new TreeMap<>();
   private SplittableRandom random = new SplittableRandom(0);

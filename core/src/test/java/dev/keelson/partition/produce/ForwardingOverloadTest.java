@@ -12,11 +12,13 @@ import dev.keelson.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes are given more to forward than the leader, or the way to it, can take. */
+@Tag("long")
 class ForwardingOverloadTest {
   private static final int STREAMS = 9;
 

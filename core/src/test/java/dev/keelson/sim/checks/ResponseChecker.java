@@ -162,7 +162,8 @@ public final class ResponseChecker {
         if (!LongStream.range(earlier.storedAt, earlier.storedAt + earlier.records)
             .allMatch(forgetting::mayBeGone)) {
           throw NO_DUPLICATE.broken(
-              "%s of %s goes back past %s, which is retained".formatted(sequence, partition, earlier));
+              "%s of %s goes back past %s, which is retained"
+                  .formatted(sequence, partition, earlier));
         }
         expired.add(earlier);
       }

@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Stops the store after each event of some work in turn, and checks what the next start finds. */
+@Tag("long")
 class CleanerCrashTest {
   enum Stop {
     CRASH,
