@@ -7,7 +7,6 @@ from kafka import KafkaAdminClient, KafkaConsumer, KafkaProducer, TopicPartition
 from kafka.admin import ConfigResource, ConfigResourceType, NewPartitions, NewTopic
 
 servers = sys.argv[1].split(",")
-admin = KafkaAdminClient(bootstrap_servers=servers)
 
 
 def ask(call, argument, if_done=()):
@@ -33,6 +32,8 @@ def alter(resource):
     if code != 0:
         raise errors.for_code(code)(message)
 
+
+admin = ask(lambda known: KafkaAdminClient(bootstrap_servers=known), servers)
 
 # A topic is created by its first message, and read in a group.
 producer = KafkaProducer(bootstrap_servers=servers)

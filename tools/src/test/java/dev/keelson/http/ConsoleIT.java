@@ -97,7 +97,7 @@ class ConsoleIT {
     tab.open(HOME, "");
     Locator second = page.getByLabel("Node 2");
 
-    second.getByText("Slow this disk").click();
+    persist(second.getByText("Slow this disk")::click, 503, 504);
 
     assertThat(page.locator("#reason")).containsText("Node 2's disk is slow");
     // A stall of the machine may have taken the node's partitions before its disk could.
@@ -107,11 +107,24 @@ class ConsoleIT {
     assertThat(second.locator("dd").first()).hasText("0 partitions");
     tab.photograph("slow-disk");
 
-    second.getByText("Heal").click();
+    persist(second.getByText("Heal")::click, 503, 504);
     assertThat(page.locator("#events")).containsText("Node 2 found its disk well again");
 
     page.reload();
     assertThat(page.locator("#disk-chart .band").first()).isAttached();
+  }
+
+  /** Presses again after those answers, but only on a machine whose stalls have cut links. */
+  private void persist(Runnable press, Integer... statuses) {
+    int status;
+    do {
+      status = page.waitForResponse(answer -> !answer.request().method().equals("GET"), press).status();
+System.out.println("@@status "+status);
+    } while (List.of(statuses).contains(status) && hasLostALink());
+  }
+
+  private static boolean hasLostALink() {
+    return CLUSTER.logs().contains("gone silent");
   }
 
   @Test
@@ -175,11 +188,11 @@ class ConsoleIT {
     page.getByLabel("Partitions").fill("1");
     page.getByLabel("Move to").selectOption("offset");
     page.locator("[name=offset]").fill("960");
-    tab.press("Preview");
+    persist(() -> tab.press("Preview"), 503);
     assertThat(tab.rows("reset")).containsText("reads 40 again");
     assertThat(tab.rows("offset").locator("b")).hasText(new String[] {"0", "0", "0"});
     tab.photograph("reset");
-    tab.press("Reset 1 offset");
+    persist(() -> tab.press("Reset 1 offset"), 503);
 
     assertThat(tab.rows("offset").locator("b")).hasText(new String[] {"40", "0", "0"});
     try (var consumer = consumerInGroup("night/shift")) {
@@ -213,7 +226,7 @@ class ConsoleIT {
     tab.open(HOME, "streams");
     tab.press("New stream");
     page.getByLabel("Name").fill("notes");
-    tab.press("Create");
+    persist(() -> tab.press("Create"), 503);
     assertThat(tab.rows("partition").locator(".replica.leader")).hasCount(1);
 
     tab.follow("Messages");
@@ -245,7 +258,7 @@ class ConsoleIT {
     tab.press("Save");
     tab.press("Add partitions");
     page.getByLabel("Partitions in all").fill("4");
-    tab.press("Add 3 partitions");
+    persist(() -> tab.press("Add 3 partitions"), 503);
     assertThat(page.locator(".figures dd").first()).hasText("4");
     assertThat(page.locator(".figures dt")).hasText(new String[] {"Partitions", "Offsets", "Size"});
     tab.photograph("settings");
@@ -269,7 +282,7 @@ class ConsoleIT {
         API.send("POST", "/v1/streams/notes/batches", Map.of("messages", messages));
         return;
       } catch (ApiException e) {
-        if (!e.isUnavailable() || !CLUSTER.logs().contains("gone silent")) {
+        if (!e.isUnavailable() || !hasLostALink()) {
           throw e;
         }
       }

@@ -23,6 +23,7 @@ class MonitoringIT {
   private static final Path RULES = Path.of("deploy/prometheus/rules.yml");
   private static final Path DASHBOARD = Path.of("deploy/grafana/keelson.json");
   private static final Pattern METRIC = Pattern.compile("(?<![:\\w])keelson_\\w+");
+  private static final Pattern LOST_LINK = Pattern.compile("gone silent|too sick");
   private static final Pattern LATE =
       Pattern.compile("none of its peers|standing still|losing packets|further away");
 
@@ -36,19 +37,15 @@ class MonitoringIT {
       String fromStart = "auto.offset.reset=earliest";
       Ran.program("", "kcat", "-b", brokers, "-X", fromStart, "-e", "-G", "dispatch", "scans")
           .output();
-      for (var node : cluster.nodes()) {
-        new ApiClient(node.httpUri("/")).stallDisk(node.id());
-      }
 
-      var all = new StringBuilder();
+      List<String> scraped = scrapeWithFrozenDisks(cluster);
+
       for (var node : cluster.nodes()) {
-        String metrics = get(node.httpUri("/metrics").toString());
-        Ran.program(metrics, "promtool", "check", "metrics").output();
+        Ran.program(scraped.get(node.id() - 1), "promtool", "check", "metrics").output();
         assertThat(readinessOnceOnTime(node)).isEqualTo("ready\n200");
-        all.append(metrics);
       }
-
-      assertThat(metricsIn(all.toString()))
+      String all = String.join("", scraped);
+      assertThat(metricsIn(all))
           .containsAll(metricsIn(Files.readString(RULES) + Files.readString(DASHBOARD)));
       assertThat(all)
           .contains("keelson_release{version=", "keelson_feature_level ")
@@ -84,6 +81,36 @@ class MonitoringIT {
 
     assertThat(Ran.program("", "promtool", "check", "rules", file.toString()).output())
         .contains(group.size() + " rules found");
+  }
+
+  /**
+   * Only a leader has its partition's metrics. If a stall takes one away, frozen disks cannot elect another, so the scene is set again.
+   */
+  private static List<String> scrapeWithFrozenDisks(LocalCluster cluster) throws IOException {
+    while (true) {
+      for (var node : cluster.nodes()) {
+        new ApiClient(node.httpUri("/")).stallDisk(node.id());
+      }
+      List<String> scraped = scrape(cluster);
+      if (showsLeaders(scraped) || !LOST_LINK.matcher(cluster.logs()).find()) {
+        return scraped;
+      }
+      for (var node : cluster.nodes()) {
+        new ApiClient(node.httpUri("/")).healDisk(node.id());
+      }
+      while (!showsLeaders(scrape(cluster))) {
+        Thread.onSpinWait();
+      }
+    }
+  }
+
+  private static List<String> scrape(LocalCluster cluster) {
+    return cluster.nodes().stream().map(node -> get(node.httpUri("/metrics").toString())).toList();
+  }
+
+  private static boolean showsLeaders(List<String> scraped) {
+    String all = String.join("", scraped);
+    return all.contains("_committed_offset{group=") && all.contains("_end_offset{partition=\"0\",stream=\"scans\"}");
   }
 
   /** A stall makes a node unready for a while. If its frozen disk did, this would never return. */

@@ -327,7 +327,7 @@ public final class RecoveryCoordinator implements Recoveries {
     call(node, request.end().written(), deadlineNanos, decoder, done);
   }
 
-  /** A stall ends a link and its calls. The node is absent only if no new link comes either. */
+  /** A stall ends a link and its calls, so a node that may be alive is asked again. */
   private <T> void call(
       int node,
       ByteBuffer request,
@@ -337,7 +337,7 @@ public final class RecoveryCoordinator implements Recoveries {
     boolean wasLinked = peers.isUp(node);
     Consumer<@Nullable T> answered =
         answer -> {
-          if (answer == null && wasLinked && controllerRecovery.loop().nanos() < deadlineNanos) {
+          if (answer == null && (wasLinked || cluster.isUp(node)) && controllerRecovery.loop().nanos() < deadlineNanos) {
             call(node, request, deadlineNanos, decoder, done);
           } else {
             done.accept(answer);

@@ -1,5 +1,7 @@
 package dev.keelson.cluster.recovery;
 
+import org.junit.jupiter.api.Test;
+import java.util.SplittableRandom;
 import static dev.keelson.loop.Nanos.micros;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -21,13 +23,8 @@ class StallDuringRecoveryTest {
   @CsvSource({"1, 1", "1, 2", "2, 1", "2, 2", "2, 3"})
   void recoveryIsDoneWheneverANodeBrieflyStandsStill(int asked, int stalled) {
     for (int afterMicros = 0; afterMicros <= 1_000; afterMicros += 100) {
-      Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+      Simulation cluster = withMovedFolders();
       var operator = new Operator(cluster);
-      operator.save("scans", "parcel");
-      cluster.runFor(seconds(1));
-      cluster.nodes().forEach(SimNode::crash);
-      cluster.nodes().forEach(node -> node.restartOnCopyOf(node.disk().backup()));
-      cluster.runFor(seconds(5));
       SimNode via = cluster.node(asked);
 
       List<Outcome> outcomes = operator.begin(via, Scope.ALL, operator.plan(via));
@@ -43,5 +40,36 @@ class StallDuringRecoveryTest {
       operator.awaitWhole();
       assertThat(cluster.readAll("scans")).containsExactly("parcel");
     }
+  }
+
+  @Test
+  void noPlanGivesUpANodeWhileTheNodesTakeTurnsToStandStill() {
+    Simulation cluster = withMovedFolders();
+    cluster.nodes().forEach(node -> node.host().setLagNanos(millis(20)));
+    var random = new SplittableRandom(1);
+    keepStalling(cluster, random);
+
+    for (int plans = 0; plans < 200; plans++) {
+      cluster.runFor(millis(random.nextInt(500)));
+      assertThat(new Operator(cluster).plan(cluster.node(1)).unreachable()).isEmpty();
+    }
+  }
+
+  private static void keepStalling(Simulation cluster, SplittableRandom random) {
+    SimNode node = cluster.node(1 + random.nextInt(3));
+    long stallNanos = millis(random.nextInt(200, 700));
+    node.pause();
+    cluster.after(stallNanos, node::resume);
+    cluster.after(stallNanos + millis(random.nextInt(1, 600)), () -> keepStalling(cluster, random));
+  }
+
+  private static Simulation withMovedFolders() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    new Operator(cluster).save("scans", "parcel");
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(node -> node.restartOnCopyOf(node.disk().backup()));
+    cluster.runFor(seconds(5));
+    return cluster;
   }
 }
