@@ -118,8 +118,8 @@ class ConsoleIT {
   private void persist(Runnable press, Integer... statuses) {
     int status;
     do {
-      status = page.waitForResponse(answer -> !answer.request().method().equals("GET"), press).status();
-System.out.println("@@status "+status);
+      status =
+          page.waitForResponse(answer -> !answer.request().method().equals("GET"), press).status();
     } while (List.of(statuses).contains(status) && hasLostALink());
   }
 

@@ -84,7 +84,8 @@ class MonitoringIT {
   }
 
   /**
-   * Only a leader has its partition's metrics. If a stall takes one away, frozen disks cannot elect another, so the scene is set again.
+   * Only a leader has its partition's metrics. If a stall takes one away, frozen disks cannot elect
+   * another, so the scene is set again.
    */
   private static List<String> scrapeWithFrozenDisks(LocalCluster cluster) throws IOException {
     while (true) {
@@ -110,7 +111,8 @@ class MonitoringIT {
 
   private static boolean showsLeaders(List<String> scraped) {
     String all = String.join("", scraped);
-    return all.contains("_committed_offset{group=") && all.contains("_end_offset{partition=\"0\",stream=\"scans\"}");
+    return all.contains("_committed_offset{group=")
+        && all.contains("_end_offset{partition=\"0\",stream=\"scans\"}");
   }
 
   /** A stall makes a node unready for a while. If its frozen disk did, this would never return. */

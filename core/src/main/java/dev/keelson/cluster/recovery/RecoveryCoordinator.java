@@ -337,7 +337,9 @@ public final class RecoveryCoordinator implements Recoveries {
     boolean wasLinked = peers.isUp(node);
     Consumer<@Nullable T> answered =
         answer -> {
-          if (answer == null && (wasLinked || cluster.isUp(node)) && controllerRecovery.loop().nanos() < deadlineNanos) {
+          if (answer == null
+              && (wasLinked || cluster.isUp(node))
+              && controllerRecovery.loop().nanos() < deadlineNanos) {
             call(node, request, deadlineNanos, decoder, done);
           } else {
             done.accept(answer);

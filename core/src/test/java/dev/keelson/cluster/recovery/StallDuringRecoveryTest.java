@@ -1,7 +1,5 @@
 package dev.keelson.cluster.recovery;
 
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
 import static dev.keelson.loop.Nanos.micros;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -14,6 +12,8 @@ import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
