@@ -56,3 +56,48 @@ Both now use their classes before the search begins. The limits are as they were
 
 It failed at 4 of 8 seeds, and at all 8 once the log had readings of the clock. The simulated disk let the log's second thread write and sync while the first still held the writers' lock, to make a new file.
 The high-water mark then ran ahead of a frame that was yet to be written, which the real lock prevents. `SimDisk` now keeps those writes in order, and all 8 pass.
+
+## Four tests on a machine that stalls
+
+`RecoverIT`, `MonitoringIT`, `ConsoleIT` and `PythonClientsIT` each failed on a busy machine. To bring that about, a script stopped one of the test's nodes at a time with SIGSTOP, for 200 to 700 ms,
+about once a second. Each stop cuts the node's links. Below, "with stalls" means that.
+
+### `RecoverIT`: the system was wrong
+
+It had been told "The recovery was interrupted". With stalls it failed two runs of two, with "the cluster is no longer as that plan found it". The simulator showed both, in 14 of 105 timings of one pause.
+A recovery made each call once, and a call ends with its link. So a plan listed a living node as unreachable, and offered to give it up. And if the survivor's answer was lost, a recovered controller was called an interruption.
+
+| a failed call is repeated, for up to 5 s | plans of 450 that lack a living node | a plan with two dead nodes takes |
+|---|---|---|
+| never | 179 | 2.0 s |
+| if it was sent over a link | 46 | 2.0 s |
+| **that, or if gossip takes the node for alive** | 0 | 2.0 s |
+| if it failed within 2 s | 0 | 3.5 s |
+| always | 0 | 6.1 s |
+
+The second rule was the first guess. It passed with one pause, and failed on real processes: a call that waits for a link can get one, and lose it at the next stall.
+A survivor now answers a repeated order with yes if it has carried that order out. `StallDuringRecoveryTest` has both cases, and `RecoverIT` is unchanged.
+It still waits for "all is well", which is not true while nodes keep dropping out, so it can time out if the stalls never end.
+
+### `MonitoringIT`: the test was wrong
+
+A node that has just stood still answers `/readyz` with 503, "can reach none of its peers", as the guide says: 8 of 549 answers, with stops of up to 2.5 s.
+The test now asks again after that reason or a sickness, with the disks still frozen, and must get "ready". Any other reason fails it at once.
+
+It then failed four runs of four in other ways. Only a leader has its groups' metrics, and frozen disks elect nobody once a stall has deposed it.
+If those metrics are missing and a node has logged a lost link, the test thaws the disks and sets the scene again. Every metric must still come from one scrape with all disks frozen. Four runs of four passed.
+
+### `ConsoleIT`: the test was wrong
+
+It waited 90 s for "Node 2 handed off", after a stall had already taken that node's partitions. The timeline must now show either the hand-off or that node's stall, and the node must still lead nothing.
+In another run a reset and a slow disk never took effect, probably because their requests were refused while a link was down. A publish was seen to get such a 503.
+The test now repeats those requests after a 503, and a fault's after a 504, but only if a node has logged a lost link. One run with stalls then passed, in which no button had to be pressed again.
+The first timeout left no log, so its cause may have been another.
+
+### `PythonClientsIT`: mended in part
+
+The error that `alter_configs` got was not printed, and did not come again in over 1,400 calls with stalls. By the code it was a timeout or `NOT_CONTROLLER`, and both mean "ask again".
+What did come was closed connections. Neither admin client repeats a call, so the scripts now do, and print the error. A repeat fails the test unless a node has logged a stall meanwhile.
+
+**Left.** With stalls, kafka-python's script still fails about one run in three. The client raises `ValueError` if its first connection closes while it probes for versions, and its producer by default never retries.
+The test is of default settings, so those stay. Once the script hung for two minutes. That did not come again in 17 runs that would have printed its stack, and is not explained.

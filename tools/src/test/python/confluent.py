@@ -1,16 +1,30 @@
 """Uses a cluster through confluent-kafka at its default settings. PythonClientsIT runs this."""
 
 import sys
+import time
 
-from confluent_kafka import TIMESTAMP_LOG_APPEND_TIME, Consumer, KafkaException, Producer
+from confluent_kafka import TIMESTAMP_LOG_APPEND_TIME, Consumer, KafkaError, KafkaException, Producer
 from confluent_kafka.admin import AdminClient, ConfigResource, NewPartitions, NewTopic
 
 servers = {"bootstrap.servers": sys.argv[1]}
 admin = AdminClient(servers)
 
 
-def result(futures):
-    return next(iter(futures.values())).result()
+def ask(call, item, if_done=None):
+    """This admin client leaves retries to its program. A repeat may get the error `if_done`."""
+    transient = (KafkaError._TRANSPORT, KafkaError.NOT_CONTROLLER, KafkaError.REQUEST_TIMED_OUT)
+    accepted = None
+    while True:
+        try:
+            return next(iter(call([item]).values())).result()
+        except KafkaException as error:
+            if error.args[0].code() == accepted:
+                return None
+            if error.args[0].code() not in transient:
+                raise
+            print("asking again after", error)
+            accepted = if_done
+            time.sleep(0.1)
 
 
 def publish(topic, messages):
@@ -38,7 +52,8 @@ assert [message.value() for message in read("rd-scans", 100)] == sent
 
 # The leader's time reaches both the producer and the consumer, through a change of codec.
 stamped = {"message.timestamp.type": "LogAppendTime", "compression.type": "lz4"}
-result(admin.create_topics([NewTopic("rd-depots", 1, replica_assignment=[[3, 1]], config=stamped)]))
+depots = NewTopic("rd-depots", 1, replica_assignment=[[3, 1]], config=stamped)
+ask(admin.create_topics, depots, KafkaError.TOPIC_ALREADY_EXISTS)
 [saved] = publish("rd-depots", [b"parcel"])
 [message] = read("rd-depots", 1)
 assert message.timestamp() == saved.timestamp() and saved.timestamp()[0] == TIMESTAMP_LOG_APPEND_TIME
@@ -46,11 +61,11 @@ assert admin.list_topics("rd-depots").topics["rd-depots"].partitions[0].replicas
 
 
 def alter(name, value):
-    result(admin.alter_configs([ConfigResource("topic", "rd-depots", {name: value})]))
+    ask(admin.alter_configs, ConfigResource("topic", "rd-depots", {name: value}))
 
 
 def settings():
-    return result(admin.describe_configs([ConfigResource("topic", "rd-depots")]))
+    return ask(admin.describe_configs, ConfigResource("topic", "rd-depots"))
 
 
 alter("retention.ms", "3600000")
@@ -69,6 +84,6 @@ try:
 except KafkaException as refusal:
     assert refusal.args[0].fatal(), refusal
 
-result(admin.create_partitions([NewPartitions("rd-depots", 2)]))
-result(admin.delete_topics(["rd-depots"]))
+ask(admin.create_partitions, NewPartitions("rd-depots", 2), KafkaError.INVALID_PARTITIONS)
+ask(admin.delete_topics, "rd-depots", KafkaError.UNKNOWN_TOPIC_OR_PART)
 print("done")
