@@ -1,6 +1,7 @@
 # N56: The retry of a saved message is refused by the stream's settings
 
 The late attempt can still be stored, but [the next message is no longer lost](bug-g1-reused-number.md).
+An entry that bars the number and its content would also bar the same message once the limit has been raised for it. To tell those apart, every publish would have to name the settings that admitted it.
 
 **Found by** a tester of the core, on real processes.
 

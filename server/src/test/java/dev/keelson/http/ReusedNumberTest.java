@@ -149,9 +149,9 @@ class ReusedNumberTest {
   }
 
   private static void assertUsed(ReceivedResponse answer, int next) {
-    assertThat(answer.body()).contains("sequence-used");
+    assertThat(answer.body()).contains("sequence-used").doesNotContain("expected");
     assertThat(answer.status()).isEqualTo(409);
-    assertThat(answer.text("/expected")).isEqualTo(Integer.toString(next));
+    assertThat(answer.text("/next")).isEqualTo(Integer.toString(next));
   }
 
   private void configure(String settings) {

@@ -159,8 +159,7 @@ final class PublishCommand implements Callable<Integer> {
       if (e instanceof ApiException refusal && refusal.isTooLarge() && some.size() > 1) {
         return 0;
       } else if (e instanceof ApiException refusal && refusal.is(Problem.Kind.SEQUENCE_USED)) {
-        int used =
-            Math.clamp(refusal.problem().path("expected").asLong() - sequence, 1, some.size());
+        int used = Math.clamp(refusal.problem().path("next").asLong() - sequence, 1, some.size());
         skipped += used;
         return used;
       } else if (e instanceof ApiException refusal && refusal.is(Problem.Kind.SEQUENCE_REUSED)) {

@@ -8,7 +8,10 @@ import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one shard's logs for whoever looks for a producer's batches. Scans take turns, a small
@@ -28,6 +31,9 @@ final class LogScans {
     /** The committed offset from which to read. */
     long cursor();
 
+    /** Scans with the same owner share one turn, so that many of them delay nobody else. */
+    long owner();
+
     /** If it is not, it hears nothing more. */
     boolean isWanted();
 
@@ -38,12 +44,34 @@ final class LogScans {
     void accept(List<ByteBuffer> payloads);
   }
 
+  /** Scans that wait, of which each owner in turn has one taken. */
+  private static final class Turns {
+    private final SequencedMap<Long, ArrayDeque<Scan>> byOwner = new LinkedHashMap<>();
+
+    void add(Scan scan) {
+      byOwner.computeIfAbsent(scan.owner(), _ -> new ArrayDeque<>()).addLast(scan);
+    }
+
+    /** Null if none is left that is wanted. */
+    @Nullable Scan take() {
+      while (!byOwner.isEmpty()) {
+        var first = byOwner.pollFirstEntry();
+        Scan scan = first.getValue().removeFirst();
+        if (!first.getValue().isEmpty()) {
+          byOwner.put(first.getKey(), first.getValue());
+        }
+        if (scan.isWanted()) {
+          return scan;
+        }
+      }
+      return null;
+    }
+  }
+
   private final Loop loop;
-  private final ArrayDeque<Scan> requested = new ArrayDeque<>();
-
-  /** The first is being read. */
-  private final ArrayDeque<Scan> onDisk = new ArrayDeque<>();
-
+  private final Turns requested = new Turns();
+  private final Turns forDisk = new Turns();
+  private boolean isReadingDisk;
   private boolean isScheduled;
   private int bytesLeft;
 
@@ -52,12 +80,12 @@ final class LogScans {
   }
 
   void request(Scan scan) {
-    requested.addLast(scan);
+    requested.add(scan);
     scheduleTurn();
   }
 
   private void scheduleTurn() {
-    if (!isScheduled && !requested.isEmpty()) {
+    if (!isScheduled && !requested.byOwner.isEmpty()) {
       isScheduled = true;
       loop.schedule(0, this::takeTurn);
     }
@@ -65,13 +93,10 @@ final class LogScans {
 
   private void takeTurn() {
     bytesLeft = PIECE_BYTES;
-    for (int left = requested.size(); left > 0 && bytesLeft > 0; left--) {
-      Scan scan = requested.removeFirst();
-      if (scan.isWanted() && !readMemory(scan)) {
-        onDisk.addLast(scan);
-        if (onDisk.size() == 1) {
-          readDisk();
-        }
+    for (Scan scan; bytesLeft > 0 && (scan = requested.take()) != null; ) {
+      if (!readMemory(scan)) {
+        forDisk.add(scan);
+        readDisk();
       }
     }
     isScheduled = false;
@@ -98,17 +123,17 @@ final class LogScans {
   }
 
   private void readDisk() {
-    while (!onDisk.isEmpty() && !onDisk.getFirst().isWanted()) {
-      onDisk.removeFirst();
-    }
-    Scan scan = onDisk.peekFirst();
+    Scan scan = isReadingDisk ? null : forDisk.take();
     if (scan != null) {
-      scan.log().readFromOffset(scan.cursor(), PIECE_BYTES, Priority.BACKGROUND, this::onRead);
+      isReadingDisk = true;
+      scan.log()
+          .readFromOffset(
+              scan.cursor(), PIECE_BYTES, Priority.BACKGROUND, read -> onRead(scan, read));
     }
   }
 
-  private void onRead(Read read) {
-    Scan scan = onDisk.removeFirst();
+  private void onRead(Scan scan, Read read) {
+    isReadingDisk = false;
     readDisk();
     if (scan.isWanted()) {
       scan.accept(read instanceof Read.Entries found ? payloadsOf(found.entries()) : List.of());

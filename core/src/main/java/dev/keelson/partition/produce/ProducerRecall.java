@@ -200,6 +200,12 @@ final class ProducerRecall implements LogScans.Scan {
     return cursor;
   }
 
+  /** A pass serves everybody, so it has turns of its own. */
+  @Override
+  public long owner() {
+    return Long.MIN_VALUE + replica.partitionId();
+  }
+
   @Override
   public boolean isWanted() {
     return !replica.isDeleted() && replica.raft().term() == term;

@@ -102,7 +102,8 @@ final class RetryComparison implements LogScans.Scan {
     if (sequence < end && readBytes < MAX_READ_BYTES) {
       scans.request(this);
     } else {
-      answer(equal > 0 && equal == end - first ? ifEqual : new Outcome.Used(trail.next()));
+      boolean isSame = (equal > 0 && equal == end - first) || trail.endsWith(publish.payload());
+      answer(isSame ? ifEqual : new Outcome.Used(trail.next()));
     }
   }
 
@@ -220,6 +221,12 @@ final class RetryComparison implements LogScans.Scan {
   @Override
   public long cursor() {
     return cursor;
+  }
+
+  @Override
+  public long owner() {
+    int user = Payload.user(publish.payload());
+    return user == 0 ? replica.partitionId() : -user;
   }
 
   @Override

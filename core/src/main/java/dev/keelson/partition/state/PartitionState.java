@@ -82,6 +82,7 @@ public final class PartitionState {
       int bytes,
       long key,
       boolean isSelfNamed,
+      int checksum,
       short epoch,
       int sequence)
       implements Summary {}
@@ -319,13 +320,15 @@ public final class PartitionState {
 
   private Published summarize(Entry entry) {
     ByteBuffer payload = entry.payload();
+    boolean isSelfNamed = Payload.isSelfNamed(payload);
     return new Published(
         entry.index(),
         logEndOffset,
         entry.records(),
         payload.remaining(),
         Payload.producerKey(payload),
-        Payload.isSelfNamed(payload),
+        isSelfNamed,
+        isSelfNamed ? Payload.checksumOfOnlyRecord(payload) : 0,
         Payload.producerEpoch(payload),
         Payload.sequence(payload) & SEQUENCE_MASK);
   }
@@ -433,7 +436,13 @@ public final class PartitionState {
     uncommittedBytes -= batch.bytes;
     if (batch.key != Partitions.NO_PRODUCER) {
       producers.record(
-          batch.key, batch.isSelfNamed, batch.epoch, batch.sequence, batch.records, batch.offset);
+          batch.key,
+          batch.isSelfNamed,
+          batch.checksum,
+          batch.epoch,
+          batch.sequence,
+          batch.records,
+          batch.offset);
       Ahead newest = newestUncommitted(batch.key);
       if (newest != null && newest.index == batch.index) {
         newestByProducer().remove(batch.key);

@@ -25,6 +25,7 @@ public final class Payload {
   private static final int BASE_SEQUENCE = BATCH + 53;
   private static final int HEADER_BYTES = BATCH + 61;
 
+  private static final int CODEC = 0x07;
   private static final int APPEND_TIME_ATTRIBUTE = 0x08;
 
   /** Above the user, and three bits that 0.3.0 may set. */
@@ -63,6 +64,24 @@ public final class Payload {
   /** As {@link #isSelfNamed(ByteBuffer)}, for a batch that has no producer's key in front. */
   public static boolean isSelfNamed(long producerKey, ByteBuffer batch) {
     return batch.getLong(batch.position() + PRODUCER_ID - BATCH) == (producerKey & Long.MAX_VALUE);
+  }
+
+  /**
+   * A checksum of the key, value and headers of a batch's only record. It is 0 if there are several
+   * records, or they are compressed, which would be too much work for every replica.
+   */
+  public static int checksumOfOnlyRecord(ByteBuffer payload) {
+    if (records(payload) != 1 || (payload.getShort(payload.position() + ATTRIBUTES) & CODEC) != 0) {
+      return 0;
+    }
+    // Four varints come first: the length, the attributes, and the deltas of time and offset.
+    int at = payload.position() + HEADER_BYTES;
+    for (int passed = 0; passed < 4 && at < payload.limit(); at++) {
+      passed += payload.get(at) >= 0 ? 1 : 0;
+    }
+    var checksum = new CRC32C();
+    checksum.update(payload.slice(at, payload.limit() - at));
+    return (int) checksum.getValue();
   }
 
   /** A copy of the payload without its records. */

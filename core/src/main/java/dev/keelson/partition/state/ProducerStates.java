@@ -64,7 +64,8 @@ final class ProducerStates {
   private static final int RECORDS = 6;
   private static final int OFFSET = 7;
   private static final int SPAN = 9;
-  private static final int ROW_INTS = 10;
+  private static final int CHECKSUM = 10;
+  private static final int ROW_INTS = 11;
   private static final int BATCH_INTS = 3;
 
   // A self-named producer's span is the distance from its first message to its last batch. A
@@ -185,10 +186,17 @@ final class ProducerStates {
       latest.add(new ProducerTrail.Batch(batches[i], longAt(batches, i + 1)));
     }
     long firstOffset = knowsSpan(row) ? lastOffset(row) - cell(row, SPAN) : -1;
-    return new ProducerTrail(cell(row, NEXT), firstOffset, latest);
+    return new ProducerTrail(cell(row, NEXT), firstOffset, latest, cell(row, CHECKSUM));
   }
 
-  void record(long key, boolean isSelfNamed, short epoch, int sequence, int records, long offset) {
+  void record(
+      long key,
+      boolean isSelfNamed,
+      int checksum,
+      short epoch,
+      int sequence,
+      int records,
+      long offset) {
     int place = placeOf(key);
     int row = place < 0 ? addRow(key, -place - 1) : byKey[place];
     Producer before = place < 0 ? null : producerAt(row);
@@ -201,6 +209,7 @@ final class ProducerStates {
       before = isSelfNamed || user == UNDECLARED ? new Producer(epoch, sequence, sequence) : null;
     }
     set(row, Producer.after(before, epoch, sequence, records), records, offset);
+    rows[row * ROW_INTS + CHECKSUM] = checksum;
     if (!isSelfNamed) {
       rows[row * ROW_INTS + SPAN] = SPAN_OF_ISSUED;
     } else if (!followsOn) {
@@ -223,6 +232,7 @@ final class ProducerStates {
     rows[at + KNOWN] = producer.known;
     rows[at + EPOCH_AND_USER] = userAt(row) << 16 | Short.toUnsignedInt(producer.epoch);
     rows[at + RECORDS] = records;
+    rows[at + CHECKSUM] = 0;
     putLong(rows, at + OFFSET, offset);
   }
 
@@ -408,7 +418,7 @@ final class ProducerStates {
 
   private int addRow(long key, int place) {
     if (count == byKey.length) {
-      resize(count + count / 4 + 1);
+      resize(count + count / 8 + 1);
     }
     System.arraycopy(byKey, place, byKey, place + 1, count - place);
     byKey[place] = count;

@@ -9,14 +9,23 @@ import java.util.List;
  * @param next the producer's next sequence number
  * @param firstOffset that of its number 0, or -1 if that is not known
  * @param latest its last few batches, the newest first
+ * @param lastChecksum its last batch's {@link Payload#checksumOfOnlyRecord}, or 0. No snapshot has
+ *     it.
  */
-public record ProducerTrail(int next, long firstOffset, List<Batch> latest) {
+public record ProducerTrail(int next, long firstOffset, List<Batch> latest, int lastChecksum) {
   public record Batch(int records, long offset) {}
 
   /** The trail of a producer of which only the last batch is known. */
   public static ProducerTrail endingWith(ByteBuffer payload) {
     var last = new Batch(Payload.records(payload), Payload.baseOffset(payload));
-    return new ProducerTrail(Payload.sequence(payload) + last.records, -1, List.of(last));
+    return new ProducerTrail(Payload.sequence(payload) + last.records, -1, List.of(last), 0);
+  }
+
+  /** Whether the batch is known to be the producer's last message, with no look at the log. */
+  public boolean endsWith(ByteBuffer payload) {
+    return lastChecksum != 0
+        && Payload.sequence(payload) == next - 1
+        && Payload.checksumOfOnlyRecord(payload) == lastChecksum;
   }
 
   /** The message's offset, or -1 if it is not in one of the latest batches. */

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Range;
@@ -57,6 +58,39 @@ class RetryComparisonTest {
   }
 
   @Test
+  void lastMessageIsStillADuplicateOnceCompactionHasRemovedIt() {
+    Simulation cluster = Simulation.ofNodes(3).withTopics(List.of(COMPACTED));
+    send(cluster.leaderOf("scans"), 0, "key:busy=mine");
+    for (int i = 0; i < 100; i++) {
+      cluster.publish("scans", "key:busy=" + i);
+      cluster.runFor(millis(300));
+    }
+    assertThat(cluster.readAll("scans")).doesNotContain("key:busy=mine");
+    cluster.leaderOf("scans").crash();
+    SimNode next = cluster.leaderOf("scans");
+
+    assertThat(send(next, 0, "key:busy=mine")).isEqualTo(new Outcome.Duplicate(0));
+    assertThat(send(next, 0, "key:busy=other")).isEqualTo(new Outcome.Used(1));
+  }
+
+  @Test
+  void floodOfOneUsersOldRetriesDoesNotHoldUpAnothers() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    send(leader, 0, "a");
+    for (int sequence = 1; sequence < 400; sequence++) {
+      send(leader, sequence, "x".repeat(10_000));
+    }
+
+    List<Publish> flood = Stream.generate(() -> start(leader, 1, 0, "a")).limit(200).toList();
+    Publish other = start(leader, 2, 0, "a");
+    cluster.await("an answer", other::isAnswered);
+
+    assertThat(other.isSaved()).isTrue();
+    assertThat(flood).filteredOn(Publish::isAnswered).hasSizeLessThan(10);
+  }
+
+  @Test
   void messageThatARecoveryGaveUpIsNoDuplicateOnceItsNumberIsTaken() {
     Simulation cluster = Simulation.ofNodes(3).withStream("scans");
     SimNode survivor = cluster.replicasOf("scans").getFirst();
@@ -96,14 +130,20 @@ class RetryComparisonTest {
   }
 
   private static Outcome send(SimNode via, int sequence, String... texts) {
+    Publish publish = start(via, 0, sequence, texts);
+    via.simulation.await("an answer", publish::isAnswered);
+    return requireNonNull(publish.outcome());
+  }
+
+  private static Publish start(SimNode via, int user, int sequence, String... texts) {
     Simulation cluster = via.simulation;
     var publish =
         new Publish(
             cluster, cluster.partitionOf("scans"), new Sequence(9, 0, sequence), texts.length);
     publish.isSelfNamed = true;
+    publish.sender = new BatchSender(user);
     publish.send(via, Stream.of(texts).map(text -> text.getBytes(UTF_8)).toList());
-    cluster.await("an answer", publish::isAnswered);
-    return requireNonNull(publish.outcome());
+    return publish;
   }
 
   /** The simulator's checks take FENCED only for a producer that has raised its epoch. */

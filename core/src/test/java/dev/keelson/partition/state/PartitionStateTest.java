@@ -314,7 +314,7 @@ class PartitionStateTest {
     ByteBuffer withHint = withSection(hint.ignorable(7, "hint", null, hint::text));
     ByteBuffer withNeeded = withSection(needed.tagged(7, "needed", null, needed::text));
 
-    assertThat(PartitionState.decode(1, withHint).trailOf(9)).isEqualTo(state.trailOf(9));
+    assertThat(PartitionState.decode(1, withHint).trailOf(9)).isEqualTo(copyOf(state).trailOf(9));
     assertThat(withHint.getLong()).as("what follows the state").isEqualTo(42);
     assertThatThrownBy(() -> PartitionState.decode(1, withNeeded))
         .isInstanceOf(TooNewException.class);

@@ -57,7 +57,10 @@ public record HttpProducer(long key, BatchSender sender, int sequence) {
     }
   }
 
-  /** It has no `expected`, which tells a device that its messages before that number are stored. */
+  /**
+   * Neither problem has `expected`, which tells a device that its messages before that number are
+   * stored.
+   */
   static Problem problemFor(Outcome.Reused reused) {
     return new Problem(
             Problem.Kind.SEQUENCE_REUSED,
@@ -75,7 +78,7 @@ public record HttpProducer(long key, BatchSender sender, int sequence) {
                     + " those messages are gone or too far back to compare. Number new messages"
                     + " from there.")
                 .formatted(used.next()))
-        .with("expected", used.next());
+        .with("next", used.next());
   }
 
   boolean isNameless() {

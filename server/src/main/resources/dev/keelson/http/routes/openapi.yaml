@@ -927,7 +927,7 @@ components:
       schema: {type: integer, minimum: 0, maximum: 2147483646}
 
   responses:
-    Gap: {description: "Not stored. A number was skipped, or is used and cannot be compared (go on from `expected`), or belongs to a different message (number this one `next`).", content: *problem}
+    Gap: {description: "Not stored. A number was skipped (go on from `expected`), or is used by a message that differs or cannot be compared (`next` is the first unused one).", content: *problem}
     NotDone: {description: This request stored nothing. Send it again., content: *problem}
     Unknown: {description: It may or may not be stored. Send it again with the same Sequence., content: *problem}
     Problem: {description: "An error. Only 500 and 504 leave the outcome open.", content: *problem}
