@@ -32,6 +32,7 @@ import dev.keelson.cluster.recovery.ControllerRecovery;
 import dev.keelson.cluster.recovery.HistoryKeeper;
 import dev.keelson.cluster.recovery.LogSurvey;
 import dev.keelson.cluster.recovery.RecoveryCoordinator;
+import dev.keelson.cluster.recovery.StrayHistory;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -86,6 +87,7 @@ public final class ClusterMember implements Cluster {
   private final Registration registration;
   private final StartRecord startRecord;
   private final Recoveries recoveries;
+  private final StrayHistory strayHistory;
   private final AuditLog audit;
   private final LoadSurvey survey;
   private final AddressFinder addresses;
@@ -117,7 +119,9 @@ public final class ClusterMember implements Cluster {
     survey = new LoadSurvey(loop, peers, this::neighbours, settings.capacity());
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
     barrier = new MetadataBarrier(loop, client);
-    new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
+    var marker =
+        new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
+    new MigrationWatch(loop, this, replicaManager, marker);
     startRecord = new StartRecord(peers, cache, client);
     reconciler =
         new ReplicaReconciler(
@@ -146,6 +150,7 @@ public final class ClusterMember implements Cluster {
         _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
     var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.recovery());
     var history = new HistoryKeeper(loop, peers, cache, client, replicaManager.recovery(), store);
+    strayHistory = new StrayHistory(peers, cache, controllerRecovery);
     gossip.setHistoryGate(history);
     cache.onChange(_ -> announceIfHistoryIsNew());
     addresses = new AddressFinder(loop, peers, this, settings.peer());
@@ -271,6 +276,11 @@ public final class ClusterMember implements Cluster {
   @Override
   public Recoveries recoveries() {
     return recoveries;
+  }
+
+  @Override
+  public boolean hasStrayed() {
+    return peers.loneRuns().hasStrayed();
   }
 
   @Override
@@ -406,6 +416,7 @@ public final class ClusterMember implements Cluster {
     gossip.leaders().learn(self(), leadership.partitionId(), self(), leadership.epoch());
     survey.onLeadership(leadership);
     if (leadership.partitionId() == CONTROLLER_PARTITION) {
+      strayHistory.onLeadingController();
       var idClaims = new IdClaims(peers.duplicateIds(), gossip.health());
       controller =
           new Controller(

@@ -16,6 +16,7 @@ import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaRecovery;
+import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -61,7 +62,12 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
       List<Long> overruled,
       long aboveVersion,
       List<Long> unknownLogs,
-      boolean pausesCleanup) {}
+      boolean pausesCleanup) {
+    /** See {@link StrayHistory}. No node was asked, and the new history succeeds none. */
+    static Start ofStray(long version) {
+      return new Start(version, 0, List.of(), List.of(), 0, List.of(), true);
+    }
+  }
 
   /**
    * Does nothing, and answers false, unless this node's metadata is at the planned version and
@@ -111,7 +117,11 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
             Math.max(newest.nextPartitionId() + jump, version),
             newest.receiptsForgottenUpTo());
     metadata.apply(version, newest.asChanges());
-    metadata.apply(version, History.begin(version, newest, start.present, start.overruled));
+    metadata.apply(
+        version,
+        start.present.isEmpty()
+            ? History.beginApart(version, newest)
+            : History.begin(version, newest, start.present, start.overruled));
 
     if (start.pausesCleanup || PausedCleanup.isUnrecorded(newest)) {
       metadata.apply(version, PausedCleanup.below(metadata.nextPartitionId(), metadata));
@@ -119,10 +129,10 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     metadata.apply(version, List.of(PausedCleanup.recordedFor(version)));
 
     Change.FeatureLevel level = newest.featureLevel();
-    if (level.isRising()) {
+    int target = Math.max(level.target(), Feature.BASE_LEVEL); // A migration gathers no longer.
+    if (target > level.current()) {
       // The raise may have been called off in a version that is lost, so the nodes prepare again.
-      metadata.apply(
-          version, List.of(new Change.FeatureLevel(level.current(), level.target(), version)));
+      metadata.apply(version, List.of(new Change.FeatureLevel(level.current(), target, version)));
     }
     // A leader ignores an assignment that is older than its membership, and a membership may have
     // followed an assignment that is now lost.

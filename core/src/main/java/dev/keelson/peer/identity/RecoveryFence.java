@@ -114,6 +114,8 @@ public final class RecoveryFence {
   }
 
   /**
+   * Says which nodes can be missed.
+   *
    * @param nodes those that no operator has taken out of service. There are none until this node
    *     has some metadata.
    * @param isAway whether a node has been down for so long that its replicas are rebuilt elsewhere

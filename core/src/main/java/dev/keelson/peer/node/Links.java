@@ -16,6 +16,7 @@ import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.Lineage;
+import dev.keelson.peer.identity.LoneRuns;
 import dev.keelson.peer.identity.NodeIdentity;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
@@ -215,6 +216,11 @@ public final class Links implements Peers {
   @Override
   public RecoveryFence recoveryFence() {
     return identity.recoveryFence();
+  }
+
+  @Override
+  public LoneRuns loneRuns() {
+    return identity.loneRuns();
   }
 
   @Override
