@@ -10,8 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.ControllerRig;
-import dev.keelson.cluster.metadata.Change;
-import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.PendingDeletions;
 import dev.keelson.cluster.metadata.Placement;
@@ -23,7 +21,6 @@ import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -304,38 +301,6 @@ class DeletionTest {
 
     assertThat(rig.metadata().sizeBytes()).isLessThan(beforeBytes);
     assertThat(rig.cache.snapshot().remaining()).isLessThan(snapshotBytes);
-  }
-
-  @Test
-  void nameOfADeletedStreamIsKnownToHaveBeenUsed() {
-    assertThat(cluster.metadata().mayHaveUsed(topic.name())).isFalse();
-
-    delete();
-    cluster.runFor(seconds(1));
-
-    assertThat(cluster.metadata().mayHaveUsed(topic.name())).isTrue();
-    assertThat(cluster.metadata().mayHaveUsed("another")).isFalse();
-  }
-
-  @Test
-  void idsThatANewControllerSkipsAreNoDeletions() {
-    cluster.nodes().forEach(SimNode::restart);
-    cluster.awaitReady().withStream("later");
-
-    assertThat(cluster.metadata().mayHaveUsed("later")).isFalse();
-  }
-
-  @Test
-  void anyNameMayHaveBeenUsedOnceAnEarlierReleaseHasDeletedAStream() {
-    Metadata metadata = cluster.metadata();
-    var changes = new ArrayList<Change>(List.of(new Change.TopicDeleted(topic.id())));
-    metadata.values("used/").keySet().forEach(key -> changes.add(new Change.ValueDeleted(key)));
-    metadata.apply(metadata.version() + 1, changes);
-    assertThat(metadata.mayHaveUsed(topic.name())).isTrue();
-
-    metadata.apply(metadata.version() + 1, metadata.firstMarkOfUsedNames());
-
-    assertThat(metadata.mayHaveUsed(topic.name())).isTrue();
   }
 
   @Test

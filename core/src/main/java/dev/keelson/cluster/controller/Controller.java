@@ -222,7 +222,6 @@ public final class Controller {
       mover.contribute(delta);
       balancer.contribute(delta);
     }
-    partitionIds.end(delta);
     creations.creating(firstNewId, delta.nextPartitionId());
     if (!delta.changes().isEmpty() || !waiting.isEmpty()) {
       partitionIds.claim(delta, loop.random());

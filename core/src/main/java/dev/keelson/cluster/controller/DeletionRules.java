@@ -57,7 +57,6 @@ final class DeletionRules {
       addHolders(groups, nodes);
     }
     delta.add(new Change.TopicDeleted(topic.id()));
-    delta.committed().markAsUsed(topic.name()).forEach(delta::add);
     await(Hash.of(topic.name()), nodes);
   }
 

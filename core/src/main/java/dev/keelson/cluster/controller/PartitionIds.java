@@ -37,14 +37,6 @@ final class PartitionIds {
     return true;
   }
 
-  /** Call this once all is decided. Ids are skipped only if the delta has created a partition. */
-  void end(MetadataDelta delta) {
-    long skipped = proposed - delta.committed().nextPartitionId();
-    if (skipped > 0 && delta.nextPartitionId() > proposed) {
-      delta.committed().markAsSkipped(skipped).forEach(delta::add);
-    }
-  }
-
   /** Adds a claim, unless this controller has one that it can use. */
   void claim(MetadataDelta delta, RandomGenerator random) {
     Metadata metadata = delta.committed();
@@ -54,7 +46,6 @@ final class PartitionIds {
           Math.max(claimIn(metadata), metadata.nextPartitionId())
               + (isFirst ? 0 : gapIn(metadata, random));
       delta.add(CLAIMED_IDS.put(ONLY, proposed));
-      metadata.firstMarkOfUsedNames().forEach(delta::add);
     }
   }
 

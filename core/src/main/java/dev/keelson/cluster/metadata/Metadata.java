@@ -44,15 +44,6 @@ public final class Metadata implements ValueFamily.Values {
    */
   public static final int MAX_REMOVED_NODES = 4_096;
 
-  /** The prefix of the empty values that say which names deleted streams may have had. */
-  private static final String USED_NAMES = "used/";
-
-  private static final String ANY_NAME = USED_NAMES + "any";
-  private static final int USED_NAME_HASHES = 1_024;
-
-  /** How many partition ids were skipped before any name was marked. */
-  private static final String SKIPPED_IDS = "ids/skipped";
-
   private final long clusterId;
   private long version;
 
@@ -300,57 +291,10 @@ public final class Metadata implements ValueFamily.Values {
     return deletedPartitions;
   }
 
-  /**
-   * False only if no stream of this name has ever been deleted, nor lost with the controller. A
-   * producer of such a stream goes on with its sequence numbers in the next.
-   */
-  public boolean mayHaveUsed(String name) {
-    Placement controller = placements.get(ReplicaManager.CONTROLLER_PARTITION);
-    return (controller != null && controller.recovery().version() > 0)
-        || hasUnmarkedDeletions()
-        || values.containsKey(ANY_NAME)
-        || values.containsKey(usedNameKey(name));
-  }
-
   /** Whether the cluster's folders are still being brought up to {@link Feature#BASE_LEVEL}. */
   public boolean isMigrating() {
     // A node that has just joined knows only the level at which its cluster was founded.
     return !nodes.isEmpty() && clusterId != 0 && featureLevel.current() < Feature.BASE_LEVEL;
-  }
-
-  /** What goes with a stream's deletion, for {@link #mayHaveUsed}. */
-  public List<Change> markAsUsed(String name) {
-    String key = hasUnmarkedDeletions() ? ANY_NAME : usedNameKey(name);
-    return !values.containsKey(key)
-        ? List.of(new Change.ValuePut(key, ByteBuffer.allocate(0)))
-        : List.of();
-  }
-
-  /** Begins the marks. */
-  public List<Change> firstMarkOfUsedNames() {
-    String key = hasUnmarkedDeletions() ? ANY_NAME : USED_NAMES;
-    return !hasValues(USED_NAMES)
-        ? List.of(new Change.ValuePut(key, ByteBuffer.allocate(0)))
-        : List.of();
-  }
-
-  /** What goes with ids that are skipped, which {@link #mayHaveUsed} must not take for deleted. */
-  public List<Change> markAsSkipped(long ids) {
-    ByteBuffer total = ByteBuffer.allocate(Long.BYTES).putLong(0, skippedIds() + ids);
-    return hasValues(USED_NAMES) ? List.of() : List.of(new Change.ValuePut(SKIPPED_IDS, total));
-  }
-
-  private long skippedIds() {
-    ByteBuffer total = value(SKIPPED_IDS);
-    return total == null ? 0 : total.getLong();
-  }
-
-  private boolean hasUnmarkedDeletions() {
-    return !hasValues(USED_NAMES) && deletedPartitions > skippedIds();
-  }
-
-  private static String usedNameKey(String name) {
-    return USED_NAMES + Math.floorMod(Hash.of(name), USED_NAME_HASHES);
   }
 
   /** About what the topics and values take up in a snapshot. */

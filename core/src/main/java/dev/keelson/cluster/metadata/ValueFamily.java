@@ -86,7 +86,7 @@ public final class ValueFamily<V> {
   /** {@code NODE}: its last start that was not clean, as a {@code RecordedStart}. */
   public static final ValueFamily<ByteBuffer> STARTS = of("started/", Codec.BYTES, MergeRule.NOTE);
 
-  /** A hash of a name that a deleted stream had: see {@link Metadata#mayHaveUsed}. */
+  /** Hashes of deleted streams' names, which only 0.3.0 writes and reads. */
   static final ValueFamily<Boolean> USED_NAMES = of("used/", Codec.MARK, MergeRule.NOTE);
 
   /** A name whose creation was last refused, or a prefix of such names and a star. */
