@@ -54,7 +54,7 @@ public final class Migration {
         absentNodes(metadata, cluster::isUp).stream()
             .filter(id -> id != cluster.self() && !cluster.neighbours().contains(id))
             .toList();
-    return "%s waits for %s, and nothing is saved meanwhile: stop every node of an earlier release, and start it on this one. If a node is gone for good, run 'keelson node dead'"
+    return "%s waits for %s, and nothing is saved meanwhile: stop every node of an earlier release, and start it on this one. If a node is gone for good, give it up with 'keelson node dead', after 'keelson recover' if there is no controller"
         .formatted(subject, absent.isEmpty() ? "the controller" : "nodes " + absent);
   }
 }

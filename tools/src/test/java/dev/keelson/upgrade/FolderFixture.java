@@ -87,14 +87,16 @@ public final class FolderFixture {
    * Starts a node on each folder that has been unpacked in {@code work}. The first fixtures have
    * one node, and are opened as a restored backup is.
    */
-  static SecureCluster open(Path work) throws IOException {
-    if (!Files.exists(work.resolve("n3"))) {
-      return start(work, 1, node -> adoptCopy(node, new Keyring(work.resolve(SECRETS))));
+  static SecureCluster open(Path work, SecureCluster.Watcher watcher) throws IOException {
+    if (!Files.exists(work.resolve("n2"))) {
+      return start(work, 1, node -> recover(work, node, ""));
     }
     for (String name : FOLDERS) {
-      passForTheOriginal(work.resolve(name));
+      if (Files.exists(work.resolve(name))) {
+        passForTheOriginal(work.resolve(name));
+      }
     }
-    return start(work, 3, _ -> {});
+    return start(work, 3, watcher);
   }
 
   private static SecureCluster start(Path work, int nodes, SecureCluster.Watcher watcher)
@@ -122,17 +124,24 @@ public final class FolderFixture {
     Files.write(folder.resolve("b.checkpoint"), bytes.array());
   }
 
-  /** A copied folder's replicas do not vote until an operator has confirmed a recovery. */
-  private static void adoptCopy(LocalNode node, Keyring keyring) {
-    String options = " --config " + keyring.commandSettings() + " --server " + node.http();
-    while (!Ran.keelson(("status" + options).split(" ")).out().startsWith("healthy")) {
+  /** Asks for a plan until there is one, and confirms it. */
+  static void recover(Path work, LocalNode node, String options) {
+    while (true) {
       assertThat(node.isRunning()).as(node.log()).isTrue();
-      String advice = Ran.keelson(("recover" + options).split(" ")).err().strip();
-      if (advice.contains("--confirm ")) {
-        String confirm = advice.substring(advice.indexOf("--confirm "));
-        Ran.keelson(("recover " + confirm + options).split(" "));
+      String advice = keelson(work, node, "recover " + options).err().strip();
+      int at = advice.indexOf("--confirm ");
+      if (at >= 0
+          && keelson(work, node, "recover " + options + " " + advice.substring(at)).exitCode()
+              == 0) {
+        return;
       }
     }
+  }
+
+  /** Runs a command as the administrator, on a node that need not be ready. */
+  static Ran keelson(Path work, LocalNode node, String words) {
+    Path settings = new Keyring(work.resolve(SECRETS)).commandSettings();
+    return Ran.keelson((words + " --config " + settings + " --server " + node.http()).split(" +"));
   }
 
   static void make(Path work, Path archive) throws Exception {

@@ -67,6 +67,52 @@ class FolderFixtureIT {
     check(archive);
   }
 
+  @Test
+  void folderThatIsLostBeforeTheMigrationIsRebuiltOnAnEmptyNode() throws Exception {
+    Path work = unpack(FolderFixture.KEPT.resolve("level-1.tar.xz"));
+    Ran.program("", "rm", "-r", work.resolve("n3").toString()).output();
+
+    try (SecureCluster cluster = FolderFixture.open(work, _ -> {})) {
+      FolderFixture.awaitHealth(cluster);
+      leadEverythingFrom(cluster.nodes().node(3), cluster);
+
+      assertThat(FolderFixture.levelOf(cluster)).isEqualTo(Feature.BASE_LEVEL);
+      assertThat(FolderFixture.factsOf(cluster))
+          .containsAll(Files.readAllLines(work.resolve(FolderFixture.FACTS)));
+    }
+  }
+
+  /** A first start after 0.2.0 counts as a reboot, so the other two elect nobody by themselves. */
+  @Test
+  void securedClusterMigratesWithoutANodeThatIsGivenUp() throws Exception {
+    Path work = unpack(FolderFixture.KEPT.resolve("level-1.tar.xz"));
+    Ran.program("", "rm", "-r", work.resolve("n3").toString()).output();
+    SecureCluster.Watcher beforeTheThirdStarts =
+        node -> {
+          if (node.id() == 2) {
+            node.awaitLog("waits for nodes [3]");
+            FolderFixture.recover(work, node, "--lost 3");
+            while (FolderFixture.keelson(work, node, "node dead 3 --yes").exitCode() != 0) {
+              assertThat(node.isRunning()).isTrue();
+            }
+            node.awaitLog("the migration is done");
+          }
+        };
+
+    try (SecureCluster cluster = FolderFixture.open(work, beforeTheThirdStarts)) {
+      var facts = FolderFixture.factsOf(cluster);
+      for (String fact : Files.readAllLines(work.resolve(FolderFixture.FACTS))) {
+        assertThat(facts).as(fact).anyMatch(found -> isSameButForAJump(found, fact));
+      }
+    }
+  }
+
+  private Path unpack(Path archive) throws IOException {
+    Path work = Files.createTempDirectory(folder, "unpacked");
+    Ran.program("", "tar", "-xf", archive.toString(), "-C", work.toString()).output();
+    return work;
+  }
+
   private static List<Path> kept() throws IOException {
     try (Stream<Path> files = Files.list(FolderFixture.KEPT)) {
       return files.filter(file -> file.toString().contains(".tar.")).sorted().toList();
@@ -81,11 +127,10 @@ class FolderFixtureIT {
   }
 
   private void check(Path archive) throws Exception {
-    Path work = Files.createTempDirectory(folder, "unpacked");
-    Ran.program("", "tar", "-xf", archive.toString(), "-C", work.toString()).output();
+    Path work = unpack(archive);
     List<String> kept = Files.readAllLines(work.resolve(FolderFixture.FACTS));
 
-    try (SecureCluster cluster = FolderFixture.open(work)) {
+    try (SecureCluster cluster = FolderFixture.open(work, _ -> {})) {
       while (FolderFixture.levelOf(cluster) < Feature.BASE_LEVEL) {
         Thread.sleep(100);
       }

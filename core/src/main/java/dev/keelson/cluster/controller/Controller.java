@@ -257,6 +257,7 @@ public final class Controller {
     }
     return Migration.isGathering(cache.metadata())
         && !(request instanceof ControllerRequest.Register
+            || request.equals(ControllerRequest.nothing())
             || command instanceof Command.DeclareDead);
   }
 

@@ -87,6 +87,11 @@ public sealed interface ControllerRequest {
 
   record EndCleanup(List<Change.CleanupEnded> grants) implements ControllerRequest {}
 
+  /** Changes nothing. Its answer confirms that the metadata is current. */
+  static ControllerRequest nothing() {
+    return new Settled(List.of());
+  }
+
   record ForgottenSlot(long partitionId, long generation) {}
 
   /** A partition whose voters are now the slots that it was given at {@code version}. */

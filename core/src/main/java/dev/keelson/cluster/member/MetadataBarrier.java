@@ -66,7 +66,7 @@ final class MetadataBarrier {
     List<Runnable> served = List.copyOf(waiting);
     waiting.clear();
     client.send(
-        new ControllerRequest.Settled(List.of()),
+        ControllerRequest.nothing(),
         result -> {
           inFlight = false;
           if (result instanceof CommandResult.Decided) {
