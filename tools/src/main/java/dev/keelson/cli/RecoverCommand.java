@@ -55,8 +55,7 @@ final class RecoverCommand implements Callable<Integer> {
       replaced. Disks fill meanwhile, and no stream is created on first use. Start the nodes that can
       return before anything creates a missing stream again. Check the streams' settings with
       'keelson stream describe', since Kafka's tools show stand-ins for the paused ones. Then run
-      'keelson recover --resume-cleanup'. Upgrade any node of an earlier release first: it may go on
-      deleting in the partitions that it leads.""";
+      'keelson recover --resume-cleanup'.""";
 
   @Mixin ApiOptions api = new ApiOptions();
 

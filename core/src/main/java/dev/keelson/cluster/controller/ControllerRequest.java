@@ -29,7 +29,7 @@ public sealed interface ControllerRequest {
    * @param sinceVersion the sender's metadata version before the first attempt. Any receipt is
    *     newer.
    * @param repeated whether an earlier attempt may have been carried out
-   * @param basis null if no client waits for it, or if an earlier release sent it
+   * @param basis null if no client waits for it
    */
   record Submit(
       long id,

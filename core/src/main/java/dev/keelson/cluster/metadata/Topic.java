@@ -34,10 +34,6 @@ public record Topic(String name, UUID id, List<Long> partitionIds, TopicSettings
     return number == 1 ? first : first + "-" + number;
   }
 
-  public static String nameBeforeDisplacement(String name) {
-    int end = name.lastIndexOf(DISPLACED);
-    return end < 0 ? name : name.substring(0, end);
-  }
 
   public int partitions() {
     return partitionIds.size();

@@ -39,7 +39,7 @@ public enum Verdict {
   NODE_IS_UP("That node is running."),
   /** Given by the node that was asked, and never stored or sent. */
   EXPIRY_PENDING(
-      "Pending: the settings have changed, but messages that were due by the earlier ones may still go, since a partition has no majority within reach, or a leader on an earlier release. Ask again to see whether they hold.");
+      "Pending: the settings have changed, but messages that were due by the earlier ones may still go, since a partition has no majority within reach. Ask again to see whether they hold.");
 
   private final String explanation;
 

@@ -244,7 +244,7 @@ final class RetainedDataCopier {
     loop.schedule(allHaveFailed ? RETRY_NANOS : 0, () -> enqueue(copy));
   }
 
-  /** A recovery has a saved offset only if every node understands a request for the files. */
+  /** A recovery from below feature level 4 has no saved offset. */
   private static boolean maySalvage(Replica replica) {
     return recoveryOf(replica).savedOffset() > 0 && !replica.log().lacksRetainedData();
   }

@@ -101,9 +101,6 @@ public final class RecordReader implements AutoCloseable {
     }
   }
 
-  public CompressionType codec() {
-    return batch.compressionType();
-  }
 
   /** Checks what is left of this record, and moves to the next. False at the batch's end. */
   public boolean next() throws IOException {
