@@ -34,7 +34,6 @@ public record Topic(String name, UUID id, List<Long> partitionIds, TopicSettings
     return number == 1 ? first : first + "-" + number;
   }
 
-
   public int partitions() {
     return partitionIds.size();
   }

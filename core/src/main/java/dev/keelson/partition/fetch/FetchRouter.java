@@ -3,18 +3,16 @@ package dev.keelson.partition.fetch;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.ReadResult.Batches;
-import dev.keelson.partition.ReadResult.OutOfRange;
 import dev.keelson.partition.ReadResult.Unavailable;
 import dev.keelson.partition.ReplicaManager.Directory;
-import dev.keelson.partition.replica.RaftCodec;
-import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -135,7 +133,7 @@ public final class FetchRouter {
             Service.READ,
             out,
             timeoutNanos,
-            FetchRouter::decode,
+            ReadResultCodec::decode,
             result -> done.accept(result == null ? new Unavailable() : result));
   }
 
@@ -210,22 +208,24 @@ public final class FetchRouter {
     return leader < 0 || (isCutOff && !links.isUp(leader)) ? links.self() : leader;
   }
 
+  private @Nullable PartitionReader readerOf(long partitionId) {
+    LeaderHandle leadership = leaderships.apply(partitionId);
+    return leadership == null ? null : leadership.reader();
+  }
+
   private void findLocally(Search search, Consumer<OptionalLong> done) {
-    LeaderHandle leadership = leaderships.apply(search.partitionId);
-    if (leadership == null) {
+    PartitionReader reader = readerOf(search.partitionId);
+    if (reader == null) {
       done.accept(OptionalLong.empty());
     } else {
-      confirm(
-          leadership,
-          () -> find(leadership, search, done),
-          () -> done.accept(OptionalLong.empty()));
+      confirm(reader, () -> find(reader, search, done), () -> done.accept(OptionalLong.empty()));
     }
   }
 
-  private static void find(LeaderHandle leadership, Search search, Consumer<OptionalLong> done) {
+  private static void find(PartitionReader reader, Search search, Consumer<OptionalLong> done) {
     // The search may not see what is saved while it runs, so the end is taken beforehand.
-    long endOffset = leadership.endOffset();
-    leadership.findByTime(
+    long endOffset = reader.endOffset();
+    reader.findByTime(
         search.timeMillis,
         result -> {
           if (!(result instanceof Batches found)) {
@@ -241,25 +241,25 @@ public final class FetchRouter {
   }
 
   private void fetchLocally(Request request, Consumer<ReadResult> done) {
-    LeaderHandle leadership = leaderships.apply(request.partitionId);
-    if (leadership == null) {
+    PartitionReader reader = readerOf(request.partitionId);
+    if (reader == null) {
       done.accept(new Unavailable());
-    } else if (request.offset == leadership.endOffset() && request.waitNanos > 0) {
-      new LongPoll(leadership, request, done).start();
+    } else if (request.offset == reader.endOffset() && request.waitNanos > 0) {
+      new LongPoll(reader, request, done).start();
     } else {
-      read(leadership, request, done);
+      read(reader, request, done);
     }
   }
 
-  private void read(LeaderHandle leadership, Request request, Consumer<ReadResult> done) {
+  private void read(PartitionReader reader, Request request, Consumer<ReadResult> done) {
     confirm(
-        leadership,
-        () -> leadership.read(request.offset, request.maxBytes, done),
+        reader,
+        () -> reader.read(request.offset, request.maxBytes, done),
         () -> done.accept(new Unavailable()));
   }
 
   /** The deadline is on this loop, because the partition's own may be stuck. */
-  private void confirm(LeaderHandle leadership, Runnable leads, Runnable otherwise) {
+  private void confirm(PartitionReader reader, Runnable leads, Runnable otherwise) {
     var ended = new MutableBoolean();
     Consumer<Boolean> end =
         confirmed -> {
@@ -269,7 +269,7 @@ public final class FetchRouter {
           }
         };
     Loop.Timer deadline = loop.schedule(CONFIRM_WITHIN_NANOS, () -> end.accept(false));
-    leadership.readIndex(
+    reader.readIndex(
         confirmed -> {
           deadline.cancel();
           end.accept(confirmed);
@@ -280,21 +280,21 @@ public final class FetchRouter {
    * Reads when the partition grows, the leadership ends or the wait is over, whichever is first.
    */
   private final class LongPoll implements Runnable {
-    private final LeaderHandle leadership;
+    private final PartitionReader reader;
     private final Request request;
     private final Consumer<ReadResult> done;
     private Loop.@Nullable Timer timer;
 
-    LongPoll(LeaderHandle leadership, Request request, Consumer<ReadResult> done) {
-      this.leadership = leadership;
+    LongPoll(PartitionReader reader, Request request, Consumer<ReadResult> done) {
+      this.reader = reader;
       this.request = request;
       this.done = done;
     }
 
     void start() {
       timer = loop.schedule(Math.min(request.waitNanos, LONGEST_WAIT_NANOS), this);
-      leadership.watch(this);
-      if (request.offset != leadership.endOffset()) {
+      reader.watch(this);
+      if (request.offset != reader.endOffset()) {
         run(); // It has grown before the watch began.
       }
     }
@@ -304,39 +304,13 @@ public final class FetchRouter {
       if (timer != null) {
         timer.cancel();
         timer = null;
-        leadership.unwatch(this);
-        read(leadership, request, done);
+        reader.unwatch(this);
+        read(reader, request, done);
       }
     }
   }
 
-  private static ByteBuffer encode(ReadResult result) {
-    return switch (result) {
-      case Batches(var batches, long start, long end, _) -> {
-        int bytes = batches.stream().mapToInt(batch -> 4 + batch.remaining()).sum();
-        var out = ByteBuffer.allocate(17 + bytes).put((byte) 0).putLong(start).putLong(end);
-        batches.forEach(batch -> out.putInt(batch.remaining()).put(batch.duplicate()));
-        yield out.flip();
-      }
-      case OutOfRange(long start, long end) ->
-          ByteBuffer.allocate(17).put((byte) 1).putLong(start).putLong(end).flip();
-      case Unavailable _ -> ByteBuffer.allocate(0);
-    };
-  }
-
-  private static ReadResult decode(ByteBuffer in) {
-    if (!in.hasRemaining()) {
-      return new Unavailable();
-    }
-    if (in.get() != 0) {
-      return new OutOfRange(in.getLong(), in.getLong());
-    }
-    var result = new Batches(new ArrayList<>(), in.getLong(), in.getLong());
-    while (in.hasRemaining()) {
-      ByteBuffer batch = RaftCodec.sized(in);
-      Payload.requireValidBatch(batch);
-      result.batches().add(batch);
-    }
-    return result;
+  private ByteBuffer encode(ReadResult result) {
+    return ReadResultCodec.encode(result, directory.isOn(Feature.READ_POSITIONS));
   }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -100,7 +99,6 @@ public final class RecordReader implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
   }
-
 
   /** Checks what is left of this record, and moves to the next. False at the batch's end. */
   public boolean next() throws IOException {

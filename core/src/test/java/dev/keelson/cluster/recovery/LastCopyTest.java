@@ -27,6 +27,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.identity.RecoveryFence;
@@ -441,21 +442,24 @@ class LastCopyTest {
     return read;
   }
 
-  /** No disk has that key's last saved value, and to go on without it would hide the loss. */
+  /** No disk has the value that the recovery kept for that key, but one has its last value. */
   @Test
-  void aDamagedValueThatOnlyALostMessageReplacedIsNotPassedOver() {
-    List<String> shared = keyedTexts(0, 20);
-    loseTheOthersAfterTheyCompact(shared, keyedTexts(3, 4), false);
-    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, shared.get(3)));
+  void aDamagedValueThatOnlyALostMessageReplacedIsPassedOverAndThatMessageIsReturned() {
+    var shared = new ArrayList<>(keyedTexts(0, 20));
+    loseTheOthersAfterTheyCompact(shared, List.of(keyed(3) + "lost"), false);
+    String damaged = shared.remove(3);
+    survivor.rot(disk -> Operator.damage(disk, Kind.SEGMENT, damaged));
+    cluster.history.of(cluster.partitionOf("scans")).compaction.isOnNoDisk(3);
     operator.recover(survivor);
-    others.forEach(SimNode::start);
 
-    assertThat(readForAWhile()).isSubsetOf(shared.subList(0, 3));
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(shared);
+    assertThat(operator.returnedOf("scans")).containsExactly(keyed(3) + "lost");
   }
 
-  /** No disk has that message's key, so this looks just like the case before. */
   @Test
-  @KnownBug(id = "L14", failsWith = "waited in vain for every replica to vote")
   void aDamagedValueThatASavedMessageReplacedStopsNothing() {
     var shared = new ArrayList<>(keyedTexts(0, 20));
     shared.add(keyed(3) + "newer");
@@ -465,6 +469,9 @@ class LastCopyTest {
 
     others.forEach(SimNode::start);
     operator.awaitWhole();
+
+    shared.remove(3);
+    assertThat(cluster.readAll("scans")).isEqualTo(shared);
   }
 
   @Test
@@ -695,8 +702,11 @@ class LastCopyTest {
   }
 
   private long endOfEpoch(int epoch) {
-    var ends = new ArrayList<LeaderHandle.@Nullable EpochEnd>();
-    cluster.leaderOf("scans").loop().execute(() -> leadership().endOfEpoch(epoch, ends::add));
+    var ends = new ArrayList<PartitionReader.@Nullable EpochEnd>();
+    cluster
+        .leaderOf("scans")
+        .loop()
+        .execute(() -> leadership().reader().endOfEpoch(epoch, ends::add));
     cluster.await("an answer", () -> !ends.isEmpty());
     return requireNonNull(ends.getFirst()).endOffset();
   }
@@ -761,7 +771,7 @@ class LastCopyTest {
   }
 
   @Test
-  void aStreamWhoseNameTheRecoveredControllerHasGivenAwayIsSetAside() {
+  void aStreamWhoseNameTheRecoveredControllerHasGivenAwayIsKeptUnderAnother() {
     survivor.host().isolate();
     cluster.runFor(seconds(3));
     cluster.submit(others.getFirst(), new Command.CreateTopics(List.of(NewTopic.named("lost"))));
@@ -776,13 +786,13 @@ class LastCopyTest {
 
     others.forEach(SimNode::start);
     operator.awaitWhole();
-    others.forEach(node -> assertThat(setAsideOn(node)).containsExactly("parcel 1"));
+    assertThat(cluster.readAll("lost.displaced")).containsExactly("parcel 1");
 
     operator.save("scans", "deleted on purpose");
     var id = requireNonNull(cluster.metadata().topic("scans")).id();
     cluster.submit(new Command.DeleteTopics(List.of(id)));
     cluster.runFor(seconds(2));
-    others.forEach(node -> assertThat(setAsideOn(node)).containsExactly("parcel 1"));
+    others.forEach(node -> assertThat(setAsideOn(node)).isEmpty());
   }
 
   @Test
