@@ -91,7 +91,9 @@ class FolderFixtureIT {
         node -> {
           if (node.id() == 2) {
             node.awaitLog("waits for nodes [3]");
-            FolderFixture.recover(work, node, "--lost 3");
+            FolderFixture.recover(work, node, "--lost 3"); // The controller.
+            node.awaitLog("to compare their logs");
+            FolderFixture.recover(work, node, "--lost 3"); // The streams.
             while (FolderFixture.keelson(work, node, "node dead 3 --yes").exitCode() != 0) {
               assertThat(node.isRunning()).isTrue();
             }
