@@ -102,6 +102,7 @@ class FolderFixtureIT {
         };
 
     try (SecureCluster cluster = FolderFixture.open(work, beforeTheThirdStarts)) {
+      cluster.keelson("recover --resume-cleanup");
       var facts = FolderFixture.factsOf(cluster);
       for (String fact : Files.readAllLines(work.resolve(FolderFixture.FACTS))) {
         assertThat(facts).as(fact).anyMatch(found -> isSameButForAJump(found, fact));
