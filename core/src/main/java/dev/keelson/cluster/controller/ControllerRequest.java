@@ -29,7 +29,7 @@ public sealed interface ControllerRequest {
    * @param sinceVersion the sender's metadata version before the first attempt. Any receipt is
    *     newer.
    * @param repeated whether an earlier attempt may have been carried out
-   * @param basis null if no client waits for it, or if an earlier release sent it
+   * @param basis null if no client waits for it
    */
   record Submit(
       long id,
@@ -86,6 +86,11 @@ public sealed interface ControllerRequest {
   record GrantCleanup(List<Long> partitionIds, boolean knowsOfPause) implements ControllerRequest {}
 
   record EndCleanup(List<Change.CleanupEnded> grants) implements ControllerRequest {}
+
+  /** Changes nothing. Its answer confirms that the metadata is current. */
+  static ControllerRequest nothing() {
+    return new Settled(List.of());
+  }
 
   record ForgottenSlot(long partitionId, long generation) {}
 
