@@ -89,6 +89,27 @@ class ConsoleIT {
     tab.close();
   }
 
+  /** A dialog closes once its load has ended, and the next change uses that load's etag. */
+  @Test
+  void loadCountsThoughARefreshHasBegunMeanwhile() {
+    tab.open(HOME, "streams");
+    String script =
+        """
+        async () => {
+          const stream = new (await import('./console/api.js')).Resource();
+          const afterChange = stream.load('/v1/streams/scans');
+          const realFetch = fetch;
+          window.fetch = () => new Promise(() => {});
+          stream.load('/v1/streams/scans');
+          window.fetch = realFetch;
+          await afterChange;
+          return stream.value?.name;
+        }
+        """;
+
+    assertThat(page.evaluate(script)).isEqualTo("scans");
+  }
+
   @Test
   void theButtonSlowsADiskAndThePageTellsWhatFollows() {
     tab.open(HOME, "");

@@ -44,13 +44,20 @@ export class Resource {
   value;
   error;
   #latest = 0;
+  #shown = 0;
+  #path;
 
   async load(path) {
     const attempt = ++this.#latest;
+    this.#path = path;
     const outcome = await call('GET', path).then(
       value => ({ value, error: undefined }),
       error => (error.status === 404 ? { value: undefined, error } : { error }));
-    if (attempt === this.#latest) Object.assign(this, outcome);
+    // A later load may be under way. This one still counts, or a change that awaited it would leave the old etag.
+    if (path === this.#path && attempt > this.#shown) {
+      this.#shown = attempt;
+      Object.assign(this, outcome);
+    }
     redraw();
   }
 }
