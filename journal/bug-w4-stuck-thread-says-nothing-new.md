@@ -14,4 +14,6 @@ HTTP reads are also [confirmed](bug-w3-stale-end-over-http.md), which a stuck sh
 **Cost.** After a pause of the whole process for over a second, a consumer may have to connect again. One that then tries the stuck node waits for its own timeout, as with a silent machine.
 
 **Seen since.** Only the control loop closes sockets, so while it is stuck the consumer hears nothing, and goes on after its own 30 s. In one run of four, on an overloaded machine, it had not gone on after 100 s.
-That was not traced. The node was refusing reads by then, and the client may have kept connecting to it again.
+The fetch path was the first suspect, but a consumer that is starved of CPU shows the same with 0.3.0: with stops of 150 ms, in 1 run of 2 there and 2 of 2 with this build.
+Its log has the cause. After each timeout it must turn to another node within its reconnect backoff of 50 ms or a little more. If it is later, it connects to the old leader again,
+whose kernel accepts, and waits another 30 s for ApiVersions. No fetch is sent meanwhile. The first run had no such log.
