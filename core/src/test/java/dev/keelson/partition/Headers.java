@@ -14,7 +14,11 @@ public final class Headers {
   public static ByteBuffer batch(long producer, int epoch, int sequence, int records) {
     var record = new SimpleRecord(1, new byte[4]);
     return MemoryRecords.withIdempotentRecords(
-            Compression.NONE, producer + 1, (short) epoch, sequence, record)
+            Compression.NONE,
+            producer < 0 ? producer : producer + 1,
+            (short) epoch,
+            sequence,
+            record)
         .buffer()
         .putInt(LAST_OFFSET_DELTA_AT, records - 1);
   }
