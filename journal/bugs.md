@@ -90,13 +90,13 @@ The check still raises that false alarm: it counts from when the log was opened,
 | L10 | [One stream serves another's messages](bug-l10-stream-serves-anothers-messages.md) | fixed, except between two controllers of an earlier release |
 | L11 | [A recovery of the controller destroys streams that lost no disk](bug-l11-recovery-undoes-changes.md) | fixed |
 | L12 | [The plan says that no loss is known](bug-l12-none-known.md) | fixed |
-| L13 | [A majority that was given up restarts](bug-l13-given-up-majority-restarts.md) | **in part** |
+| L13 | [A majority that was given up restarts](bug-l13-given-up-majority-restarts.md) | fixed |
 | L13 | [After a recovery, a message is saved on one disk of three](bug-l13-saved-on-one-disk.md) | fixed |
-| L14 | [Copies that were set aside cannot repair the survivor](bug-l14-set-aside-cannot-repair.md) | **in part** |
-| L15 | [An old majority that is only cut off acknowledges after a recovery](bug-l15-cut-off-majority.md) | **open** |
+| L14 | [Copies that were set aside cannot repair the survivor](bug-l14-set-aside-cannot-repair.md) | fixed |
+| L15 | [An old majority that is only cut off acknowledges after a recovery](bug-l15-cut-off-majority.md) | fixed |
 | L16 | [A command that was given up is carried out after later ones](bug-l16-late-commands.md) | **in part** |
 | L17 | [A jump of one monotonic clock expires messages everywhere](bug-l17-clock-jump-expires.md) | fixed |
-| L18 | [A hole that 0.2.0 made outlives the upgrade](bug-l18-hole-from-old-release.md) | **in part** |
+| L18 | [A hole that 0.2.0 made outlives the upgrade](bug-l18-hole-from-old-release.md) | fixed |
 | L19 | [A rival recovery's log is taken for the survivor's](bug-l19-rival-recoveries.md) | fixed |
 | L20 | [Retention deletes what the operator meant to keep](bug-l20-retention-deletes-too-much.md) | fixed |
 | X1 | [A member's subscription stops every coordinator](bug-x1-subscription-stops-nodes.md) | fixed |
@@ -115,12 +115,12 @@ The check still raises that false alarm: it counts from when the log was opened,
 | X13 | [A tenant takes a node beyond its memory limit](bug-x13-compressor-memory.md) | fixed |
 | X14 | [One batch ends its partition's compaction](bug-x14-stuck-compaction.md) | fixed |
 | W1 | [A replica that a recovery cut back forgets producers](bug-w1-forgotten-after-recovery.md) | fixed |
-| W1 | [A retry is stored twice once its producer is forgotten](bug-w1-forgotten-producers.md) | **in part** |
+| W1 | [A retry is stored twice once its producer is forgotten](bug-w1-forgotten-producers.md) | fixed |
 | W2 | [A majority that was given up confirms stale offsets](bug-w2-read-index-after-recovery.md) | fixed |
 | W3 | [A woken leader gives a stale end over HTTP](bug-w3-stale-end-over-http.md) | fixed, with a delay left |
 | W4 | [A replaced leader with a stuck thread says "nothing new" for good](bug-w4-stuck-thread-says-nothing-new.md) | fixed |
 | W5 | [Group requests that were given up are obeyed later](bug-w5-late-group-requests.md) | fixed |
-| W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | **in part** |
+| W6 | [A node answers from metadata that it has not confirmed](bug-w6-unconfirmed-metadata.md) | fixed |
 | W7 | [Kafka's tools are told that broken partitions are well](bug-w7-broken-partitions-look-well.md) | fixed |
 | W8 | [A tombstone goes early after restarts](bug-w8-tombstone-goes-early.md) | fixed |
 | W9 | [librdkafka producers die of a gap that is not one](bug-w9-librdkafka-dies.md) | **in part** |
@@ -139,7 +139,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | F9 | [Forwarded publishes starve the leader's own producers](bug-f9-forwards-starve-own-producers.md) | fixed |
 | F10 | [Forwarding overfills a link](bug-f10-forwarding-overfills-link.md) | fixed |
 | F11 | [A node that drops out every ten seconds keeps getting its partitions back](bug-f11-flapping.md) | fixed |
-| F12 | [A slow disk drives producers to nodes that refuse them](bug-f12-full-successor.md) | **in part** |
+| F12 | [A slow disk drives producers to nodes that refuse them](bug-f12-full-successor.md) | fixed |
 | F13 | [A leader whose connections are too narrow was never replaced](bug-f13-narrow-connections.md) | fixed |
 | F14 | [Partitions that cannot elect delay one that can](bug-f14-elections-behind-stuck-partitions.md) | fixed |
 | F15 | [A stream that is created on lost disks never gets a leader](bug-f15-created-on-lost-disks.md) | fixed |
@@ -192,7 +192,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N39 | [A reader who follows the audit log misses the records that a merge puts back](bug-n39-follower-skips-restored-records.md) | fixed |
 | N40 | [A forged length of a segment runs a node out of heap](bug-n40-forged-length-allocates.md) | fixed |
 | N41 | [A very long `--rebuild-after` rebuilds at once](bug-n41-long-wait-wraps.md) | fixed |
-| N42 | [A late publish takes a new message's number in a stream that was made again](bug-n42-late-publish-takes-a-number.md) | **in part** |
+| N42 | [A late publish takes a new message's number in a stream that was made again](bug-n42-late-publish-takes-a-number.md) | fixed |
 | N43 | [A node stops when another program takes its disk's last byte](bug-n43-last-byte-stops-a-node.md) | fixed |
 | N44 | [HTTP clients that read nothing slow the others](bug-n44-pages-for-clients-that-read-nothing.md) | fixed |
 | N45 | [A recovery that has done everything says that it was interrupted](bug-n45-deletion-interrupts-a-recovery.md) | fixed |
@@ -201,10 +201,10 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N48 | [A leader with a stalled disk and no memory left is excused, because all disks were slow before](bug-n48-excused-disk-blocks-its-streams.md) | fixed |
 | N49 | [librdkafka sends saved messages again under new numbers](bug-n49-librdkafka-renumbers.md) | **open** |
 | N50 | [A node that works never says that it is listening](bug-n50-silent-logger.md) | fixed |
-| N51 | [After a recovery, a producer takes the name of a stream that is about to come back](bug-n51-first-use-takes-a-name.md) | **in part** |
+| N51 | [After a recovery, a producer takes the name of a stream that is about to come back](bug-n51-first-use-takes-a-name.md) | fixed |
 | N52 | [A backup deletes by a retention that a recovery has brought back](bug-n52-backup-copies-a-paused-retention.md) | fixed |
 | N53 | [A command whose output cannot be written exits with 0](bug-n53-lost-output-exits-with-0.md) | fixed |
-| N54 | [A merge gives back a right that was revoked from everyone, or lifts a quota](bug-n54-merge-allows-again.md) | **in part** |
+| N54 | [A merge gives back a right that was revoked from everyone, or lifts a quota](bug-n54-merge-allows-again.md) | fixed |
 | N55 | [A search from time 0 finds nothing behind a recovery's jump](bug-n55-search-by-time-ends-at-a-gap.md) | fixed |
 | N56 | [The retry of a saved message is refused by the stream's settings](bug-n56-saved-retry-refused.md) | **in part** |
 | N57 | [A replay gets what was read ahead, after it was forbidden or deleted](bug-n57-read-ahead-outlives-a-right.md) | fixed |
@@ -218,6 +218,6 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N65 | [A static librdkafka member dies as fenced after an outage](bug-n65-static-member-is-fenced.md) | **in part** |
 | N66 | [A merge hides the audit records that were made since the recovery](bug-n66-merge-hides-audit-records.md) | fixed |
 | N67 | [A stream's recovery gives up nodes that its plan does not name](bug-n67-recovery-gives-up-unnamed-nodes.md) | fixed |
-| N68 | [An HTTP reader skips messages of a stream that was made again](bug-n68-reader-resumes-in-a-namesake.md) | **open** |
+| N68 | [An HTTP reader skips messages of a stream that was made again](bug-n68-reader-resumes-in-a-namesake.md) | **in part** |
 | N69 | [A backup that was recovered keeps a hole](bug-n69-recovered-backup-has-a-hole.md) | fixed by a step in the guides |
 | N70 | [A group that is reset backward stays ahead in the backup](bug-n70-backup-misses-a-reset.md) | fixed by a step in the guides |

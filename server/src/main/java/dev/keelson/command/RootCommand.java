@@ -23,7 +23,7 @@ public abstract class RootCommand {
   private static final String NO_COMMAND = "Missing required subcommand";
 
   /** What no shell has expanded or unquoted. A node would make such a folder, and start empty. */
-  private static final Pattern MISTYPED_PATH = Pattern.compile("^$|^[~$=\"'\\h]|[,\\h]$|\\p{Cc}");
+  private static final Pattern MISTYPED_PATH = Pattern.compile("^$|^[~$=<>\\[{\"'\\h]|^\\w+:/|[,\\h]$|\\p{Cc}");
 
   @Option(
       names = "--config",
@@ -71,7 +71,7 @@ public abstract class RootCommand {
   private static Path path(String text) {
     if (MISTYPED_PATH.matcher(text).find()) {
       throw new CommandLine.TypeConversionException(
-          "'%s' is probably not the path that you mean. Write it in full, with no ~, quotes, comma or space around it"
+          "'%s' is probably not the path that you mean. Write it in full, not as a URL, and with nothing around it"
               .formatted(text.replaceAll("\\p{Cc}", "?")));
     }
     return Path.of(text);

@@ -9,11 +9,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 
-/** Against a node of an earlier release, whose plan does not say which nodes it gives up. */
+/** Against a node of 0.3.0, whose plan lacks the addresses of the nodes that it gives up. */
 class RecoverCommandTest {
   private static final String PLAN =
       """
-      {"id":"deadb9894b2bb619","unreachable":[2,3],"partitions":[%s],"skipped":[]}""";
+      {"id":"deadb9894b2bb619","unreachable":[2,3],"absent":[%s],"rivals":[],
+       "partitions":[%s],"skipped":[]}""";
 
   private static final String PARTITION =
       """
@@ -22,7 +23,7 @@ class RecoverCommandTest {
 
   @Test
   void theOperatorIsToldToStopTheUnreachableNodes() throws IOException {
-    Ran ran = recover(PLAN.formatted(PARTITION));
+    Ran ran = recover(PLAN.formatted("2,3", PARTITION));
 
     assertThat(ran.out()).contains("make sure that they are stopped");
     assertThat(ran.err()).contains("add --lost 2,3 --confirm deadb9894b2bb619");
@@ -30,7 +31,7 @@ class RecoverCommandTest {
 
   @Test
   void anEmptyPlanGivesNoNodeUp() throws IOException {
-    assertThat(recover(PLAN.formatted("")).output()).doesNotContain("--lost");
+    assertThat(recover(PLAN.formatted("", "")).output()).doesNotContain("--lost");
   }
 
   private static Ran recover(String plan) throws IOException {
