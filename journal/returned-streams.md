@@ -62,3 +62,9 @@ And a replica that is sent a snapshot never compares the entries that it replace
 ## Files
 
 They are never deleted. They can mend the survivor, and are the last resort if the returned stream is lost too. A file of a deleted stream cannot be told from one whose stream a returning node has yet to bring back.
+
+## One run on real processes
+
+Five nodes of 0.3.0, with `--memory 256m`, set aside 200,000 messages of 1 KB in four partitions, on two nodes each. They were upgraded, and the level was raised.
+A partition's leader was killed twice during the copy and twice during the append. Both ended with all 200,000, once each and in order.
+The copy took 53 s and the append 72 s, restarts included, on eight cores that other work kept busy.
