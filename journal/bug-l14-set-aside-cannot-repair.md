@@ -1,7 +1,7 @@
 # L14: Copies that were set aside cannot repair the survivor
 
 **Closed.** The survivor now passes over a record that no disk within reach has, after twenty rounds of asking. The case below that kept it from that is no longer silent:
-the given-up message that replaced the record is [returned](returned-streams.md), and the status is degraded. That key was out of date since the recovery either way, and an append puts it right.
+the given-up message that replaced the record is [returned](returned-streams.md), and the status is degraded. That key was out of date since the recovery either way, until the operator publishes that message again.
 The test that demanded the stop was replaced by `aDamagedValueThatOnlyALostMessageReplacedIsPassedOverAndThatMessageIsReturned`.
 
 **Found by** the outside audit.

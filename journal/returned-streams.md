@@ -28,7 +28,8 @@ Several replicas have the same messages, compacted to different degrees. They re
 Nodes send batches, byte for byte, to the leader of the returned partition. After each chunk it stores the ranges of old offsets that it has, by leader epoch and term, and where the partition ended.
 A writer that finds batches beyond that end notes their fingerprints, and the next batch with the same bytes claims one in place of being saved.
 The controller takes a ledger only as the next revision. So a deposed writer records nothing, and an append shuts writers out by storing one revision.
-The ledger keeps 160 ranges for a partition. A recovery of the controller can take it back. Either way a message may then be returned twice, and is never left out.
+The ledger keeps 160 ranges for a partition. A recovery of the controller can take it back. Either way a message may then be returned twice.
+If the returned stream itself loses every disk, the ledger keeps its messages from being returned again, and only `keelson recover --read` gets them. `ReturnedMessagesTest` has that expected failure.
 
 Since sending is harmless, a node keeps no durable place. It renames a file that it has gone through, and goes through it again after a further recovery, which may have lost what the stream had.
 
@@ -42,7 +43,10 @@ or has nothing there and every later recovery kept that offset. Only headers are
 The origin's leader appends the same batches, with no producer's key, and stores its place in the same ledger. To publish them under their producers' own keys would have found retries for nothing,
 but a producer that has gone on has used those numbers for other messages. So the leader hashes up to 50,000 returned messages, reads the stream for them, and repeats.
 A Kafka client that is told of a gap sends its batches again in a new epoch, so the same producer, content and time count too, one for one.
-Two things stay out of its reach. A retry that comes after that reading looks new, since the partition's state never had the number. A tombstone that has been purged leaves no trace, so its key's returned value is appended.
+A retry that comes after that reading looks new, since the partition's state never had the number.
+
+A compacted stream at first took an append too, less each message whose key had a value with a later time. On real processes that failed in three ways: 42 of 173 keys that were updated during the append went back,
+a key whose tombstone had been purged came back, and clients' clocks decided the order. The rule was removed, and such a stream takes no append.
 
 At first the command took the returned stream's disappearance for success, which a drop also causes. An append now records its end before it deletes the stream. To refuse a drop meanwhile would have left no way out of an append that has no room.
 
@@ -53,6 +57,9 @@ Emptying the log under the old member id would avoid that. It was not built: whi
 
 Two cases are still lost, and have expected failures in `RestartRuleTest`. A leader whose power is cut just after an answer has not recorded that commit, and replaces the entry like any uncommitted one.
 And a replica that is sent a snapshot never compares the entries that it replaces.
+
+The first case is not undecidable, but no cheap sign was found. In the log, that entry looks like any deposed leader's, and to set all those aside would degrade the status after ordinary failovers.
+The node can know more if it remembers a position that the peer no longer has. It would then have to hold every truncation until a file is written, and the power cut can take that memory too.
 
 ## Nodes that are still running
 

@@ -52,6 +52,11 @@ public final class ReturnedStreams {
     return present == null ? origin.name() : present.name();
   }
 
+  /** In a compacted stream, an appended value could replace a newer one, or undo a deletion. */
+  public static boolean takesAppends(@Nullable Topic origin) {
+    return origin != null && !origin.settings().compacts();
+  }
+
   /** The operator's order to append. An origin has one at a time, and a second already exists. */
   public static Command append(Topic returned) {
     return put(APPEND_ORDERS, returned, true);

@@ -47,6 +47,9 @@ public final class ReturnedNotices {
     if (origin == null) {
       return "lost messages of a deleted stream are in %1$s: drop them with 'keelson stream delete %1$s'"
           .formatted(returned.name());
+    } else if (!ReturnedStreams.takesAppends(origin)) {
+      return "lost messages of the compacted stream %2$s have come back in %1$s: publish those that are still wanted, and then run 'keelson stream delete %1$s'"
+          .formatted(returned.name(), origin.name());
     } else if (ReturnedStreams.isBeingAppended(returned, metadata)) {
       return "lost messages in %s are being appended to %s"
           .formatted(returned.name(), origin.name());

@@ -12,12 +12,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +76,11 @@ class ReturnedStreamIT {
                 cluster.admin(), "POST /v1/recovery/append?stream=scans.returned&id=dropped"))
         .isEqualTo(409);
 
+    setCleanupPolicy("compact");
+    assertThat(cluster.attempt("recover --append scans.returned").err()).contains("is compacted");
+    assertThat(statusOnceItSays("the compacted stream scans")).doesNotContain("--append");
+    setCleanupPolicy("delete");
+
     cluster.keelson("recover --append scans.returned");
 
     assertIsThePublish(firstOf("scans", cluster.kafkaSettings(reader)), timeMillis);
@@ -100,6 +108,15 @@ class ReturnedStreamIT {
       Thread.onSpinWait();
     }
     others.forEach(LocalNode::startWithoutFounding);
+  }
+
+  private void setCleanupPolicy(String policy) throws Exception {
+    var edit =
+        new AlterConfigOp(new ConfigEntry("cleanup.policy", policy), AlterConfigOp.OpType.SET);
+    var scans = new ConfigResource(ConfigResource.Type.TOPIC, "scans");
+    try (Admin admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
+      admin.incrementalAlterConfigs(Map.of(scans, List.of(edit))).all().get();
+    }
   }
 
   private String planId() {

@@ -282,6 +282,12 @@ final class ControllerLogic {
     if (topic == null) {
       return Verdict.NOT_FOUND;
     }
+    if (topic.settings().returnedFrom() != null) {
+      Topic origin = ReturnedStreams.originOf(topic, delta.committed());
+      if (origin == null || add.total() > origin.partitions()) {
+        return Verdict.INVALID_PARTITIONS;
+      }
+    }
     int replicas = requireNonNull(delta.placement(topic.partitionId(0))).slots().size();
     Verdict verdict =
         validateNewPartitions(

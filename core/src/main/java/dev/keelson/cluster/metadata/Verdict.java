@@ -6,7 +6,8 @@ public enum Verdict {
   ALREADY_EXISTS("It already exists."),
   NOT_FOUND("It does not exist."),
   INVALID_NAME("A name has 1 to 249 letters, digits, dots, dashes and underscores."),
-  INVALID_PARTITIONS("A topic has at least one partition, and their number can only grow."),
+  INVALID_PARTITIONS(
+      "A topic has at least one partition, and their number can only grow. A returned stream has no more than its origin."),
   INVALID_REPLICAS("A stream has 1 to 7 replicas."),
   INVALID_SETTINGS(
       "A setting is out of range, or conflicts with another or with the number of replicas."),

@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>a batch that an interrupted attempt has appended;
  *   <li>a message that its producer has retried: with the same content and number, or with the same
- *       content and time in a later epoch, which is how a Kafka client goes on after a gap;
- *   <li>in a compacted stream, a message whose key has a value with a later time.
+ *       content and time in a later epoch, which is how a Kafka client goes on after a gap.
  * </ul>
  *
  * <p>Whatever cannot be decoded, or does not fit in memory, is appended.
@@ -34,15 +33,9 @@ final class AppendFilter {
   private static final long AWAITED = ABSENT + 1;
   private static final long FOUND = 0;
 
-  /** The hashes by which a message is known. The first two include its producer and its content. */
-  private record Message(
-      int index, long byNumber, long byTime, @Nullable Long key, long epoch, long timeMillis) {
-    boolean hasProducer() {
-      return epoch >= 0;
-    }
-  }
+  /** Both hashes include the message's producer and its content. */
+  private record Message(int index, long byNumber, long byTime, long epoch, long timeMillis) {}
 
-  private final boolean isCompacted;
   private final long seed;
 
   // Each is looked up by a hash. The origin's batches change only what the window has put there.
@@ -50,14 +43,12 @@ final class AppendFilter {
   private final Long2LongHashMap numbers = new Long2LongHashMap(ABSENT);
   private final Long2LongHashMap epochs = new Long2LongHashMap(ABSENT);
   private final Long2LongCounterMap copiesByTime = new Long2LongCounterMap(0);
-  private final Long2LongHashMap latestMillisByKey = new Long2LongHashMap(ABSENT);
 
   private int messages;
   private long oldestMillis = Long.MAX_VALUE;
 
   /** {@code seed} keeps a publisher from choosing messages whose hashes collide. */
-  AppendFilter(boolean isCompacted, long seed) {
-    this.isCompacted = isCompacted;
+  AppendFilter(long seed) {
     this.seed = seed;
   }
 
@@ -65,7 +56,7 @@ final class AppendFilter {
     return messages >= WINDOW_MESSAGES;
   }
 
-  /** False if no message of the window can have been retried or replaced. */
+  /** False if no message of the window can have been retried. */
   boolean looksAtMessages() {
     return messages > 0;
   }
@@ -85,13 +76,8 @@ final class AppendFilter {
           if (messages < MAX_MESSAGES) {
             messages++;
             oldestMillis = Math.min(oldestMillis, message.timeMillis);
-            if (message.hasProducer()) {
-              numbers.put(message.byNumber, AWAITED);
-            }
+            numbers.put(message.byNumber, AWAITED);
             epochs.put(message.byTime, message.epoch);
-            if (message.key != null) {
-              latestMillisByKey.put((long) message.key, AWAITED);
-            }
           }
         });
   }
@@ -102,17 +88,14 @@ final class AppendFilter {
   void see(ByteBuffer batch, long unrecordedOffset) {
     long fingerprint = Chunks.fingerprintOf(batch);
     long copies = appendedBatches.get(fingerprint);
-    boolean isUnrecorded = RecordBatches.offsetAfter(batch) > unrecordedOffset;
-    if (copies != ABSENT && isUnrecorded) {
+    if (copies != ABSENT && RecordBatches.offsetAfter(batch) > unrecordedOffset) {
       appendedBatches.put(fingerprint, copies + 1);
     }
     forEachMessage(
         batch,
         message -> {
           long epoch = epochs.get(message.byTime);
-          // An interrupted attempt may have appended a part of a batch that has no numbers.
-          boolean isCopy = message.hasProducer() ? message.epoch > epoch : isUnrecorded;
-          if (epoch != ABSENT && isCopy) {
+          if (epoch != ABSENT && message.epoch > epoch) {
             copiesByTime.incrementAndGet(message.byTime);
           }
           noteInOrigin(message);
@@ -123,10 +106,6 @@ final class AppendFilter {
     if (numbers.containsKey(message.byNumber)) {
       numbers.put(message.byNumber, FOUND);
     }
-    if (message.key != null && latestMillisByKey.containsKey((long) message.key)) {
-      long key = message.key;
-      latestMillisByKey.put(key, Math.max(latestMillisByKey.get(key), message.timeMillis));
-    }
   }
 
   /** What is to be appended of the window's next batch. */
@@ -136,7 +115,7 @@ final class AppendFilter {
     forEachMessage(
         batch,
         message -> {
-          kept.set(message.index, !isRetried(message) && !isReplaced(message));
+          kept.set(message.index, !isRetried(message));
           noteInOrigin(message);
         });
     long fingerprint = Chunks.fingerprintOf(batch);
@@ -165,16 +144,12 @@ final class AppendFilter {
     return true;
   }
 
-  private boolean isReplaced(Message message) {
-    return message.key != null && latestMillisByKey.get((long) message.key) > message.timeMillis;
-  }
-
   private void forEachMessage(ByteBuffer batch, Consumer<Message> visitor) {
     var header = RecordBatches.view(batch);
-    if (!header.hasProducerId() && !isCompacted) {
+    if (!header.hasProducerId()) {
       return;
     }
-    long epoch = header.hasProducerId() ? header.producerEpoch() : -1;
+    long epoch = header.producerEpoch();
     try (RecordReader records = RecordReader.ofStored(batch)) {
       for (int index = 0; records.next(); index++) {
         if (records.recordBytes() <= MAX_DECODED_BYTES) {
@@ -190,7 +165,6 @@ final class AppendFilter {
                   index,
                   Hash.of(content, epoch << 32 | sequence),
                   Hash.of(content, records.timeMillis()),
-                  isCompacted && records.hasKey() ? key : null,
                   epoch,
                   records.timeMillis()));
         }

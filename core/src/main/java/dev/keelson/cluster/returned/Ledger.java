@@ -3,6 +3,7 @@ package dev.keelson.cluster.returned;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -126,7 +127,9 @@ final class Ledger {
     return spans.stream().anyMatch(known -> known.covers(span));
   }
 
-  /** Records a batch, and tells whether it has yet to be saved in the returned partition. */
+  /**
+   * Records a batch, and tells whether the returned partition must save it before this is stored.
+   */
   boolean add(Span span, ByteBuffer batch) {
     if (has(span)) {
       return false;
@@ -140,7 +143,11 @@ final class Ledger {
     spans.add(span.withOffsets(before.fromOffset, span.endOffset));
     keepLast(spans, MAX_SPANS);
     // Batches with the same bytes can stand for each other, so each claims any one of them.
-    return !unclaimed.remove(Long.valueOf(Chunks.fingerprintOf(batch)));
+    if (unclaimed.remove(Long.valueOf(Chunks.fingerprintOf(batch)))) {
+      return false;
+    }
+    endOffset += RecordBatches.offsetAfter(batch) - RecordBatches.view(batch).baseOffset();
+    return true;
   }
 
   private static void keepLast(List<?> list, int count) {

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.returned;
 
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.RecoveryPoint;
@@ -21,7 +22,6 @@ record ReturnedAppender(
     Attempt attempt,
     Executor worker,
     LeaderHandle origin,
-    boolean isCompacted,
     long returnedPartitionId,
     Ledger ledger,
     Runnable done) {
@@ -51,7 +51,7 @@ record ReturnedAppender(
     if (ledger.isAppended()) {
       done.run();
     } else {
-      var filter = new AppendFilter(isCompacted, attempt.loop().random().nextLong());
+      var filter = new AppendFilter(attempt.loop().random().nextLong());
       readWindow(filter, ledger.appendedOffset);
     }
   }
@@ -129,7 +129,15 @@ record ReturnedAppender(
                 () ->
                     chunk.batches.forEach(
                         batch -> filter.whatIsLeftOf(batch).ifPresent(wanted::add)),
-                () -> attempt.append(origin, wanted, () -> record(chunk.nextOffset, goOn))));
+                () -> append(wanted, () -> record(chunk.nextOffset, goOn))));
+  }
+
+  private void append(List<ByteBuffer> batches, Runnable then) {
+    if (ReturnedStreams.takesAppends(attempt.cluster().metadata().topicOf(origin.partitionId()))) {
+      attempt.append(origin, batches, then);
+    } else {
+      attempt.fail("The stream is now compacted.");
+    }
   }
 
   /** A chunk depends only on where it begins, so an interrupted one is the next attempt's first. */

@@ -82,7 +82,7 @@ public final class ReturnedMessages {
     var steps = new ArrayDeque<Consumer<Runnable>>();
     for (Topic returned : beingAppended()) {
       Topic origin = ReturnedStreams.originOf(returned, cluster.metadata());
-      if (origin == null) {
+      if (origin == null || !ReturnedStreams.takesAppends(origin)) {
         continue;
       }
       boolean isAppended = true;
@@ -123,7 +123,6 @@ public final class ReturnedMessages {
             attempts.begin(_ -> next.run()),
             worker,
             leader,
-            origin.settings().compacts(),
             returned.partitionId(partition),
             ledgerOf(origin, returned, partition),
             next)

@@ -46,7 +46,7 @@ class AppendFilterTest {
   }
 
   private static List<String> appended(ByteBuffer returned, ByteBuffer... inOrigin) {
-    var filter = new AppendFilter(false, 1);
+    var filter = new AppendFilter(1);
     filter.expect(returned, true);
     Stream.of(inOrigin).forEach(batch -> filter.see(batch, Long.MAX_VALUE));
     return filter.whatIsLeftOf(returned).map(SimBatches::texts).orElse(List.of());

@@ -23,10 +23,12 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -150,6 +152,30 @@ class ReturnedMessagesTest {
   }
 
   @Test
+  void batchesWithEqualBytesAreAllReturnedAndAllAppended() {
+    create(TopicSettings.DEFAULT);
+    var batch = RecordBatches.build(new SimpleRecord(cluster.wallMillis(), "same".getBytes(UTF_8)));
+    int count = 2 * Chunks.MAX_BATCHES + 1;
+    giveUp(() -> IntStream.range(0, count).forEach(_ -> saveBatch(Partitions.NO_PRODUCER, batch)));
+    bringBack();
+    assertThat(operator.returnedOf(stream).size()).isEqualTo(count);
+
+    append();
+
+    assertThat(cluster.readAll(stream).size()).isEqualTo(count);
+  }
+
+  @Test
+  void returnedStreamCannotGetMorePartitionsThanItsOrigin() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, "lost"));
+    bringBack();
+
+    assertThat(cluster.submit(new Command.AddPartitions(returned().id(), 2)))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.INVALID_PARTITIONS)));
+  }
+
+  @Test
   void nothingExpiresInAReturnedStream() {
     create(TopicSettings.DEFAULT.with(List.of(set(RETENTION_MS, 30_000), set(SEGMENT_MS, 500))));
     giveUp(() -> saveVia(4, "lost"));
@@ -193,7 +219,7 @@ class ReturnedMessagesTest {
   }
 
   @Test
-  void compactedStreamReturnsEachKeysLostValueAndAnAppendReplacesNoLaterOne() {
+  void compactedStreamReturnsEachKeysLostValueAndTakesNoAppend() {
     create(COMPACTED);
     saveEverywhere(keyed("a") + "first");
     saveEverywhere(keyed("c") + "first");
@@ -215,10 +241,12 @@ class ReturnedMessagesTest {
     bringBack();
     assertThat(operator.returnedOf(stream)).containsExactly("key:a=lost", "key:b=lost");
 
-    append();
+    cluster.submit(ReturnedStreams.append(returned()));
     cluster.runFor(seconds(10));
 
-    assertThat(cluster.readAll(stream)).containsExactly("key:b=later", "key:c=later", "key:a=lost");
+    assertThat(cluster.readAll(stream))
+        .containsExactly("key:a=first", "key:b=later", "key:c=later");
+    assertThat(operator.returnedOf(stream)).hasSize(2);
   }
 
   @Test
@@ -454,6 +482,10 @@ class ReturnedMessagesTest {
             Stream.of(texts)
                 .map(text -> new SimpleRecord(cluster.wallMillis(), text.getBytes(UTF_8)))
                 .toArray(SimpleRecord[]::new));
+    saveBatch(producer, batch);
+  }
+
+  private void saveBatch(long producer, ByteBuffer batch) {
     var outcomes = new ArrayList<Outcome>();
     cluster
         .leaderOf(stream)

@@ -67,8 +67,12 @@ public record RecoveryRoutes(Cluster cluster) {
       throw TopicLookup.noSuchStream(name);
     } else if (returned.settings().returnedFrom() == null) {
       throw Problem.badRequest(name + " is not a returned stream. The status names those.");
-    } else if (ReturnedStreams.originOf(returned, cluster.metadata()) == null) {
-      throw new Problem(Problem.Kind.CONFLICT, "The stream that lost these messages is deleted.");
+    } else if (!ReturnedStreams.takesAppends(
+        ReturnedStreams.originOf(returned, cluster.metadata()))) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "The stream that lost these messages is deleted, or is compacted, so that they could replace newer values. Read %s, publish what is still wanted, and delete it."
+              .formatted(name));
     }
     new CommandSubmitter(cluster)
         .submit(

@@ -747,7 +747,7 @@ paths:
     post:
       operationId: appendReturned
       summary: Append a returned stream's messages to the stream that lost them, and then delete it.
-      description: Messages that producers have retried are left out. The append goes on by itself. To see whether it has ended, repeat the request with the answer's `id`.
+      description: Messages that producers have retried are left out. A compacted stream takes no append (409). The append goes on by itself. To see whether it has ended, repeat the request with the answer's `id`.
       x-needs: ALTER on the cluster
       parameters:
         - {name: stream, in: query, required: true, description: "The returned stream, such as `scans.returned`.", schema: {type: string}}
