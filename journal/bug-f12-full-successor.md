@@ -14,9 +14,21 @@ no more than two from a fleet of devices.
 **Test.** `FullSuccessorIT.idleConnectionsMakeRoomForAProducerThatFollowsItsLeader` and `ConnectionLimitTest.anIdleConnectionGivesWayButNotToAHostThatHasMore`.
 With the fix, none of the 270 producers waited a second.
 
-**Left.** If the other nodes are full of *busy* clients, a producer is still sent to one that refuses it, though the slow node could have gone on forwarding for it.
-`FullSuccessorIT.slowDiskDoesNotSendAProducerToANodeThatIsFullOfBusyClients` shows that, and is expected to fail. Two fixes were weighed, and neither was built.
+**Left at first.** If the other nodes are full of *busy* clients, a producer is still sent to one that refuses it, though the slow node could have gone on forwarding for it.
+`FullSuccessorIT.slowDiskDoesNotSendAProducerToANodeThatIsFullOfBusyClients` showed that. Two fixes were weighed, and neither was built.
 A full node could be passed over as a successor. But a node that is only nearly full is filled by the hand-off itself, and a leader with a frozen disk that stays cannot serve old messages.
 Or Metadata could name the node that is asked, which would forward. But that is a wrong answer about who leads, and would draw off clients that the leader already serves.
 
 **Cost.** Two volatile writes for each Kafka request, and a new connection for a client that was displaced.
+
+## Busy clients: the node stands in for the leader
+
+The second of those fixes was built after all. To a producer, "the leader" is only where to publish, and Metadata already named a replica that forwards while the leader is down.
+
+A node that refuses a connection says so in its gossiped health for 30 s, in a field that 0.3.0 skips. Meanwhile other nodes give no hint that names it, unless they are sick or stopping.
+They name themselves in Metadata, but only on a connection that has asked for a producer ID or sent a numbered batch. Such a producer keeps its order through any nodes, whereas a consumer must have the real leader.
+Drawing off producers that the full node already serves costs them one hop, and makes room there.
+
+**Left.** Consumers, and producers without idempotence, still need room on the leader. Every 30 s a producer may try the leader again, and is back after its back-off.
+
+**Test.** `FullSuccessorIT`'s case above, and `UnconfirmedAnswersTest.onlyAnIdempotentProducerIsKeptFromALeaderThatRefusesClients`.

@@ -18,3 +18,7 @@ To name an unseen replica as the leader also frees the clients, as the first tes
 **The way out.** End the split. Nothing that was acknowledged is lost meanwhile.
 
 **Test.** `UnconfirmedAnswersTest.smallerSideOfASplitTellsAClientOfTheOther` is expected to fail.
+
+**Another way, not built.** Name an absent replica as the leader of a partition that seems to have no majority, and close nothing. A Java producer would then try that node for that partition alone.
+But it does not ask for metadata again while it is connecting, which takes 10 to 30 s if the node is really dead. So this is likely to bring back the second stall above, unless each connection is offered the absent node only now and then.
+It would do nothing for a consumer whose coordinator is on the other side.

@@ -71,6 +71,12 @@ public interface Cluster {
    */
   boolean isUp(int node);
 
+  /** Tells all nodes that this one has had no room for another client. */
+  void noteRefusedClient();
+
+  /** Whether the node has lately had no room for another client. Any loop may ask. */
+  boolean refusesClients(int node);
+
   /**
    * The few nodes that this one gossips with, while their links are up. These links, taken over all
    * nodes, connect the whole cluster.

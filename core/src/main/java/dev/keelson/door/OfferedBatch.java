@@ -64,6 +64,8 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   /** The same bytes, for as long as they lie in the request. */
   private @Nullable MemoryRecords wrapped;
 
+  private @Nullable DefaultRecordBatch view;
+
   /** Whether this node made the batch, so that its framing, header and records are sound. */
   private boolean isBuiltHere;
 
@@ -85,17 +87,17 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   }
 
   /** Whose sequence numbers the batch carries: see {@link Partitions#publish}. */
-  protected abstract long producerKey(DefaultRecordBatch header);
+  protected abstract long producerKey();
 
   /** The protocol's own reason, if it has one, to turn away a batch that has passed every check. */
-  protected @Nullable Refusal objection(DefaultRecordBatch header) {
+  protected @Nullable Refusal objection() {
     return null;
   }
 
   /**
    * The batch is going to its partition. This follows {@link #producerKey}, and names its sender.
    */
-  protected abstract BatchSender onSend(DefaultRecordBatch header);
+  protected abstract BatchSender onSend();
 
   /**
    * The batch is not going to its partition. This comes in the batch's turn, whereas its answer may
@@ -122,11 +124,25 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
    */
   protected final void setBuilt(ByteBuffer built) {
     isBuiltHere = true;
-    bytes = built;
+    setBytes(built);
     if (!settings().recordRules().equals(TopicSettings.DEFAULT.recordRules())) {
       setScanned(Recompression.of(built, conversion(), settings().maxMessageBytes()));
     }
     sizeBytes = bytes.remaining();
+  }
+
+  private void setBytes(ByteBuffer replacement) {
+    bytes = replacement;
+    wrapped = null;
+    view = null;
+  }
+
+  /** For {@link #objection}, {@link #producerKey} and {@link #onSend}. It is made on first use. */
+  protected final DefaultRecordBatch header() {
+    if (view == null) {
+      view = wrapped == null ? RecordBatches.view(bytes) : RecordBatches.view(wrapped);
+    }
+    return view;
   }
 
   /** Null if there is no such stream. */
@@ -164,8 +180,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   }
 
   final void copyBytes() {
-    bytes = RecordBatches.copy(bytes);
-    wrapped = null;
+    setBytes(RecordBatches.copy(bytes));
   }
 
   /** Sends the batch or turns it away. False if it must first be scanned off the loop. */
@@ -173,18 +188,16 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
     expectedSequence = -1;
     Refusal refusal = checkRequest();
     if (refusal == null) {
-      DefaultRecordBatch header =
-          wrapped == null ? RecordBatches.view(bytes) : RecordBatches.view(wrapped);
-      if (scan == null && !isBuiltHere && (scan = scanNow(header)) == null) {
+
+      if (scan == null && !isBuiltHere && (scan = scanNow(header())) == null) {
         return false;
       }
-      refusal = sendIfAdmitted(header);
+      refusal = sendIfAdmitted();
     }
     if (refusal != null) {
       turnAway(refusal);
     }
-    bytes = NO_BYTES;
-    wrapped = null;
+    setBytes(NO_BYTES);
     scan = null;
     return true;
   }
@@ -204,7 +217,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   }
 
   private void setScanned(Recompression result) {
-    bytes = result.batch();
+    setBytes(result.batch());
     scan = result.scan();
   }
 
@@ -239,22 +252,21 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   }
 
   /** Returns the reason if the batch is neither sent nor put to its leader as a question. */
-  private @Nullable Refusal sendIfAdmitted(DefaultRecordBatch header) {
-    Refusal refusal =
-        scan instanceof RecordScan.Unsound unsound ? unsound.refusal() : objection(header);
+  private @Nullable Refusal sendIfAdmitted() {
+    Refusal refusal = scan instanceof RecordScan.Unsound unsound ? unsound.refusal() : objection();
     if (refusal != null) {
       return refusal;
     }
     if (scan instanceof RecordScan.Sound records) {
-      refusal = settings().recordRules().admit(header, records, door().wallMillis);
+      refusal = settings().recordRules().admit(header(), records, door().wallMillis);
     }
     if (refusal != null) {
       refuseUnlessSaved(refusal);
     } else {
-      messages = header.countOrNull();
-      long key = producerKey(header);
+      messages = bytes.getInt(bytes.position() + DefaultRecordBatch.RECORDS_COUNT_OFFSET);
+      long key = producerKey();
       publication.countUp();
-      door().partitions.publish(partitionId, key, onSend(header), bytes, this);
+      door().partitions.publish(partitionId, key, onSend(), bytes, this);
     }
     return null;
   }
@@ -299,11 +311,7 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
     }
     publication.countUp();
     SequenceQuestion.ask(
-        door().partitions,
-        partitionId,
-        producerKey(header),
-        bytes,
-        answer -> judge(answer, refusal));
+        door().partitions, partitionId, producerKey(), bytes, answer -> judge(answer, refusal));
   }
 
   private void judge(Outcome answer, Refusal refusal) {
@@ -355,13 +363,11 @@ public abstract class OfferedBatch implements Consumer<Outcome> {
   }
 
   private @Nullable DefaultRecordBatch headerIfFramed() {
-    return RecordBatches.checkFraming(bytes, Integer.MAX_VALUE) == null
-        ? RecordBatches.view(bytes)
-        : null;
+    return RecordBatches.checkFraming(bytes, Integer.MAX_VALUE) == null ? header() : null;
   }
 
   private RecordRules.@Nullable Codec conversion() {
-    return settings().recordRules().conversionOf(RecordBatches.view(bytes));
+    return settings().recordRules().conversionOf(header());
   }
 
   private @Nullable Topic currentTopic() {

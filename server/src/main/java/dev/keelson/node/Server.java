@@ -115,6 +115,7 @@ public final class Server {
             accounts,
             faults);
     var ports = new ClientPorts(loop, wire, settings.memory(), division.heap());
+    ports.onNoRoom(core.cluster()::noteRefusedClient);
     listeners.measureConnections(ports, callers);
     listeners.open(ports, settings.listen());
     controlledShutdown =

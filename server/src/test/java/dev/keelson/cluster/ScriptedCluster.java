@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class ScriptedCluster implements Cluster {
   public final List<Command> commands = new ArrayList<>();
   public final Set<Integer> down = new HashSet<>();
+  public final Set<Integer> full = new HashSet<>();
   public final List<Integer> behind = new ArrayList<>();
   public final List<AuditRecord.Item> reported = new ArrayList<>();
   public boolean auditHasRoom = true;
@@ -211,5 +212,15 @@ public final class ScriptedCluster implements Cluster {
   @Override
   public Recoveries recoveries() {
     throw new UnsupportedOperationException("a scripted cluster has no logs");
+  }
+
+  @Override
+  public void noteRefusedClient() {
+    full.add(self());
+  }
+
+  @Override
+  public boolean refusesClients(int node) {
+    return full.contains(node);
   }
 }

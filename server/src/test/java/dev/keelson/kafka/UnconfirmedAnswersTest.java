@@ -9,6 +9,7 @@ import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.TestKafkaListener.Wire;
 import dev.keelson.kafka.network.ClientContext;
@@ -19,6 +20,8 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -168,6 +171,32 @@ class UnconfirmedAnswersTest {
     assertThat(ask(12, metadata("scans"), MetadataResponseData.class).brokers())
         .as("the nodes that the client may ask")
         .hasSize(3);
+  }
+
+  @Test
+  void onlyAnIdempotentProducerIsKeptFromALeaderThatRefusesClients() {
+    var scans = node.lead("scans");
+    scans.end();
+    node.cluster.announce(scans.partitionId(), new LeaderAndEpoch(2, 5));
+    node.cluster.full.add(2);
+    assertThat(leaderOfScans()).isEqualTo(2);
+
+    ask(
+        4,
+        new InitProducerIdRequestData().setTransactionalId(null),
+        InitProducerIdResponseData.class);
+    assertThat(leaderOfScans()).isEqualTo(1);
+
+    node.memoryPartitions.sick = true;
+    assertThat(leaderOfScans()).isEqualTo(2);
+    node.memoryPartitions.sick = false;
+    node.cluster.full.clear();
+    assertThat(leaderOfScans()).isEqualTo(2);
+  }
+
+  private int leaderOfScans() {
+    var scans = ask(12, metadata("scans"), MetadataResponseData.class).topics().find("scans");
+    return scans.partitions().getFirst().leaderId();
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.keelson.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cli.Ran;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
@@ -83,7 +82,6 @@ class FullSuccessorIT {
   }
 
   @Test
-  @KnownBug(id = "F12", failsWith = "acknowledged while the disk is slow")
   void slowDiskDoesNotSendAProducerToANodeThatIsFullOfBusyClients() throws Exception {
     var _ = asker.scheduleWithFixedDelay(this::askOnEach, 0, 1, TimeUnit.SECONDS);
     first.slowDisk(1, Duration.ofSeconds(2), 100);

@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -51,28 +50,42 @@ public final class NodeHealth {
    */
   private static final long SUSPECT_AGAIN_NANOS = Nanos.seconds(30);
 
+  /** How long a node is taken to be full, after it has had no room for a client. */
+  private static final long FULL_NANOS = Nanos.seconds(30);
+
   private static final long STALLED_WRITE_NANOS = Nanos.millis(500);
   private static final long FLOOD_GAP_NANOS = Nanos.millis(10);
   private static final int MAX_NODES = 100_000;
   private static final Fitness[] FITNESSES = Fitness.values();
 
   /** What is known of one node. Only that node itself raises the sequence number. */
-  record Status(long sequence, boolean suspected, Fitness fitness, boolean keepsMovesWaiting) {
-    static final Status UNHEARD = new Status(0, false, Fitness.FIT, false);
+  record Status(
+      long sequence,
+      boolean suspected,
+      Fitness fitness,
+      boolean keepsMovesWaiting,
+      boolean refusesClients) {
+    static final Status UNHEARD = new Status(0, false, Fitness.FIT, false, false);
 
     static Status read(Decoder in) {
       return in.end(
           new Status(
-              in.number(), in.flag(), in.constant(FITNESSES), in.tagged(1, in::flag, false)));
+              in.number(),
+              in.flag(),
+              in.constant(FITNESSES),
+              in.tagged(1, in::flag, false),
+              in.tagged(2, in::flag, false)));
     }
 
     Status with(long newSequence, boolean isSuspected) {
-      return new Status(newSequence, isSuspected, fitness, keepsMovesWaiting);
+      return new Status(newSequence, isSuspected, fitness, keepsMovesWaiting, refusesClients);
     }
 
     /** An earlier release leaves out the last field when it passes a status on. */
     boolean isEchoOf(Status own) {
-      return equals(own) || equals(new Status(own.sequence, own.suspected, own.fitness, false));
+      return equals(own)
+          || equals(
+              new Status(own.sequence, own.suspected, own.fitness, own.keepsMovesWaiting, false));
     }
 
     boolean supersedes(Status other) {
@@ -87,12 +100,13 @@ public final class NodeHealth {
   private final GossipPeers gossipPeers;
   private final MetadataCache cache;
   private final CoalescedTask flood;
-  private final Map<Integer, Status> statuses = new TreeMap<>();
+  private final Map<Integer, Status> statuses = new ConcurrentSkipListMap<>();
   private final Map<Integer, Long> suspectedSinceNanos = new ConcurrentSkipListMap<>();
   private final Map<Integer, Long> suspectAtNanos = new HashMap<>();
   private final Map<Integer, Long> firstLinkedAtNanos = new HashMap<>();
   private final Set<Integer> unsent = new TreeSet<>();
   private volatile AwakeClock awakeClock = new AwakeClock(0, 0);
+  private long refusesClientsUntilNanos;
 
   NodeHealth(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
     this.loop = loop;
@@ -151,6 +165,15 @@ public final class NodeHealth {
     return statusOf(node).keepsMovesWaiting();
   }
 
+  /** Any loop may ask. */
+  public boolean refusesClients(int node) {
+    return statusOf(node).refusesClients();
+  }
+
+  public void noteRefusedClient() {
+    refusesClientsUntilNanos = loop.nanos() + FULL_NANOS;
+  }
+
   /** Whether the node is well, and has been for long enough to be made a preferred leader. */
   public boolean canBePreferred(int node) {
     return isUp(node) && fitnessOf(node) == Fitness.FIT;
@@ -160,8 +183,15 @@ public final class NodeHealth {
   public void check(Fitness ownFitness, boolean keepsMovesWaiting) {
     awakeClock = new AwakeClock(loop.nanos(), awakeNanos());
     Status own = statusOf(peers.self());
-    if (own.fitness() != ownFitness || own.keepsMovesWaiting() != keepsMovesWaiting) {
-      put(peers.self(), new Status(own.sequence() + 1, false, ownFitness, keepsMovesWaiting));
+    var now =
+        new Status(
+            own.sequence(),
+            false,
+            ownFitness,
+            keepsMovesWaiting,
+            loop.nanos() < refusesClientsUntilNanos);
+    if (!now.equals(own)) {
+      put(peers.self(), now.with(own.sequence() + 1, false));
     }
     suspectAtNanos.keySet().retainAll(gossipPeers.chosen());
     firstLinkedAtNanos.keySet().retainAll(gossipPeers.chosen());
@@ -261,6 +291,7 @@ public final class NodeHealth {
       out.number(node).number(status.sequence()).flag(status.suspected());
       out.constant(status.fitness())
           .ignorable(1, status.keepsMovesWaiting(), false, out::flag)
+          .ignorable(2, status.refusesClients(), false, out::flag)
           .end();
     }
     return out.end().written();

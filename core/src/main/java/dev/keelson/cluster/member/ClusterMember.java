@@ -228,6 +228,16 @@ public final class ClusterMember implements Cluster {
     return gossip.health().isUp(node);
   }
 
+  @Override
+  public void noteRefusedClient() {
+    gossip.health().noteRefusedClient();
+  }
+
+  @Override
+  public boolean refusesClients(int node) {
+    return gossip.health().refusesClients(node);
+  }
+
   /** What the node last said of its disk. */
   public Fitness fitnessOf(int node) {
     return gossip.health().fitnessOf(node);

@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** The simulator's listener. All of a process's clients share one connection to its front door. */
@@ -70,12 +69,12 @@ public final class SimListener {
             }
 
             @Override
-            protected long producerKey(DefaultRecordBatch header) {
+            protected long producerKey() {
               return producerKey;
             }
 
             @Override
-            protected BatchSender onSend(DefaultRecordBatch header) {
+            protected BatchSender onSend() {
               return publish.sender;
             }
 

@@ -20,7 +20,6 @@ import dev.keelson.partition.ProducerLimits;
 import dev.keelson.record.Refusal;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -115,12 +114,12 @@ public final class PublishRoutes {
       }
 
       @Override
-      protected long producerKey(DefaultRecordBatch header) {
+      protected long producerKey() {
         return producer.key();
       }
 
       @Override
-      protected BatchSender onSend(DefaultRecordBatch header) {
+      protected BatchSender onSend() {
         return producer.sender();
       }
 
@@ -316,7 +315,7 @@ public final class PublishRoutes {
     }
 
     private void acknowledge(long offset, int duplicates) {
-      var json = new StringBuilder(80).append("{\"offset\":");
+      var json = new StringBuilder(batchForm ? 80 : 48).append("{\"offset\":");
       json.append(offset < 0 ? "null" : Long.toString(offset));
       json.append(",\"duplicate\":").append(duplicates == messages);
       if (batchForm) {

@@ -211,7 +211,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
               ? Errors.TOPIC_AUTHORIZATION_FAILED
               : Errors.LEADER_NOT_AVAILABLE;
     } else if (topic != null) {
-      return describe(topic);
+      return call.client().isIdempotentProducer() ? describeToProducer(topic) : describe(topic);
     } else if (name != null && !Topic.isValidName(name)) {
       error = Errors.INVALID_TOPIC_EXCEPTION;
     } else if (name != null && creatable.contains(name) && TopicRefusals.mayCreate(call, name)) {
@@ -229,6 +229,18 @@ public final class MetadataApi implements Api<MetadataRequestData> {
         .setName(needsName ? "" : wanted.name())
         .setTopicId(wanted.id())
         .setErrorCode(error.code());
+  }
+
+  /** To a producer the leader is only where to publish, and this node forwards. */
+  private MetadataResponseTopic describeToProducer(Topic topic) {
+    MetadataResponseTopic described = describe(topic);
+    for (MetadataResponsePartition partition : described.partitions()) {
+      if (partition.leaderId() >= 0
+          && routing.standsInForLeader(topic.partitionId(partition.partitionIndex()))) {
+        partition.setLeaderId(cluster.self());
+      }
+    }
+    return described;
   }
 
   private MetadataResponseTopic describe(Topic topic) {

@@ -24,6 +24,7 @@ public final class ClientContext {
   private final String host;
   private volatile String user = ANONYMOUS;
   private volatile Dialect dialect = Dialect.UNNAMED;
+  private volatile boolean isIdempotentProducer;
   private @Nullable Runnable onClose;
 
   /** A request may be held for minutes, and must not keep a closed connection in memory. */
@@ -108,6 +109,19 @@ public final class ClientContext {
     onClose = null;
     if (task != null) {
       task.run();
+    }
+  }
+
+  /**
+   * Such a client keeps its order and stores nothing twice, through whichever nodes it publishes.
+   */
+  public boolean isIdempotentProducer() {
+    return isIdempotentProducer;
+  }
+
+  public void noteIdempotentProducer() {
+    if (!isIdempotentProducer) { // Each publish comes here, and a volatile write is not free.
+      isIdempotentProducer = true;
     }
   }
 

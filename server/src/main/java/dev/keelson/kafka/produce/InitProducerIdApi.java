@@ -29,6 +29,7 @@ public final class InitProducerIdApi implements Api<InitProducerIdRequestData> {
   public void handle(Call call, InitProducerIdRequestData request) {
     var response = new InitProducerIdResponseData();
     if (request.transactionalId() == null) {
+      call.client().noteIdempotentProducer();
       response.setProducerId(ProducerIds.issue(loop.wallMillis(), loop.random()));
     } else {
       response.setErrorCode(RecordBatches.NO_TRANSACTIONS.code()).setProducerEpoch((short) -1);

@@ -218,13 +218,13 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       }
 
       @Override
-      protected long producerKey(DefaultRecordBatch header) {
-        return producer.keyOf(header.producerId(), sha256);
+      protected long producerKey() {
+        return producer.keyOf(header().producerId(), sha256);
       }
 
       @Override
-      protected @Nullable Refusal objection(DefaultRecordBatch header) {
-        return refusing || shouldGoElsewhere(header)
+      protected @Nullable Refusal objection() {
+        return refusing || shouldGoElsewhere(header())
             ? Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER)
             : null;
       }
@@ -243,13 +243,16 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             && (redirecting
                 || partitions.isSick()
                 || (call.version() >= FIRST_VERSION_WITH_HINTS
-                    && (routing.hasMovedForTraffic(partitionId())
-                        || mover.tryMove(call.client()))));
+                    && (routing.hasMovedForTraffic(partitionId()) || mover.tryMove(call.client()))
+                    && !routing.standsInForLeader(partitionId())));
       }
 
       @Override
-      protected BatchSender onSend(DefaultRecordBatch header) {
-        position = RetryDetector.position(header.producerEpoch(), header.baseSequence());
+      protected BatchSender onSend() {
+        position = RetryDetector.position(header().producerEpoch(), header().baseSequence());
+        if (header().hasProducerId()) {
+          call.client().noteIdempotentProducer();
+        }
         resends = producer.arrived(partitionId(), position);
         call.publishedTo(partitionId());
         return producer.sender();

@@ -154,6 +154,14 @@ public final class Routing {
             : partitions.mayJustHaveFailed(leader.node(), askedAtNanos));
   }
 
+  /**
+   * Whether this node should go on forwarding for producers, as the leader has no room for them.
+   */
+  public boolean standsInForLeader(long partitionId) {
+    LeaderAndEpoch leader = otherLeaderOf(partitionId);
+    return leader != null && cluster.refusesClients(leader.node()) && !partitions.isSick();
+  }
+
   /** Whether another node leads the partition because the balancing of load has put it there. */
   public boolean hasMovedForTraffic(long partitionId) {
     Placement placement = metadata().placement(partitionId);

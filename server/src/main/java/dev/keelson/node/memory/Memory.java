@@ -41,21 +41,17 @@ public record Memory(long totalBytes) {
 
   /** The heap that replicas, consumer groups and producers may take together. */
   long stateBytes() {
-    return heapBytes() - heapBytes() / 16 - UNCOUNTED_HEAP_BYTES - floorBytes();
+    long forBudgetsFloorsBytes = totalBytes / 27;
+    return heapBytes() - heapBytes() / 16 - UNCOUNTED_HEAP_BYTES - forBudgetsFloorsBytes;
   }
 
   /**
-   * What clients' budgets may borrow beside this much state. Their memory turns over quickly, so
-   * they leave the collector a quarter of the heap, where state leaves it a sixteenth.
+   * What clients' budgets may borrow beside this much state and floors. Their memory turns over
+   * quickly, so they leave the collector a quarter of the heap, where state leaves it a sixteenth.
    */
   public long lendableBytes(long stateBytes) {
-    long leftBytes = heapBytes() - heapBytes() / 4 - UNCOUNTED_HEAP_BYTES - floorBytes();
+    long leftBytes = heapBytes() - heapBytes() / 4 - UNCOUNTED_HEAP_BYTES;
     return Math.max(MIN_LENDABLE_BYTES, leftBytes - stateBytes);
-  }
-
-  /** What is set aside for the floors of the heap's budgets. {@link MemoryDivision} checks it. */
-  long floorBytes() {
-    return totalBytes / 27;
   }
 
   /** The direct memory that is left for clients' budgets, floors included, beside the links'. */

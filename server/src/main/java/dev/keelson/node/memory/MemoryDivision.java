@@ -39,11 +39,10 @@ public final class MemoryDivision implements ProducerLimits {
 
   /** {@code otherBytes} is for consumer groups, and for entries that cannot commit. */
   public void update(int replicas, long producers, long otherBytes) {
-    if (heap.floorsBytes() > memory.floorBytes()) {
-      throw new IllegalStateException("the budgets' floors need more than Memory sets aside");
-    }
+
     keptBytes = replicas * Memory.REPLICA_BYTES + otherBytes;
-    heap.setLendableBytes(memory.lendableBytes(keptBytes + producers * Memory.PRODUCER_BYTES));
+    heap.setLendableBytes(
+        memory.lendableBytes(keptBytes + producers * Memory.PRODUCER_BYTES + heap.floorsBytes()));
   }
 
   public void updateDirect(long linkBytes) {

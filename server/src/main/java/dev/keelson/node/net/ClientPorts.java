@@ -51,6 +51,7 @@ public final class ClientPorts {
   private final List<Channel> listeners = new ArrayList<>();
   private final RareWarning crowded;
   private final Set<Channel> clients = new HashSet<>();
+  private Runnable onNoRoom = () -> {};
 
   public ClientPorts(EventLoop loop, Wire wire, Memory memory, MemoryAccount heap) {
     this.loop = loop;
@@ -86,8 +87,14 @@ public final class ClientPorts {
   private void giveBack(MemoryAccount heap) {
     for (int i = 0; i < MAX_CLOSED_AT_ONCE && heap.isOvercommitted(); i++) {
       crowded.give(served.connections());
+      onNoRoom.run();
       served.displaceOne();
     }
+  }
+
+  /** Sets what runs each time that there is no room for a client. */
+  public void onNoRoom(Runnable task) {
+    onNoRoom = task;
   }
 
   public ConnectionLimit served() {
