@@ -5,6 +5,7 @@ import static dev.keelson.cluster.metadata.ValueFamily.ONLY;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Placement;
@@ -47,7 +48,7 @@ final class PartitionIds {
   /** Adds a claim, unless this controller has one that it can use. */
   void claim(MetadataDelta delta, RandomGenerator random) {
     Metadata metadata = delta.committed();
-    if (!isClaimed(metadata)) {
+    if (!isClaimed(metadata) && !Migration.isGathering(metadata)) {
       boolean isFirst = claimIn(metadata) == 0 && metadata.nextPartitionId() == 1;
       proposed =
           Math.max(claimIn(metadata), metadata.nextPartitionId())

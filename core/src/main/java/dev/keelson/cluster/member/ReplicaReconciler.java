@@ -1,6 +1,7 @@
 package dev.keelson.cluster.member;
 
 import dev.keelson.cluster.History;
+import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
@@ -78,6 +79,9 @@ final class ReplicaReconciler {
 
   /** Whether {@link #wanted} reflects a history in which this node had strayed from the others. */
   private boolean isStray;
+
+  /** Whether an assignment waits for a {@link Migration}. */
+  private boolean hasHeldBack;
 
   private long savedVersion;
 
@@ -236,10 +240,19 @@ final class ReplicaReconciler {
    */
   private void assign(WantedReplica replica) {
     Assignment assignment = replica.assignment();
-    if (savedVersion >= Math.max(historyId(), assignment.recovery().version())
+    if (isFolderUnmarked() && assignment.partitionId() != ReplicaManager.CONTROLLER_PARTITION) {
+      hasHeldBack = true;
+    } else if (savedVersion >= Math.max(historyId(), assignment.recovery().version())
         && !forgotten.contains(assignment.partitionId(), replica.generation())) {
       replicaManager.assign(assignment);
     }
+  }
+
+  /** A replica with no assignment takes no message, and so stores nothing in a newer format. */
+  private boolean isFolderUnmarked() {
+    Metadata metadata = cache.metadata();
+    return Migration.isGathering(metadata)
+        || (metadata.isMigrating() && savedVersion < metadata.featureLevel().version());
   }
 
   private long historyId() {
@@ -281,7 +294,8 @@ final class ReplicaReconciler {
       long before = savedVersion;
       savedVersion = version;
       savedGenerations = generations;
-      if (before < cache.metadata().lastRecoveryVersion()) {
+      if (hasHeldBack || before < cache.metadata().lastRecoveryVersion()) {
+        hasHeldBack = false;
         wanted.values().forEach(this::assign);
       }
       List<Runnable> waiting = List.copyOf(awaitingAssignments);
@@ -311,6 +325,9 @@ final class ReplicaReconciler {
   private void deleteUnassigned() {
     if (savedVersion < cache.metadata().lastRecoveryVersion()) {
       return; // A log that is to be kept has yet to get its new slot.
+    }
+    if (isFolderUnmarked()) {
+      return; // The pause of an old recovery, which keeps some logs, is yet to be recorded.
     }
     long version = savedVersion;
     unknownLogs.keySet().removeAll(savedGenerations.keySet());
