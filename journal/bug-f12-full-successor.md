@@ -29,6 +29,9 @@ A node that refuses a connection says so in its gossiped health for 30 s, in a f
 They name themselves in Metadata, but only on a connection that has asked for a producer ID or sent a numbered batch. Such a producer keeps its order through any nodes, whereas a consumer must have the real leader.
 Drawing off producers that the full node already serves costs them one hop, and makes room there.
 
-**Left.** Consumers, and producers without idempotence, still need room on the leader. Every 30 s a producer may try the leader again, and is back after its back-off.
+The first version failed its test. A new Java producer gets its ID on its bootstrap connection, and asks for metadata on another. So a node also remembers the last 1,024 by host and client ID (`ProducerConnections`).
+A consumer with the same host and ID is misled once, and gets the real leader after it tries to read.
+
+**Left.** Consumers, producers without idempotence, and a sick node's producers still need room on the leader. So does a new producer that got its ID from one node and asks another for metadata. Every 30 s a producer may try the leader again, and is back after its back-off.
 
 **Test.** `FullSuccessorIT`'s case above, and `UnconfirmedAnswersTest.onlyAnIdempotentProducerIsKeptFromALeaderThatRefusesClients`.

@@ -38,6 +38,7 @@ import dev.keelson.kafka.replicas.ElectLeadersApi;
 import dev.keelson.kafka.replicas.ListReassignmentsApi;
 import dev.keelson.kafka.routing.ListingApi;
 import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.ProducerConnections;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.security.AlterClientQuotasApi;
 import dev.keelson.kafka.security.DescribeClientQuotasApi;
@@ -110,7 +111,8 @@ public final class KafkaListener implements ApiRegistry {
     var slowResponses = new SlowResponses(loop, background);
     this.produce = new ProduceApi(loop, partitions, routing);
     register(produce);
-    register(new InitProducerIdApi(loop));
+    var producers = new ProducerConnections();
+    register(new InitProducerIdApi(loop, producers));
     register(
         new FetchApi(
             loop,
@@ -126,6 +128,7 @@ public final class KafkaListener implements ApiRegistry {
         new MetadataApi(
             cluster,
             routing,
+            producers,
             metadataWaiters,
             new AutoTopicCreator(loop, cluster, settings),
             slowResponses));

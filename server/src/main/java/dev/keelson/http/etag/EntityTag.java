@@ -5,6 +5,7 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -27,9 +28,12 @@ public final class EntityTag {
 
   /** The tags of which one must be current. Null if any will do, as with no If-Match. */
   public static @Nullable List<String> requiredBy(Request request) {
-    List<String> lines = request.headers().getAll(HttpHeaderNames.IF_MATCH);
-    String value = String.join(",", lines);
-    if (lines.isEmpty() || value.equals("*")) {
+    HttpHeaders headers = request.headers();
+    String value =
+        headers.contains(HttpHeaderNames.IF_MATCH)
+            ? String.join(",", headers.getAll(HttpHeaderNames.IF_MATCH))
+            : "*";
+    if (value.equals("*")) {
       return null;
     }
     var tags = new ArrayList<String>();

@@ -50,7 +50,7 @@ public record Request(
   }
 
   public @Nullable String header(String key) {
-    return single(key, headers.getAll(key));
+    return headers.contains(key) ? single(key, headers.getAll(key)) : null;
   }
 
   public static long number(String what, String text, long min, long max) {

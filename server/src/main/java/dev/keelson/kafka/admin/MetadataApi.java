@@ -9,6 +9,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.ProducerConnections;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -38,6 +39,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
 
   private final Cluster cluster;
   private final Routing routing;
+  private final ProducerConnections producers;
   private final MetadataWaiters metadataWaiters;
   private final AutoTopicCreator creator;
   private final SlowResponses answers;
@@ -45,11 +47,13 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   public MetadataApi(
       Cluster cluster,
       Routing routing,
+      ProducerConnections producers,
       MetadataWaiters metadataWaiters,
       AutoTopicCreator creator,
       SlowResponses answers) {
     this.cluster = cluster;
     this.routing = routing;
+    this.producers = producers;
     this.metadataWaiters = metadataWaiters;
     this.creator = creator;
     this.answers = answers;
@@ -77,6 +81,8 @@ public final class MetadataApi implements Api<MetadataRequestData> {
         creatable.stream()
             .filter(name -> mayDescribe(call, name) && TopicRefusals.mayCreate(call, name))
             .toList());
+    // An admin client, which shows the leaders to people, never allows creation.
+    boolean isProducer = request.allowAutoTopicCreation() && producers.includes(call);
     // The wait is short. A client that hears nothing about its other topics cannot follow leaders.
     metadataWaiters.awaitTopics(
         call,
@@ -94,7 +100,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                                 call,
                                 request,
                                 wanted,
-                                topic -> describe(call, topic, creatable)))));
+                                topic -> describe(call, topic, creatable, isProducer)))));
   }
 
   private boolean isVisible(Call call, TopicKey wanted) {
@@ -201,7 +207,8 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     return response;
   }
 
-  private MetadataResponseTopic describe(Call call, TopicKey wanted, Set<String> creatable) {
+  private MetadataResponseTopic describe(
+      Call call, TopicKey wanted, Set<String> creatable, boolean isProducer) {
     Topic topic = routing.topic(wanted.name(), wanted.id());
     String name = topic == null ? wanted.name() : topic.name();
     Errors error;
@@ -211,7 +218,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
               ? Errors.TOPIC_AUTHORIZATION_FAILED
               : Errors.LEADER_NOT_AVAILABLE;
     } else if (topic != null) {
-      return call.client().isIdempotentProducer() ? describeToProducer(topic) : describe(topic);
+      return isProducer ? describeToProducer(topic) : describe(topic);
     } else if (name != null && !Topic.isValidName(name)) {
       error = Errors.INVALID_TOPIC_EXCEPTION;
     } else if (name != null && creatable.contains(name) && TopicRefusals.mayCreate(call, name)) {

@@ -4,6 +4,7 @@ import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.INSISTS_ON_OLDEST_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.KNOWS_UNKNOWN_OFFSET;
+import static dev.keelson.kafka.dialect.Quirk.LEAVES_BOOTSTRAP_CONNECTION;
 import static dev.keelson.kafka.dialect.Quirk.MERGES_GROUP_LISTS;
 import static dev.keelson.kafka.dialect.Quirk.NAMES_MEMBER_WITHOUT_JOINING;
 import static dev.keelson.kafka.dialect.Quirk.RENUMBERS_AFTER_GAP;
@@ -31,6 +32,7 @@ public final class Dialect {
               "apache-kafka-java",
               KNOWS_UNKNOWN_OFFSET,
               FOLLOWS_HINT_AT_ONCE,
+              LEAVES_BOOTSTRAP_CONNECTION,
               RETRIES_NETWORK_ERROR,
               RENUMBERS_AFTER_GAP,
               SHOWS_COORDINATOR_ERROR,

@@ -10,6 +10,11 @@ public enum Quirk {
   /** After a leader hint it retries at once. Others back off first. */
   FOLLOWS_HINT_AT_ONCE,
 
+  /**
+   * It gets its producer ID on its bootstrap connection, and then opens another to the same node.
+   */
+  LEAVES_BOOTSTRAP_CONNECTION,
+
   /** NETWORK_EXCEPTION makes it look for the leader and retry. Others take that error as final. */
   RETRIES_NETWORK_ERROR,
 

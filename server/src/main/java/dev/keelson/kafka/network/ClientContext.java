@@ -24,7 +24,7 @@ public final class ClientContext {
   private final String host;
   private volatile String user = ANONYMOUS;
   private volatile Dialect dialect = Dialect.UNNAMED;
-  private volatile boolean isIdempotentProducer;
+  private volatile Use use = Use.UNKNOWN;
   private @Nullable Runnable onClose;
 
   /** A request may be held for minutes, and must not keep a closed connection in memory. */
@@ -112,16 +112,21 @@ public final class ClientContext {
     }
   }
 
-  /**
-   * Such a client keeps its order and stores nothing twice, through whichever nodes it publishes.
-   */
-  public boolean isIdempotentProducer() {
-    return isIdempotentProducer;
+  /** What the client has shown that it uses the connection for. */
+  public enum Use {
+    UNKNOWN,
+    NUMBERED_PUBLISHES,
+    READS
   }
 
-  public void noteIdempotentProducer() {
-    if (!isIdempotentProducer) { // Each publish comes here, and a volatile write is not free.
-      isIdempotentProducer = true;
+  public Use use() {
+    return use;
+  }
+
+  /** A connection that both publishes and reads counts as reading. */
+  public void noteUse(Use seen) {
+    if (use != seen && use != Use.READS) {
+      use = seen;
     }
   }
 

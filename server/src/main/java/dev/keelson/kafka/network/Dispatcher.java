@@ -154,6 +154,12 @@ public final class Dispatcher {
 
   private boolean start(Call call, Served<?> served, ByteBuffer frame) throws BadRequestException {
     ClientContext client = call.client();
+    ApiKeys api = call.api();
+    if (api == ApiKeys.FETCH
+        || api == ApiKeys.LIST_OFFSETS
+        || api == ApiKeys.OFFSET_FOR_LEADER_EPOCH) {
+      client.noteUse(ClientContext.Use.READS);
+    }
     var in = new MeteredReader(call.api(), frame, call.maxWeightBytes(), fieldLimits, client);
     if (call.isOnConnection()) {
       return served.start(call, in);

@@ -2,6 +2,7 @@ package dev.keelson.kafka.produce;
 
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.routing.ProducerConnections;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ProducerIds;
 import dev.keelson.record.RecordBatches;
@@ -15,8 +16,10 @@ import org.apache.kafka.common.protocol.ApiKeys;
  */
 public final class InitProducerIdApi implements Api<InitProducerIdRequestData> {
   private final Loop loop;
+  private final ProducerConnections producers;
 
-  public InitProducerIdApi(Loop loop) {
+  public InitProducerIdApi(Loop loop, ProducerConnections producers) {
+    this.producers = producers;
     this.loop = loop;
   }
 
@@ -29,7 +32,7 @@ public final class InitProducerIdApi implements Api<InitProducerIdRequestData> {
   public void handle(Call call, InitProducerIdRequestData request) {
     var response = new InitProducerIdResponseData();
     if (request.transactionalId() == null) {
-      call.client().noteIdempotentProducer();
+      producers.gotProducerId(call);
       response.setProducerId(ProducerIds.issue(loop.wallMillis(), loop.random()));
     } else {
       response.setErrorCode(RecordBatches.NO_TRANSACTIONS.code()).setProducerEpoch((short) -1);

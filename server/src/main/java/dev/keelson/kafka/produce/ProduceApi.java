@@ -7,6 +7,7 @@ import dev.keelson.door.Publication;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
@@ -251,7 +252,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       protected BatchSender onSend() {
         position = RetryDetector.position(header().producerEpoch(), header().baseSequence());
         if (header().hasProducerId()) {
-          call.client().noteIdempotentProducer();
+          call.client().noteUse(ClientContext.Use.NUMBERED_PUBLISHES);
         }
         resends = producer.arrived(partitionId(), position);
         call.publishedTo(partitionId());
