@@ -176,6 +176,7 @@ public final class ClientPorts {
       return true;
     }
     crowded.give(served.connections());
+    onNoRoom.run();
     Wire.abort(client);
     return false;
   }
