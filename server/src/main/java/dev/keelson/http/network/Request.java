@@ -56,7 +56,7 @@ public record Request(
   }
 
   public @Nullable String header(String key) {
-    return single(key, headers.getAll(key));
+    return headers.contains(key) ? single(key, headers.getAll(key)) : null;
   }
 
   public boolean wantsEvents() {
