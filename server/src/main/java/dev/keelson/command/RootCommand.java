@@ -23,7 +23,8 @@ public abstract class RootCommand {
   private static final String NO_COMMAND = "Missing required subcommand";
 
   /** What no shell has expanded or unquoted. A node would make such a folder, and start empty. */
-  private static final Pattern MISTYPED_PATH = Pattern.compile("^$|^[~$=<>\\[{\"'\\h]|^\\w+:/|[,\\h]$|\\p{Cc}");
+  private static final Pattern MISTYPED_PATH =
+      Pattern.compile("^$|^[~$=<>\\[{\"'\\h]|^\\w+:/|[,\\h]$|\\p{Cc}");
 
   @Option(
       names = "--config",
