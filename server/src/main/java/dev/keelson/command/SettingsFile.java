@@ -28,7 +28,9 @@ public final class SettingsFile {
           new Mistake("[\\p{Cc}\\p{Cf}&&[^\\t]]", "an invisible character. Save it as plain UTF-8"),
           new Mistake("^[\\[;/]", "no setting. Write name=value, or begin a comment with #"),
           new Mistake("(?<!\\\\)#|\\h//", "a comment after its value. Move it, or write \\# for #"),
-          new Mistake("=.*\\h[\\w-]+=", "two settings. Give each a line of its own"),
+          new Mistake(
+              "^[\\w-]+[\\h=:]++.*[^,]\\h[\\w-]+\\h*=",
+              "two settings. Give each a line of its own"),
           new Mistake("(?<!\\\\);", "a semicolon. Divide a list by commas, or write \\; for ;"),
           new Mistake("^[\\w-]+[\\h=:]+[\"'`\\p{Pi}\\p{Pf}„]", "quotes. Leave them out"),
           new Mistake("(?<!\\\\)\\$[{(\\w]", "a variable. Write its value, or \\$ for $"),

@@ -1,6 +1,5 @@
 package dev.keelson.kafka.routing;
 
-import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.ClientContext;
@@ -15,7 +14,7 @@ import java.util.SequencedSet;
 public final class ProducerConnections {
   private static final int MAX_REMEMBERED = 1_024;
 
-  private final SequencedSet<Long> names = new LinkedHashSet<>();
+  private final SequencedSet<String> names = new LinkedHashSet<>();
 
   public void gotProducerId(Call call) {
     call.client().noteUse(ClientContext.Use.NUMBERED_PUBLISHES);
@@ -37,8 +36,7 @@ public final class ProducerConnections {
     };
   }
 
-  /** A hash, since a client chooses how long its ID is. */
-  private static long nameOf(Call call) {
-    return Hash.of(call.client().host() + " " + call.clientId());
+  private static String nameOf(Call call) {
+    return call.client().host() + " " + call.clientId();
   }
 }
