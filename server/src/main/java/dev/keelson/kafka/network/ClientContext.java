@@ -24,6 +24,7 @@ public final class ClientContext {
   private final String host;
   private volatile String user = ANONYMOUS;
   private volatile Dialect dialect = Dialect.UNNAMED;
+  private volatile Use use = Use.UNKNOWN;
   private @Nullable Runnable onClose;
 
   /** A request may be held for minutes, and must not keep a closed connection in memory. */
@@ -108,6 +109,24 @@ public final class ClientContext {
     onClose = null;
     if (task != null) {
       task.run();
+    }
+  }
+
+  /** What the client has shown that it uses the connection for. */
+  public enum Use {
+    UNKNOWN,
+    NUMBERED_PUBLISHES,
+    READS
+  }
+
+  public Use use() {
+    return use;
+  }
+
+  /** A connection that both publishes and reads counts as reading. */
+  public void noteUse(Use seen) {
+    if (use != seen && use != Use.READS) {
+      use = seen;
     }
   }
 
