@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cluster.Operator;
 import dev.keelson.http.SimHttp;
 import dev.keelson.raft.Message;
 import dev.keelson.raft.Raft;
@@ -45,6 +46,11 @@ class DivergenceTest {
     follower.disk().thaw();
     cluster.runFor(seconds(10));
     assertThat(http.metric(follower, "partitions_diverged")).isZero();
+    assertThat(reason()).doesNotContain("disagree");
+    assertThat(Operator.setAsideOn(follower)).containsExactly("parcel 7 left the depot");
+
+    leader.cutPower();
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 7 left the depot");
   }
 
   @Test

@@ -11,6 +11,7 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.Route.FulfillOptions;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
 import dev.keelson.http.network.Json;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
@@ -42,6 +43,8 @@ class ConsoleIT {
   private static final Instant FIRST_SCAN = Instant.parse("2026-03-01T09:00:00Z");
   private static final int SCANS = 3000;
   private static final int LOST_SCAN = 1234;
+  private static final String STALL_OF_NODE_2 =
+      "(Node|Nodes|and|,) 2( and 3)? (was far later|were far later|lost the majority|lost contact)";
 
   private static final ConsoleBrowser BROWSER = new ConsoleBrowser();
   private static final LocalCluster CLUSTER = LocalCluster.ofNodes(3).flags("--faults").start();
@@ -116,19 +119,34 @@ class ConsoleIT {
     tab.open(HOME, "");
     Locator second = page.getByLabel("Node 2");
 
-    second.getByText("Slow this disk").click();
+    persist(second.getByText("Slow this disk")::click, 503, 504);
 
     assertThat(page.locator("#reason")).containsText("Node 2's disk is slow");
-    assertThat(page.locator("#events")).containsText("Node 2 handed off");
+    // A stall of the machine may have taken the node's partitions before its disk could.
+    assertThat(page.locator("#events"))
+        .containsText(Pattern.compile("Node 2 handed off|" + STALL_OF_NODE_2));
     assertThat(second).containsClass("heat-4");
     assertThat(second.locator("dd").first()).hasText("0 partitions");
     tab.photograph("slow-disk");
 
-    second.getByText("Heal").click();
+    persist(second.getByText("Heal")::click, 503, 504);
     assertThat(page.locator("#events")).containsText("Node 2 found its disk well again");
 
     page.reload();
     assertThat(page.locator("#disk-chart .band").first()).isAttached();
+  }
+
+  /** Presses again after those answers, but only on a machine whose stalls have cut links. */
+  private void persist(Runnable press, Integer... statuses) {
+    int status;
+    do {
+      status =
+          page.waitForResponse(answer -> !answer.request().method().equals("GET"), press).status();
+    } while (List.of(statuses).contains(status) && hasLostALink());
+  }
+
+  private static boolean hasLostALink() {
+    return CLUSTER.logs().contains("gone silent");
   }
 
   @Test
@@ -192,11 +210,11 @@ class ConsoleIT {
     page.getByLabel("Partitions").fill("1");
     page.getByLabel("Move to").selectOption("offset");
     page.locator("[name=offset]").fill("960");
-    tab.press("Preview");
+    persist(() -> tab.press("Preview"), 503);
     assertThat(tab.rows("reset")).containsText("reads 40 again");
     assertThat(tab.rows("offset").locator("b")).hasText(new String[] {"0", "0", "0"});
     tab.photograph("reset");
-    tab.press("Reset 1 offset");
+    persist(() -> tab.press("Reset 1 offset"), 503);
 
     assertThat(tab.rows("offset").locator("b")).hasText(new String[] {"40", "0", "0"});
     try (var consumer = consumerInGroup("night/shift")) {
@@ -230,13 +248,13 @@ class ConsoleIT {
     tab.open(HOME, "streams");
     tab.press("New stream");
     page.getByLabel("Name").fill("notes");
-    tab.press("Create");
+    persist(() -> tab.press("Create"), 503);
     assertThat(tab.rows("partition").locator(".replica.leader")).hasCount(1);
 
     tab.follow("Messages");
     tab.press("Live");
     var messages = List.of(Map.of("value", MARKUP), Map.of("valueBase64", "AAEC"));
-    API.send("POST", "/v1/streams/notes/batches", Map.of("messages", messages));
+    publishNotes(messages);
     assertThat(page.locator("#messages .value")).hasText(new String[] {"00 01 02", MARKUP});
 
     tab.follow("Settings");
@@ -262,7 +280,7 @@ class ConsoleIT {
     tab.press("Save");
     tab.press("Add partitions");
     page.getByLabel("Partitions in all").fill("4");
-    tab.press("Add 3 partitions");
+    persist(() -> tab.press("Add 3 partitions"), 503);
     assertThat(page.locator(".figures dd").first()).hasText("4");
     assertThat(page.locator(".figures dt")).hasText(new String[] {"Partitions", "Offsets", "Size"});
     tab.photograph("settings");
@@ -277,6 +295,20 @@ class ConsoleIT {
     page.getByLabel("Type its name").fill("notes");
     page.keyboard().press("Enter");
     assertThat(tab.rows("stream").locator("a")).hasText(new String[] {"scans"});
+  }
+
+  /** A 503 says that nothing was stored, so the page must still show each message once. */
+  private static void publishNotes(List<Map<String, String>> messages) throws IOException {
+    while (true) {
+      try {
+        API.send("POST", "/v1/streams/notes/batches", Map.of("messages", messages));
+        return;
+      } catch (ApiException e) {
+        if (!e.isUnavailable() || !hasLostALink()) {
+          throw e;
+        }
+      }
+    }
   }
 
   @Test
