@@ -51,8 +51,11 @@ At first the command took the returned stream's disappearance for success, which
 It sets its log aside and becomes a new member. After a rollback with memory, its return also exposes the node that went back. So two of three replicas are new, and the operator must run `recover`.
 Emptying the log under the old member id would avoid that. It was not built: while it replays the log, such a replica passes old memberships, and could elect itself in one where it was the only voter.
 
-Two cases are still lost, and have expected failures in `RestartRuleTest`. A leader whose power is cut just after an answer has not recorded that commit, and replaces the entry like any uncommitted one.
-And a replica that is sent a snapshot never compares the entries that it replaces.
+A snapshot has no terms from before its base, and used to replace a diverged log unseen. The follower now looks up its last committed message in the snapshot's leader epochs, and takes another leader's epoch there for a conflict.
+That needs no new format, and costs a follower that is only behind one more decoding of the snapshot. To set aside before every snapshot would return expired messages after each long absence.
+It cannot tell if the leader has forgotten that epoch, after 8 to 1,000 changes of leader, or if the leader itself went back within one epoch.
+
+One case is still lost, and has an expected failure in `RestartRuleTest`. A leader whose power is cut just after an answer has not recorded that commit, and replaces the entry like any uncommitted one.
 
 ## Nodes that are still running
 

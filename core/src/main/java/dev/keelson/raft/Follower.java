@@ -107,6 +107,10 @@ final class Follower implements Role {
     leaderCommit = Math.max(leaderCommit, install.stateIndex());
     if (install.baseIndex() > log.commitIndex()
         && !holds(install.baseIndex(), install.baseTerm())) {
+      // The leader has no terms from before its base, so only the states can be compared.
+      if (raft.stateMachine.isContradictedBy(install) && contradictsCommitted(log.commitIndex())) {
+        return;
+      }
       raft.memberships.reset(install.membership());
       raft.stateMachine.install(install);
       raft.host.changed();

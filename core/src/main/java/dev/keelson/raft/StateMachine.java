@@ -32,4 +32,9 @@ public interface StateMachine {
 
   /** Replaces the log and the state with the leader's snapshot. */
   void install(Message.InstallSnapshot install);
+
+  /** Whether the snapshot shows that its leader lacks something that has committed here. */
+  default boolean isContradictedBy(Message.InstallSnapshot install) {
+    return false;
+  }
 }

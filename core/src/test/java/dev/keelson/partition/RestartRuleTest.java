@@ -145,7 +145,6 @@ class RestartRuleTest extends OnePartition {
   }
 
   @Test
-  @KnownBug(id = "L2", failsWith = "what can be read")
   void rollbackWithMemoryLosesNothingThoughTheLastReplicaReturnsToASnapshot() {
     goOnWithoutTheParcelAfter(SimNode::pause);
     cluster.trimBefore(partitionId(), 1);
@@ -153,6 +152,8 @@ class RestartRuleTest extends OnePartition {
     leader.resume();
     cluster.runFor(seconds(20));
 
+    assertThat(stale.replicas().waiting().needRecovery()).isEqualTo(1);
+    new Operator(cluster).recover(stale);
     assertThat(new Operator(cluster).readWithReturned("scans"))
         .as("what can be read")
         .contains(PARCEL);

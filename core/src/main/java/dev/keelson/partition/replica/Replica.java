@@ -659,6 +659,18 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   }
 
   @Override
+  public boolean isContradictedBy(Message.InstallSnapshot install) {
+    if (isController() || state.endOffset() == 0 || install.stateIndex() < stateIndex()) {
+      return false;
+    }
+    ByteBuffer in = install.state().duplicate();
+    PartitionState leaders =
+        PartitionState.decode(install.stateIndex(), in.position(in.position() + Long.BYTES));
+    return leaders.endOffset() < state.endOffset()
+        || leaders.epochs().contradicts(state.epochs(), state.endOffset() - 1);
+  }
+
+  @Override
   public void install(Message.InstallSnapshot install) {
     ByteBuffer in = install.state().duplicate();
     var base = new StoredLog.Base(install.baseIndex(), install.baseTerm(), in.getLong());

@@ -152,6 +152,29 @@ public final class LeaderEpochs {
     return epochs.get(index + 1).number == epoch.number + 1 ? Long.MAX_VALUE : epoch.startOffset;
   }
 
+  /**
+   * Whether these epochs show another leader's message at the offset than {@code earlier} do, of
+   * which it is the last message. Forgetting can only make an offset seem to be of a lower epoch.
+   */
+  public boolean contradicts(LeaderEpochs earlier, long offset) {
+    int here = indexAt(offset);
+    int there = earlier.indexAt(offset);
+    if (here < 0 || there < 0 || epochs.get(here).equals(earlier.epochs.get(there))) {
+      return false;
+    }
+    return here >= epochs.size() - ALWAYS_REMEMBERED
+        || epochs.get(here).number >= earlier.epochs.get(there).number;
+  }
+
+  /** The place of the last epoch that began by this offset, or -1. */
+  private int indexAt(long offset) {
+    int index = epochs.size() - 1;
+    while (index >= 0 && epochs.get(index).startOffset > offset) {
+      index--;
+    }
+    return index;
+  }
+
   /** The place of the last epoch that is not after {@code number}, or -1. */
   private int indexOf(int number) {
     int index = epochs.size() - 1;
