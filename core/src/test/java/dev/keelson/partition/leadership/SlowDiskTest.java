@@ -8,6 +8,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.partition.LoadedCluster;
 import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -31,7 +32,7 @@ class SlowDiskTest {
     leader.disk().freeze();
     leader.<ReadResult>request(
         (core, done) -> core.partitions().read(cluster.partitionOf("scans"), 0, 1024, 0, done),
-        new ReadResult.OutOfRange(-1, -1),
+        new ReadResult.OutOfRange(-1, -1, ReadHistory.UNTOLD),
         results::add);
     cluster.runFor(seconds(10));
 

@@ -14,6 +14,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.sim.SimNode;
@@ -338,7 +339,7 @@ public final class ResponseChecker {
   /** {@code endAtCall} is where the partition ended when the read was asked for. */
   public void checkRead(long offset, long endAtCall, ReadResult result) {
     switch (result) {
-      case ReadResult.Batches(var batches, long startOffset, long endOffset, _) -> {
+      case ReadResult.Batches(var batches, long startOffset, long endOffset, _, _) -> {
         checkRange(startOffset, endOffset);
         long nextOffset = offset;
         for (ByteBuffer batch : batches) {
@@ -350,7 +351,7 @@ public final class ResponseChecker {
               isMadeUp ? checkDeletedJump(nextOffset, batch) : checkBatch(nextOffset, batch);
         }
       }
-      case ReadResult.OutOfRange(long startOffset, long endOffset) -> {
+      case ReadResult.OutOfRange(long startOffset, long endOffset, _) -> {
         checkRange(startOffset, endOffset);
         if (offset >= startOffset && offset <= endAtCall) {
           throw NOTHING_VANISHES.broken(
@@ -373,7 +374,7 @@ public final class ResponseChecker {
 
   /** A search by time must skip no batch that is late enough and still kept. */
   public void checkSearch(long timeMillis, long endAtCall, ReadResult result) {
-    if (result instanceof ReadResult.Batches(var batches, long startOffset, _, _)) {
+    if (result instanceof ReadResult.Batches(var batches, long startOffset, _, _, _)) {
       long found = batches.isEmpty() ? endAtCall : SimBatches.offsetOf(batches.getFirst());
       checkRead(found, endAtCall, result);
       for (long offset = startOffset;
@@ -486,18 +487,20 @@ public final class ResponseChecker {
   }
 
   private void ask(LeaderHandle leadership, long offset, int epoch, Consumer<Boolean> answered) {
-    leadership.endOfEpoch(
-        epoch,
-        end -> {
-          if (end != null) {
-            checkEndOfEpoch(leadership, offset, epoch, end);
-          }
-          answered.accept(end != null);
-        });
+    leadership
+        .reader()
+        .endOfEpoch(
+            epoch,
+            end -> {
+              if (end != null) {
+                checkEndOfEpoch(leadership, offset, epoch, end);
+              }
+              answered.accept(end != null);
+            });
   }
 
   private void checkEndOfEpoch(
-      LeaderHandle leadership, long offset, int epoch, LeaderHandle.EpochEnd end) {
+      LeaderHandle leadership, long offset, int epoch, PartitionReader.EpochEnd end) {
     long endOffset = end.endOffset();
     int last = epochByTerm.getOrDefault(partition.holding(endOffset - 1).term, epoch);
     int following =

@@ -9,7 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.network.Problem;
-import dev.keelson.http.routes.MessagePage;
+import dev.keelson.http.page.MessagePage;
+import dev.keelson.http.page.Position;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.record.BatchValidator;
@@ -209,7 +210,8 @@ public class StoredBatchFuzzTest extends PortFuzzing {
 
   private static List<Message> page(ByteBuffer batch, long offset, long notBeforeMillis) {
     var read = new ReadResult.Batches(List.of(batch), 0, 0);
-    var page = MessagePage.of(read, offset, notBeforeMillis, 10_000, false, 2 << 20);
+    var page =
+        MessagePage.of(read, Position.bare(offset), null, notBeforeMillis, 10_000, false, 2 << 20);
     var messages = new ArrayList<Message>();
     if (page.neededBytes() <= 2 << 20) {
       for (JsonNode json :
