@@ -12,6 +12,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
@@ -294,6 +295,45 @@ class ReturnedMessagesTest {
     assertThat(cluster.readAll("scans.returned")).containsExactly("lost");
     append();
     assertThat(cluster.readAll(stream)).containsExactly("lost");
+  }
+
+  @Test
+  void whatAReturnedStreamGotInSeveralParcelsAllReturnsToItAfterASecondRecovery() {
+    create(TopicSettings.DEFAULT);
+    List<String> lost =
+        IntStream.rangeClosed(0, Chunks.MAX_BATCHES).mapToObj(i -> "lost " + i).toList();
+    giveUp(() -> lost.forEach(text -> saveVia(4, text)));
+    bringBack();
+    List<SimNode> replicas = cluster.replicasOf("scans.returned");
+    replicas.forEach(SimNode::crash);
+    replicas.getFirst().wipe();
+    replicas.getFirst().start();
+    cluster.runFor(seconds(5));
+    operator.recover(replicas.getFirst());
+
+    bringBack();
+
+    assertThat(cluster.readAll("scans.returned")).isEqualTo(lost);
+  }
+
+  @Test
+  @KnownBug(id = "L15", failsWith = "what has returned again")
+  void setAsideFileIsReturnedAgainIfEveryDiskOfTheReturnedStreamIsLost() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, "lost"));
+    bringBack();
+    var move = new Command.Reassignment(returned().partitionId(0), List.of(2));
+    cluster.submit(new Command.Reassign(List.of(move)));
+    cluster.runFor(seconds(10));
+    cluster.node(2).wipe();
+    cluster.node(2).start();
+    recover();
+
+    bringBack();
+
+    assertThat(cluster.readAll("scans.returned"))
+        .as("what has returned again")
+        .containsExactly("lost");
   }
 
   @Test

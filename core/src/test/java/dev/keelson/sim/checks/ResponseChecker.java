@@ -169,6 +169,7 @@ public final class ResponseChecker {
     lastSavedVia.clear();
     Publish publish = entry.publish;
     if (publish != null) {
+      publish.storedByARivalAt = partition.mayHaveRivals() ? publish.storedAt : -1;
       publish.storedAt = -1;
       if (publish.sequence != null) {
         stored.remove(publish.sequence);
@@ -228,7 +229,9 @@ public final class ResponseChecker {
     Invariant broken =
         switch (outcome) {
           case Outcome.Saved(long offset, _) ->
-              storedAt >= 0 && offset == storedAt ? null : SAVED_MEANS_COMMITTED;
+              offset >= 0 && (offset == storedAt || offset == publish.storedByARivalAt)
+                  ? null
+                  : SAVED_MEANS_COMMITTED;
           case Outcome.Duplicate(long offset, _) ->
               sequence != null && isTrueDuplicate(publish, storedAt, offset)
                   ? null

@@ -35,6 +35,9 @@ public final class Publish {
   /** Where this very attempt is committed, or -1. */
   public long storedAt = -1;
 
+  /** Where it committed, if a rival history has committed since. Its answer may be on its way. */
+  public long storedByARivalAt = -1;
+
   /** How many of its producer's records were committed, in its epoch, when it was sent. */
   public int savedBefore;
 
