@@ -145,3 +145,10 @@ The fix for 28 has a price. When a fault follows the leader from node to node fo
 Of seeds 600,001 to 620,000, 19,999 passed (`bin/simulate --from 600001 --seeds 20000 --threads 6`, run in four parts), at 0.42 s of CPU a seed on an overloaded machine.
 Seed 610936 stopped the simulator's own producer: a random value began with `key:`, which marks a keyed message, and had no `=`. Such a value now has no key, and the seed passes.
 So few seeds cannot show that failures as rare as the six above are gone.
+
+## A retry that is compared on a frozen disk
+
+Six of the first 1,500 seeds at 5c68551f saved nothing through one node for 2 s. Each had a frozen disk. A leader was reading that disk to compare a forwarded retry, and kept the retry after its hand-off.
+To keep their order, the forwarding node sends the new leader no publish until the old one has answered all. I first suspected the front door, and then the search for forgotten producers.
+A replica that has stopped leading now refuses such retries, with an error that clients retry. To send them back would spare that error, but a comparison that is under way may still answer them.
+`RetryComparisonTest.retryThatIsComparedOnAFrozenDiskHoldsUpNoOtherPublishAfterTheHandOff`.

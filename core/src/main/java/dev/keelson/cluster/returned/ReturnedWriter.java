@@ -67,14 +67,7 @@ final class ReturnedWriter {
               batches.add(item.batch());
             }
           }
-          attempt.append(
-              leader,
-              batches,
-              () -> {
-                // Otherwise the next writer would take these for unclaimed, and skip their like.
-                ledger.endOffset = Math.max(ledger.endOffset, leader.endOffset());
-                attempt.submit(ledger.nextRevision(), done);
-              });
+          attempt.append(leader, batches, () -> attempt.submit(ledger.nextRevision(), done));
         };
     attempt.flush(leader, () -> ledger.catchUp(attempt, saveWhatIsNew));
   }

@@ -80,6 +80,9 @@ public final class LeaderAppender {
   /** Batches that will not be appended, and whose answers wait for a ReadIndex. Oldest first. */
   private final ArrayDeque<PendingProduce> unconfirmed = new ArrayDeque<>(0);
 
+  /** Retries that are being compared with the log. */
+  private final List<PendingProduce> compared = new ArrayList<>(0);
+
   /** When the first publish arrived that waits in the {@link ProduceRouter} for room here. */
   private long routerWaitsSinceNanos = Long.MAX_VALUE;
 
@@ -309,6 +312,8 @@ public final class LeaderAppender {
     if (trail == null) {
       publish.refuse(Reason.OVERLOADED); // It has just left memory. The next attempt recalls it.
     } else if (Payload.hasRecords(payload)) {
+      listener.onActivity();
+      compared.add(publish);
       RetryComparison.start(producers.scans(), replica, publish, trail, ifEqual);
     } else {
       publish.answer(new Outcome.Used(trail.next()));
@@ -517,7 +522,7 @@ public final class LeaderAppender {
   }
 
   private boolean holdsNoBatch() {
-    return unconfirmed.isEmpty() && parked.isEmpty() && inbox.isEmpty();
+    return unconfirmed.isEmpty() && parked.isEmpty() && inbox.isEmpty() && compared.isEmpty();
   }
 
   /** Restarts the wait for a leader: the replica had one for as long as it slept. */
@@ -546,6 +551,9 @@ public final class LeaderAppender {
       unconfirmed.removeIf(PendingProduce::isAnswered);
       confirm();
     }
+    if (!compared.isEmpty()) {
+      compared.removeIf(PendingProduce::isAnswered);
+    }
     if (!inbox.isEmpty()) {
       inbox.removeIf(PendingProduce::isAnswered);
       drainInbox();
@@ -572,7 +580,12 @@ public final class LeaderAppender {
       unconfirmed.clear();
       parked.clear();
       inbox.clear();
+      // The disk may be frozen, and their nodes send the new leader nothing until these are
+      // answered.
+      List<PendingProduce> retries = List.copyOf(compared);
+      compared.clear();
       all.forEach(publish -> publish.redirect(leader));
+      retries.forEach(publish -> publish.refuse(Reason.OVERLOADED));
     }
   }
 }

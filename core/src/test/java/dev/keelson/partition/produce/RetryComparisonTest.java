@@ -58,6 +58,27 @@ class RetryComparisonTest {
   }
 
   @Test
+  void retryThatIsComparedOnAFrozenDiskHoldsUpNoOtherPublishAfterTheHandOff() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode via = cluster.followersOf("scans").getFirst();
+    send(via, 0, "first");
+    send(via, 1, "second");
+    cluster.producer("scans").sendSteadily(200, 1000);
+    cluster.runFor(millis(10_000));
+
+    leader.disk().freeze();
+    start(via, 0, 0, "first");
+    cluster.await("the hand-off", () -> leader.leadership(cluster.partitionOf("scans")) == null);
+    cluster.runFor(millis(100));
+    Publish other = cluster.publish(via, "scans", "other");
+    cluster.runFor(millis(100));
+
+    assertThat(other.isSaved()).isTrue();
+    assertThat(send(via, 0, "first")).isInstanceOf(Outcome.Duplicate.class);
+  }
+
+  @Test
   void lastMessageIsStillADuplicateOnceCompactionHasRemovedIt() {
     Simulation cluster = Simulation.ofNodes(3).withTopics(List.of(COMPACTED));
     send(cluster.leaderOf("scans"), 0, "key:busy=mine");
