@@ -2,6 +2,7 @@ package dev.keelson.http;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -87,6 +88,27 @@ class ConsoleIT {
   @AfterEach
   void nothingWentWrongOrOutside() {
     tab.close();
+  }
+
+  /** A dialog closes once its load has ended, and the next change uses that load's etag. */
+  @Test
+  void loadCountsThoughARefreshHasBegunMeanwhile() {
+    tab.open(HOME, "streams");
+    String script =
+        """
+        async () => {
+          const stream = new (await import('./console/api.js')).Resource();
+          const afterChange = stream.load('/v1/streams/scans');
+          const realFetch = fetch;
+          window.fetch = () => new Promise(() => {});
+          stream.load('/v1/streams/scans');
+          window.fetch = realFetch;
+          await afterChange;
+          return stream.value?.name;
+        }
+        """;
+
+    assertThat(page.evaluate(script)).isEqualTo("scans");
   }
 
   @Test
