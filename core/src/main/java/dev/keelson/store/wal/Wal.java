@@ -288,10 +288,10 @@ public final class Wal {
     boolean hadNews = !unreported.isEmpty();
     for (PendingSync sync; (sync = unreported.poll()) != null; ) {
       WalWriter.Synced synced = Objects.requireNonNull(sync.synced);
-      if (synced.syncs() > 0) {
+      if (synced.hasWritten()) {
         files.entered(synced.enteredFiles());
-        long eachNanos = sync.tookNanos / synced.syncs();
-        syncListeners.forEach(listener -> listener.accept(eachNanos));
+        long tookNanos = sync.tookNanos;
+        syncListeners.forEach(listener -> listener.accept(tookNanos));
       }
     }
     if (!reportDue && hadNews) {

@@ -21,9 +21,9 @@ final class WalWriter {
   /**
    * What one job made durable, and the files that it moved on to.
    *
-   * @param syncs one for each file that it wrote to
+   * @param hasWritten false if it found nothing to write, and so made no sync
    */
-  record Synced(Place next, List<Integer> enteredFiles, int syncs) {}
+  record Synced(Place next, List<Integer> enteredFiles, boolean hasWritten) {}
 
   private final Disk disk;
   private final WalMemory memory;
@@ -88,7 +88,7 @@ final class WalWriter {
     handle.startPosition = place.position();
     WalMemory.View view = memory.view();
     List<Integer> entered = new ArrayList<>(0);
-    int syncs = place.position() < end ? 1 : 0;
+    boolean hasWritten = place.position() < end;
     while (place.position() < end) {
       Disk.File file = handle.forWriting(place.file());
       handle.unsynced = true;
@@ -96,10 +96,9 @@ final class WalWriter {
       place = frame.placeOfNext(place, sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
         entered.add(place.file());
-        syncs += place.position() < end ? 1 : 0;
       }
     }
-    return new Synced(place, entered, syncs);
+    return new Synced(place, entered, hasWritten);
   }
 
   /** As many whole records as the buffer holds, and one at least. */
