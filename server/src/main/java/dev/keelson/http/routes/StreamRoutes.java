@@ -269,7 +269,7 @@ public final class StreamRoutes {
         new Command.AddPartitions(topic.id(), total),
         verdict -> {
           Topic now = cluster.metadata().topic(topic.name());
-          if (verdict != Verdict.INVALID_PARTITIONS || now == null) {
+          if (verdict != Verdict.INVALID_PARTITIONS || now == null || total > now.partitions()) {
             CommandSubmitter.expectDone(verdict, TopicLookup.noSuchStream(topic.name()));
           } else if (now.partitions() != total) {
             throw Problem.badRequest(
