@@ -181,9 +181,25 @@ public final class StreamRoutes {
     int defaultReplicas = Placer.defaultReplicas(cluster.metadata());
     exchange.offLoop(
         () -> read(exchange, name, defaultReplicas),
-        creation ->
+        creation -> {
+          if (exchange.request().headers().contains("If-Match")) {
+            exchange.requireConfirmation(() -> findExisting(exchange, creation));
+          } else {
             commands.submit(
-                exchange, new Command.CreateTopics(List.of(creation.topic())), creation.answer()));
+                exchange, new Command.CreateTopics(List.of(creation.topic())), creation.answer());
+          }
+        });
+  }
+
+  /** Any If-Match asks for a stream that exists, so such a PUT never creates one. */
+  private void findExisting(Exchange exchange, Creation creation) {
+    String name = exchange.request().name();
+    Topic topic = cluster.metadata().topic(name);
+    if (topic == null) {
+      throw new Problem(Problem.Kind.PRECONDITION_FAILED, name + " does not exist.");
+    }
+    StreamTag.requireSameStream(exchange.request(), topic);
+    creation.answer().accept(Verdict.ALREADY_EXISTS);
   }
 
   private record Creation(NewTopic topic, Consumer<Verdict> answer) {}

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.dialect;
 
+import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.INSISTS_ON_OLDEST_BATCH;
@@ -41,7 +42,10 @@ public final class Dialect {
               INSISTS_ON_OLDEST_BATCH,
               NAMES_MEMBER_WITHOUT_JOINING,
               RESETS_OFFSETS_ONCE,
+              CHANGES_METADATA_ONCE,
               FETCHES_OFFSETS_ONCE),
+          new Dialect(
+              "kafka-python.*", INSISTS_ON_OLDEST_BATCH, NAMES_MEMBER_WITHOUT_JOINING, CHANGES_METADATA_ONCE),
           // librdkafka goes by many more names. Allowing for these of its quirks harms no other
           // client.
           new Dialect(".+", INSISTS_ON_OLDEST_BATCH, NAMES_MEMBER_WITHOUT_JOINING));
@@ -60,6 +64,11 @@ public final class Dialect {
         .filter(row -> row.softwareNames.matcher(softwareName).matches())
         .findFirst()
         .orElse(UNNAMED);
+  }
+
+  /** Some clients give no software name, but their default client id begins with one. */
+  public static Dialect ofClientId(String clientId) {
+    return of(clientId.substring(0, Math.min(clientId.length(), 32)));
   }
 
   public boolean has(Quirk quirk) {

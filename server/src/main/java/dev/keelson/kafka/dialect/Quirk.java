@@ -33,6 +33,9 @@ public enum Quirk {
   /** Its admin call that commits a group's offsets is never repeated, whatever the error. */
   RESETS_OFFSETS_ONCE,
 
+  /** Its admin calls do not repeat a change of the metadata that gets NOT_CONTROLLER. */
+  CHANGES_METADATA_ONCE,
+
   /** It gives a member ID even to a consumer that never joins a group. */
   NAMES_MEMBER_WITHOUT_JOINING,
 

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.kafka.dialect.Dialect;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
@@ -224,7 +226,13 @@ public final class Call extends Pipeline.Entry {
 
   /** The client of a request for a change. It is allowed while it has each right that was used. */
   public Requester requester() {
-    return requester(Objects.requireNonNull(audit, "this API is not audited").usedRights);
+    Requester requester =
+        requester(Objects.requireNonNull(audit, "this API is not audited").usedRights);
+    // A refusal tells a living client from one that has gone only if the living one retries.
+    Quirk once = Quirk.CHANGES_METADATA_ONCE;
+    return client().has(once) || Dialect.ofClientId(clientId).has(once)
+        ? requester.sentSince(requester.arrivedNanos())
+        : requester;
   }
 
   /** The client of a request on the control loop that needs these rights. */
