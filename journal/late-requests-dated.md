@@ -41,7 +41,9 @@ On three real nodes, each client connected, another connection changed the targe
 | librdkafka 2.0.2 | consumer: retried, 115 ms; admin: **failed** | **failed** | **failed** | **failed** |
 
 I had expected librdkafka's admin calls to share the consumer's retries. They have none. To stop a consumer and then reset or delete its group is ordinary use, and offsets can be committed again.
-So those calls are dated by their arrival, and then all succeeded. Messages cannot be had again, so the last two columns keep their error.
+So those calls are dated by their arrival, and then all succeeded. Messages cannot be had again, so the last two columns at first kept their error.
+That broke programs with no second actor. kafka-python picks a node for each call, so one admin had 4 of 8 changes refused, and raised nothing. librdkafka could not delete a topic that its application had just made.
+So these two clients' changes are dated by arrival too, as in 0.3.0 (`CHANGES_METADATA_ONCE`). The price is that one which is delivered late on an open connection is still carried out.
 
 Two more exceptions keep ordinary programs working. What only adds, such as a stream's creation or a new rule, puts nothing in doubt but that stream's deletion: clients often create on one connection and configure on another.
 And settings that keep as much are never in doubt. Otherwise a client that lowered a retention for a moment could fail to raise it again.
@@ -53,6 +55,7 @@ And settings that keep as much are never in doubt. Otherwise a client that lower
 - I deleted the rule that a forwarded commit must not lower another node's offset. `commitThatAPausedNodeHeldDoesNotUndoLaterOnes` failed, and a node of 0.3.0 sends no age. It stays for requests with no date. Only the `held` flag went.
 - The mark "only added" counted as a receipt's 501st target, so a slow creation of 600 topics was overtaken by its own first part, and Java's retry then heard that the topics existed.
   `AuditIT` failed only on a busy machine, and I first blamed the load. Under the same load, 5 of 10 creations failed with the mark, and 0 of 16 on builds without it.
+- The longer envelope took a deletion of many groups past `RequestCostTest`'s 2,000 steps for each, to about 2,100. It was still linear. One-byte numbers and plain names in audit records now take a shorter way.
 - `ClientProbe` cannot go: it also guards publishes, and the changes that are dated by arrival. Nor can `LateRequests`, which covers joins, leaves and subscriptions, and the time between two nodes.
 
 ## Tests

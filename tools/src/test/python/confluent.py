@@ -1,6 +1,7 @@
 """Uses a cluster through confluent-kafka at its default settings. PythonClientsIT runs this."""
 
 import sys
+import time
 
 from confluent_kafka import TIMESTAMP_LOG_APPEND_TIME, Consumer, KafkaException, Producer
 from confluent_kafka.admin import AdminClient, ConfigResource, NewPartitions, NewTopic
@@ -70,5 +71,10 @@ except KafkaException as refusal:
     assert refusal.args[0].fatal(), refusal
 
 result(admin.create_partitions([NewPartitions("rd-depots", 2)]))
+
+# It never retries, so its deletion must not be refused for another client's change meanwhile.
+other = AdminClient(servers)
+result(other.alter_configs([ConfigResource("topic", "rd-depots", {"retention.ms": "60000"})]))
+time.sleep(1.5)
 result(admin.delete_topics(["rd-depots"]))
 print("done")

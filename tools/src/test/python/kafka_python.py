@@ -1,6 +1,7 @@
 """Uses a cluster through kafka-python at its default settings. PythonClientsIT runs this."""
 
 import sys
+import time
 
 from kafka import KafkaAdminClient, KafkaConsumer, KafkaProducer, TopicPartition
 from kafka.admin import ConfigResource, ConfigResourceType, NewPartitions, NewTopic
@@ -36,6 +37,12 @@ def settings():
 while settings()["retention.ms"] != "3600000":
     pass  # The node that was asked has yet to hear of the change.
 assert settings()["retention.bytes"] == "-1"
+
+# It picks a node at random for each call, and neither retries a refusal nor raises it.
+for millis in range(60_008, 60_000, -1):
+    lower = ConfigResource(ConfigResourceType.TOPIC, "py-depots", {"retention.ms": str(millis)})
+    assert admin.alter_configs([lower]).resources[0][0] == 0
+    time.sleep(1.2)
 
 admin.create_partitions({"py-depots": NewPartitions(2)})
 admin.delete_topics(["py-depots"])

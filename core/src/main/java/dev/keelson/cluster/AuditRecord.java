@@ -48,6 +48,13 @@ public record AuditRecord(long id, long timeMillis, Actor actor, String action, 
 
   /** At most {@code maxChars} of the text, with a question mark for each control character. */
   public static String printable(String text, int maxChars) {
+    int plain = 0;
+    while (plain < text.length() && (char) (text.charAt(plain) - ' ') <= '~' - ' ') {
+      plain++;
+    }
+    if (plain == text.length() && plain <= maxChars) {
+      return text; // Nearly all are printable ASCII, and each is checked at every decoding.
+    }
     char[] chars =
         (text.length() <= maxChars ? text : text.substring(0, maxChars - 3) + "...").toCharArray();
     for (int i = 0; i < chars.length; i++) {

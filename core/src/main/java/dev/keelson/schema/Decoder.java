@@ -86,6 +86,9 @@ public final class Decoder {
   private boolean skipTo(long tag) {
     while (true) {
       int start = in.position();
+      if (in.hasRemaining() && in.get(start) == 0) {
+        return false; // Each absent field looks at the record's end again.
+      }
       long next = integer();
       if (next == 0 || Math.abs(next) > tag) {
         in.position(start);
@@ -102,6 +105,11 @@ public final class Decoder {
 
   public long number() {
     try {
+      byte first = in.get();
+      if (first >= 0) {
+        return (first >> 1) ^ -(first & 1); // Most are tags and lengths, which take one byte.
+      }
+      in.position(in.position() - 1);
       return ByteUtils.readVarlong(in);
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("malformed data: it ends early", e);

@@ -19,7 +19,11 @@ public final class Encoder {
 
   /** Writes a varint, which takes fewer bytes the nearer the value is to zero. */
   public Encoder number(long value) {
-    ByteUtils.writeVarlong(value, room(10));
+    if (value >>> 6 == 0) {
+      room(1).put((byte) (value << 1)); // Most are tags and lengths, which take one byte.
+    } else {
+      ByteUtils.writeVarlong(value, room(10));
+    }
     return this;
   }
 

@@ -121,4 +121,12 @@ class ConditionalChangeTest {
     cluster.runFor(seconds(2));
     assertThat(old.call("PATCH " + SCANS, SHORT).status()).isEqualTo(204);
   }
+
+  @Test
+  void putWithIfMatchFindsAStreamButCreatesNone() {
+    assertThat(send("PUT " + SCANS, "", "If-Match: *")).isEqualTo(200);
+    assertThat(send("PUT " + SCANS, "", "If-Match: \"other\"")).isEqualTo(412);
+    assertThat(send("PUT /v1/streams/new", "", "If-Match: *")).isEqualTo(412);
+    assertThat(cluster.metadata().topic("new")).isNull();
+  }
 }

@@ -45,7 +45,10 @@ public final class Dialect {
               CHANGES_METADATA_ONCE,
               FETCHES_OFFSETS_ONCE),
           new Dialect(
-              "kafka-python.*", INSISTS_ON_OLDEST_BATCH, NAMES_MEMBER_WITHOUT_JOINING, CHANGES_METADATA_ONCE),
+              "kafka-python.*",
+              INSISTS_ON_OLDEST_BATCH,
+              NAMES_MEMBER_WITHOUT_JOINING,
+              CHANGES_METADATA_ONCE),
           // librdkafka goes by many more names. Allowing for these of its quirks harms no other
           // client.
           new Dialect(".+", INSISTS_ON_OLDEST_BATCH, NAMES_MEMBER_WITHOUT_JOINING));

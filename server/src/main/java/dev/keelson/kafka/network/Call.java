@@ -1,12 +1,12 @@
 package dev.keelson.kafka.network;
 
-import dev.keelson.kafka.dialect.Dialect;
-import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.access.Rights;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.Confirmations;
+import dev.keelson.kafka.dialect.Dialect;
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import io.netty.buffer.ByteBuf;
