@@ -7,6 +7,7 @@ import dev.keelson.door.Publication;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
@@ -218,13 +219,13 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       }
 
       @Override
-      protected long producerKey(DefaultRecordBatch header) {
-        return producer.keyOf(header.producerId(), sha256);
+      protected long producerKey() {
+        return producer.keyOf(header().producerId(), sha256);
       }
 
       @Override
-      protected @Nullable Refusal objection(DefaultRecordBatch header) {
-        return refusing || shouldGoElsewhere(header)
+      protected @Nullable Refusal objection() {
+        return refusing || shouldGoElsewhere(header())
             ? Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER)
             : null;
       }
@@ -243,13 +244,16 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             && (redirecting
                 || partitions.isSick()
                 || (call.version() >= FIRST_VERSION_WITH_HINTS
-                    && (routing.hasMovedForTraffic(partitionId())
-                        || mover.tryMove(call.client()))));
+                    && (routing.hasMovedForTraffic(partitionId()) || mover.tryMove(call.client()))
+                    && !routing.standsInForLeader(partitionId())));
       }
 
       @Override
-      protected BatchSender onSend(DefaultRecordBatch header) {
-        position = RetryDetector.position(header.producerEpoch(), header.baseSequence());
+      protected BatchSender onSend() {
+        position = RetryDetector.position(header().producerEpoch(), header().baseSequence());
+        if (header().hasProducerId()) {
+          call.client().noteUse(ClientContext.Use.NUMBERED_PUBLISHES);
+        }
         resends = producer.arrived(partitionId(), position);
         call.publishedTo(partitionId());
         return producer.sender();
