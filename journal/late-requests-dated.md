@@ -55,7 +55,7 @@ And settings that keep as much are never in doubt. Otherwise a client that lower
 - I deleted the rule that a forwarded commit must not lower another node's offset. `commitThatAPausedNodeHeldDoesNotUndoLaterOnes` failed, and a node of 0.3.0 sends no age. It stays for requests with no date. Only the `held` flag went.
 - The mark "only added" counted as a receipt's 501st target, so a slow creation of 600 topics was overtaken by its own first part, and Java's retry then heard that the topics existed.
   `AuditIT` failed only on a busy machine, and I first blamed the load. Under the same load, 5 of 10 creations failed with the mark, and 0 of 16 on builds without it.
-- The longer envelope took a deletion of many groups past `RequestCostTest`'s 2,000 steps for each, to about 2,100. It was still linear. One-byte numbers and plain names in audit records now take a shorter way.
+- The longer envelope took a deletion of many groups past `RequestCostTest`'s 2,000 steps for each, to about 2,100. It was still linear. One-byte numbers and plain names in audit records now take a shorter way, which leaves only a few percent to spare. The envelope is still a quarter of the cost.
 - `ClientProbe` cannot go: it also guards publishes, and the changes that are dated by arrival. Nor can `LateRequests`, which covers joins, leaves and subscriptions, and the time between two nodes.
 
 ## Tests

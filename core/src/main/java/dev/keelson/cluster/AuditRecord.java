@@ -48,11 +48,11 @@ public record AuditRecord(long id, long timeMillis, Actor actor, String action, 
 
   /** At most {@code maxChars} of the text, with a question mark for each control character. */
   public static String printable(String text, int maxChars) {
-    int plain = 0;
-    while (plain < text.length() && (char) (text.charAt(plain) - ' ') <= '~' - ' ') {
-      plain++;
+    int margins = 0;
+    for (int i = Math.min(text.length(), maxChars) - 1; i >= 0; i--) {
+      margins |= (text.charAt(i) - ' ') | ('~' - text.charAt(i));
     }
-    if (plain == text.length() && plain <= maxChars) {
+    if (margins >= 0 && text.length() <= maxChars) {
       return text; // Nearly all are printable ASCII, and each is checked at every decoding.
     }
     char[] chars =
