@@ -6,6 +6,7 @@ import dev.keelson.cli.Ran;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.network.Json;
 import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,9 @@ class MonitoringIT {
   private static final Path RULES = Path.of("deploy/prometheus/rules.yml");
   private static final Path DASHBOARD = Path.of("deploy/grafana/keelson.json");
   private static final Pattern METRIC = Pattern.compile("(?<![:\\w])keelson_\\w+");
+  private static final Pattern LOST_LINK = Pattern.compile("gone silent|too sick");
+  private static final Pattern LATE =
+      Pattern.compile("none of its peers|standing still|losing packets|further away");
 
   @Test
   void aNodeWithAFrozenDiskServesEveryMetricThatIsUsed() throws IOException {
@@ -33,19 +37,15 @@ class MonitoringIT {
       String fromStart = "auto.offset.reset=earliest";
       Ran.program("", "kcat", "-b", brokers, "-X", fromStart, "-e", "-G", "dispatch", "scans")
           .output();
-      for (int node = 1; node <= 3; node++) {
-        api.stallDisk(node);
-      }
 
-      var all = new StringBuilder();
+      List<String> scraped = scrapeWithFrozenDisks(cluster);
+
       for (var node : cluster.nodes()) {
-        String metrics = get(node.httpUri("/metrics").toString());
-        Ran.program(metrics, "promtool", "check", "metrics").output();
-        assertThat(get(node.httpUri("/readyz").toString())).isEqualTo("ready\n");
-        all.append(metrics);
+        Ran.program(scraped.get(node.id() - 1), "promtool", "check", "metrics").output();
+        assertThat(readinessOnceOnTime(node)).isEqualTo("ready\n200");
       }
-
-      assertThat(metricsIn(all.toString()))
+      String all = String.join("", scraped);
+      assertThat(metricsIn(all))
           .containsAll(metricsIn(Files.readString(RULES) + Files.readString(DASHBOARD)));
       assertThat(all)
           .contains("keelson_release{version=", "keelson_feature_level ")
@@ -81,6 +81,48 @@ class MonitoringIT {
 
     assertThat(Ran.program("", "promtool", "check", "rules", file.toString()).output())
         .contains(group.size() + " rules found");
+  }
+
+  /**
+   * Only a leader has its partition's metrics. If a stall takes one away, frozen disks cannot elect
+   * another, so the scene is set again.
+   */
+  private static List<String> scrapeWithFrozenDisks(LocalCluster cluster) throws IOException {
+    while (true) {
+      for (var node : cluster.nodes()) {
+        new ApiClient(node.httpUri("/")).stallDisk(node.id());
+      }
+      List<String> scraped = scrape(cluster);
+      if (showsLeaders(scraped) || !LOST_LINK.matcher(cluster.logs()).find()) {
+        return scraped;
+      }
+      for (var node : cluster.nodes()) {
+        new ApiClient(node.httpUri("/")).healDisk(node.id());
+      }
+      while (!showsLeaders(scrape(cluster))) {
+        Thread.onSpinWait();
+      }
+    }
+  }
+
+  private static List<String> scrape(LocalCluster cluster) {
+    return cluster.nodes().stream().map(node -> get(node.httpUri("/metrics").toString())).toList();
+  }
+
+  private static boolean showsLeaders(List<String> scraped) {
+    String all = String.join("", scraped);
+    return all.contains("_committed_offset{group=")
+        && all.contains("_end_offset{partition=\"0\",stream=\"scans\"}");
+  }
+
+  /** A stall makes a node unready for a while. If its frozen disk did, this would never return. */
+  private static String readinessOnceOnTime(LocalNode node) {
+    String url = node.httpUri("/readyz").toString();
+    String answer;
+    do {
+      answer = Ran.program("", "curl", "-sS", "-w", "%{http_code}", url).output();
+    } while (LATE.matcher(answer).find());
+    return answer;
   }
 
   private static String get(String url) {

@@ -158,7 +158,14 @@ public final class ResponseChecker {
     int from = mayGoOnHere ? sequence.first() : 0;
     for (Sequence old : List.copyOf(stored.keySet())) {
       if (old.producer() == producer && old.first() >= from) {
-        expired.add(Objects.requireNonNull(stored.remove(old)));
+        Publish earlier = Objects.requireNonNull(stored.remove(old));
+        if (!LongStream.range(earlier.storedAt, earlier.storedAt + earlier.records)
+            .allMatch(forgetting::mayBeGone)) {
+          throw NO_DUPLICATE.broken(
+              "%s of %s goes back past %s, which is retained"
+                  .formatted(sequence, partition, earlier));
+        }
+        expired.add(earlier);
       }
     }
     next.put(producer, new Sequence(producer, sequence.epoch(), from));
@@ -169,6 +176,7 @@ public final class ResponseChecker {
     lastSavedVia.clear();
     Publish publish = entry.publish;
     if (publish != null) {
+      publish.storedByARivalAt = partition.mayHaveRivals() ? publish.storedAt : -1;
       publish.storedAt = -1;
       if (publish.sequence != null) {
         stored.remove(publish.sequence);
@@ -228,7 +236,9 @@ public final class ResponseChecker {
     Invariant broken =
         switch (outcome) {
           case Outcome.Saved(long offset, _) ->
-              storedAt >= 0 && offset == storedAt ? null : SAVED_MEANS_COMMITTED;
+              offset >= 0 && (offset == storedAt || offset == publish.storedByARivalAt)
+                  ? null
+                  : SAVED_MEANS_COMMITTED;
           case Outcome.Duplicate(long offset, _) ->
               sequence != null && isTrueDuplicate(publish, storedAt, offset)
                   ? null
@@ -299,11 +309,11 @@ public final class ResponseChecker {
     boolean isOutOfSequence =
         overlap < 0
             || (publish.isSelfNamed
-                ? overlap > 0 && overlap < publish.records && contents.hasSaved(publish, overlap)
+                ? overlap < publish.records && contents.hasSaved(publish, overlap)
                 : original == null
                     ? forgetting.mayBeLostDuring(publish)
                     : forgetting.isOld(original));
-    return isOutOfSequence && isTrueNext(publish, sequence, expected);
+    return overlap != 0 && isOutOfSequence && isTrueNext(publish, sequence, expected);
   }
 
   /**
