@@ -88,7 +88,8 @@ ask(admin.create_partitions, NewPartitions("rd-depots", 2), KafkaError.INVALID_P
 
 # It never retries, so its deletion must not be refused for another client's change meanwhile.
 other = AdminClient(servers)
-result(other.alter_configs([ConfigResource("topic", "rd-depots", {"retention.ms": "60000"})]))
+[lowered] = other.alter_configs([ConfigResource("topic", "rd-depots", {"retention.ms": "60000"})]).values()
+lowered.result()
 time.sleep(1.5)
-result(admin.delete_topics(["rd-depots"]))
+admin.delete_topics(["rd-depots"])["rd-depots"].result()
 print("done")
