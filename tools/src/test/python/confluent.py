@@ -85,5 +85,11 @@ except KafkaException as refusal:
     assert refusal.args[0].fatal(), refusal
 
 ask(admin.create_partitions, NewPartitions("rd-depots", 2), KafkaError.INVALID_PARTITIONS)
-ask(admin.delete_topics, "rd-depots", KafkaError.UNKNOWN_TOPIC_OR_PART)
+
+# It never retries, so its deletion must not be refused for another client's change meanwhile.
+other = AdminClient(servers)
+[lowered] = other.alter_configs([ConfigResource("topic", "rd-depots", {"retention.ms": "60000"})]).values()
+lowered.result()
+time.sleep(1.5)
+admin.delete_topics(["rd-depots"])["rd-depots"].result()
 print("done")
