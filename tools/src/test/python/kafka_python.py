@@ -65,6 +65,12 @@ while settings()["retention.ms"] != "3600000":
     pass  # The node that was asked has yet to hear of the change.
 assert settings()["retention.bytes"] == "-1"
 
+# It picks a node at random for each call, and neither retries a refusal nor raises it.
+for millis in range(60_008, 60_000, -1):
+    lower = ConfigResource(ConfigResourceType.TOPIC, "py-depots", {"retention.ms": str(millis)})
+    assert admin.alter_configs([lower]).resources[0][0] == 0
+    time.sleep(1.2)
+
 ask(admin.create_partitions, {"py-depots": NewPartitions(2)}, errors.InvalidPartitionsError)
 ask(admin.delete_topics, ["py-depots"], errors.UnknownTopicOrPartitionError)
 print("done")
