@@ -179,7 +179,8 @@ class EveryCallIsGuardedIT {
       String path = "";
       for (String line : new String(file.readAllBytes(), UTF_8).lines().toList()) {
         if (line.startsWith("  /")) {
-          path = line.strip().replace(":", "").replace("{name}", SECRET).replace("{id}", "1");
+          path =
+              line.strip().replace(":", "").replace("{name}", SECRET).replaceAll("\\{\\w+}", "1");
         } else if (line.matches("    (get|put|post|patch|delete):")) {
           routes.add(line.strip().replace(":", " ").toUpperCase(Locale.ROOT) + path);
         }
