@@ -37,7 +37,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Real machines** | [why the first runs missed](fleet-first-runs.md) · [chosen machines, power cuts and a thousand nodes](fleet-chosen-machines.md) · [machines as they come](fleet-as-they-come.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) |
 | **Listeners** | [errors](kafka-errors.md) · [a false gap](kafka-false-gap.md) · [fetches](kafka-fetch.md) · [what a fetch costs](speed-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [the consumer protocol](groups-consumer-protocol.md) · [lag and resets](groups-for-operators.md) · [HTTP](http-door.md) · [HTTP on the shards](http-on-shards.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |
 | **Operating** | [the console](console.md) · [the audit log](ops-audit-log.md) · [reloading certificates](ops-certificates.md) · [the container image](ops-containers.md) · [following the guides](guides-trial.md) |
-| **The code** | [the restructure](restructure.md) · [one front door](one-front-door.md) · [stale metadata](one-rule-for-stale-metadata.md) · [direct memory](one-account-for-direct-memory.md) · [a reader of partitions](partition-reader.md) · [a replica's standing](replica-standing.md) |
+| **The code** | [the restructure](restructure.md) · [one front door](one-front-door.md) · [stale metadata](one-rule-for-stale-metadata.md) · [direct memory](one-account-for-direct-memory.md) · [a reader of partitions](partition-reader.md) · [a replica's standing](replica-standing.md) · [what the seams and fixes cost](cost-of-the-seams.md) |
 
 ## Old and new names
 

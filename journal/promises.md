@@ -178,3 +178,12 @@ On five nodes, a partition of three replicas that loses its majority is judged o
 | S8 | Quotas hold over both protocols and new connections. | the publish rate, once | held, as far as checked |  |
 | S9 | No client can exhaust a node or stall the others. | once: the administrators' room, and three floods before signing in; H9 | the room held, and no node died; the 10 ms could not be judged |  |
 | S10 | The audit log has each change exactly once. | creations and deletions, counted | held |  |
+
+## With returned streams and the front door
+
+Ten recorded runs on three and five nodes had 175 faults, and included rolling upgrades from 0.3.0 and a migration from level 2. The last two, on 6a715e22, had 691,000 acknowledgments.
+None lost, moved or doubled a saved message. One failed: on saturated cores, the status stayed degraded for two minutes, since publishes really waited.
+The recording device had changed its body with each retry, which is [now refused](bug-g1-reused-number.md), so it was made to send the same bytes. It can then no longer tell which of two attempts was stored.
+
+Scripts of ordinary use found two losses in [returned streams](returned-streams.md), both fixed, and what [dating requests](late-requests-dated.md) costs. Two of those costs remain.
+An HTTP program with a pool of two connections gets 503 on every second cut of a retention. Two consumers that take turns at committing one partition, with no retries, fail every second commit.
