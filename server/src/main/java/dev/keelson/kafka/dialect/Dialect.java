@@ -71,11 +71,6 @@ public final class Dialect {
         .orElse(UNNAMED);
   }
 
-  /** Some clients give no software name, but their default client id begins with one. */
-  public static Dialect ofClientId(String clientId) {
-    return of(clientId.substring(0, Math.min(clientId.length(), 32)));
-  }
-
   public boolean has(Quirk quirk) {
     return quirks.contains(quirk);
   }

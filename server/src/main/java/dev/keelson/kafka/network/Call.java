@@ -5,7 +5,6 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Requester;
 import dev.keelson.door.ClientSession;
 import dev.keelson.door.Confirmations;
-import dev.keelson.kafka.dialect.Dialect;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -229,8 +228,7 @@ public final class Call extends Pipeline.Entry {
     Requester requester =
         requester(Objects.requireNonNull(audit, "this API is not audited").usedRights);
     // A refusal tells a living client from one that has gone only if the living one retries.
-    Quirk once = Quirk.CHANGES_METADATA_ONCE;
-    return client().has(once) || Dialect.ofClientId(clientId).has(once)
+    return client().has(Quirk.CHANGES_METADATA_ONCE, clientId)
         ? requester.sentSince(requester.arrivedNanos())
         : requester;
   }

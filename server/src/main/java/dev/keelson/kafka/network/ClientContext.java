@@ -134,6 +134,12 @@ public final class ClientContext {
     return dialect.has(quirk);
   }
 
+  /** Some clients give no software name, but their default client id begins with one. */
+  boolean has(Quirk quirk, String clientId) {
+    return has(quirk)
+        || Dialect.of(clientId.substring(0, Math.min(clientId.length(), 32))).has(quirk);
+  }
+
   void introduce(String softwareName) {
     dialect = Dialect.of(softwareName);
   }
