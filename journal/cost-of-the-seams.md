@@ -64,5 +64,7 @@ The referee's `steady`:
 |---|---|---|---|---|
 | ddbf4623 | 78.6; 8.4; 7.5 | 101.7; 13.7; 12.7 | 4,837; 4,966; 5,064 | 152; 83; 43 |
 | 9b2b2eb0, with the front door | 11.6; 8.7; 7.7 | 17.4; 14.0; 12.8 | 4,956; 4,983; 5,101 | 241; 84; 38 |
+| ddbf4623, again | 7.2; 7.3; 7.4 | 12.1; 12.3; 12.5 | 5,297; 5,190; 5,008 | under 1 |
+| 6a715e22 | 7.2; 7.2; 7.2 | 12.1; 12.0; 12.1 | 5,282; 5,313; 5,351 | under 1 |
 
 The p99 follows what the host withheld more than the build. These runs show neither a gain nor a loss, and could hide a loss of a few milliseconds at the peak.
