@@ -58,7 +58,12 @@ class ReturnedStreamIT {
     long timeMillis = publish();
     giveUpTheOthersAndBringThemBack();
 
-    assertThat(statusOnceItSays("have come back"))
+    // A node can return its messages before it has become the partition's second voter.
+    String status = statusOnceItSays("have come back");
+    while (status.contains("is saving nothing")) {
+      status = statusOnceItSays("have come back");
+    }
+    assertThat(status)
         .startsWithIgnoringCase("degraded")
         .contains(
             "keelson recover --append scans.returned", "keelson stream delete scans.returned");
