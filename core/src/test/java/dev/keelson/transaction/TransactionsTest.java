@@ -239,10 +239,28 @@ class TransactionsTest {
 
     assertThat(read()).containsExactly("committed", "plain");
     assertThat(end(holder, true).error()).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+    assertThat(ask(new TransactionRequest.Init(holder, "", 1)).error())
+        .isEqualTo(Errors.PRODUCER_FENCED);
   }
 
   @Test
   void aRestoreShowsNoPartOfATransactionWhoseOtherPartTheBucketLacks() {
+    backUpHalfATransaction();
+    restore();
+
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
+  void aRestoreShowsPartOfATransactionOnceItsOperatorHasDeletedTheCuts() {
+    backUpHalfATransaction();
+    cluster.bucket().objects.keySet().removeIf(key -> key.contains("metadata/cut-"));
+    restore();
+
+    assertThat(read()).containsExactly("half");
+  }
+
+  private void backUpHalfATransaction() {
     use(Simulation.setup(3).archive(true).start());
     long invoices = cluster.withStream("invoices").partitionOf("invoices");
     cluster.bucket().beforePut =
@@ -261,9 +279,6 @@ class TransactionsTest {
         () ->
             cluster.bucket().objects.keySet().stream()
                 .anyMatch(key -> key.contains("/" + orders + "/point-")));
-    restore();
-
-    assertThat(read()).as("the part of a transaction").isEmpty();
   }
 
   private void restore() {

@@ -11,8 +11,8 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.kafka.KafkaListener;
+import dev.keelson.kafka.SimKafka;
 import dev.keelson.kafka.configs.BrokerSettings;
-import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
@@ -116,8 +116,7 @@ class GroupApisTest {
             MemoryAccount.unlimited(),
             Runnable::run,
             List.of());
-    GroupApis.register(
-        listener, node.loop(), rig.groupsOn(node), core.cluster(), listener.metadataWaiters());
+    SimKafka.serveGroups(listener, node, node.loop(), rig.groupsOn(node));
     listener.authorizeWith(
         new KafkaAuthorizer() {
           @Override

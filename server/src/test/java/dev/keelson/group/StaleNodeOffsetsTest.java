@@ -15,8 +15,8 @@ import dev.keelson.door.FrontDoor;
 import dev.keelson.group.state.TopicIds;
 import dev.keelson.http.SimHttp;
 import dev.keelson.kafka.KafkaListener;
+import dev.keelson.kafka.SimKafka;
 import dev.keelson.kafka.configs.BrokerSettings;
-import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
@@ -96,8 +96,7 @@ class StaleNodeOffsetsTest {
               MemoryAccount.unlimited(),
               Runnable::run,
               List.of());
-      GroupApis.register(
-          listener, node.loop(), rig.groupsOn(node), core.cluster(), listener.metadataWaiters());
+      SimKafka.serveGroups(listener, node, node.loop(), rig.groupsOn(node));
       listener.authorizeWith(
           new KafkaAuthorizer() {
             @Override

@@ -9,7 +9,6 @@ import dev.keelson.core.Core;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.group.SimGroups;
 import dev.keelson.kafka.configs.BrokerSettings;
-import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.sim.SimNode;
@@ -118,8 +117,7 @@ class KafkaHangUpTest {
             MemoryAccount.unlimited(),
             loop,
             List.of());
-    GroupApis.register(
-        listener, loop, SimGroups.on(node, heap), core.cluster(), listener.metadataWaiters());
+    SimKafka.serveGroups(listener, node, loop, SimGroups.on(node, heap));
     listeners.put(node, listener);
   }
 

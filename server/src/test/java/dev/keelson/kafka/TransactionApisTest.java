@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
@@ -42,6 +43,7 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommi
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,31 @@ class TransactionApisTest {
   }
 
   @Test
+  void aCommittedFetchThatEndsInAnAbortedBatchEndsInAMarker() {
+    produce(12, "aborted");
+    var other =
+        (InitProducerIdResponseData)
+            client
+                .ask(
+                    5,
+                    new InitProducerIdRequestData()
+                        .setTransactionalId("b")
+                        .setTransactionTimeoutMs(60_000))
+                .data();
+    client.ask(
+        12,
+        KafkaRequests.produce(
+                ORDERS,
+                SimBatches.transactional(other.producerId(), other.producerEpoch(), 0, 5, "open"))
+            .setTransactionalId("b"));
+    end(5, false);
+
+    assertThat(((MemoryRecords) client.fetch(IsolationLevel.READ_COMMITTED).records()).batches())
+        .singleElement()
+        .matches(batch -> batch.isControlBatch() && batch.nextOffset() == 1);
+  }
+
+  @Test
   void listOffsetsShowsACommittedReaderNothingOfAnOpenTransaction() {
     produce(12, "open");
 
@@ -101,6 +128,52 @@ class TransactionApisTest {
 
     assertThat(produce(11, "late")).containsOnly(Errors.INVALID_TXN_STATE);
     assertThat(listOffset(-1, IsolationLevel.READ_COMMITTED)).isEqualTo(2);
+  }
+
+  @Test
+  void aNumberThatAnAbortedTransactionUsedIsNotAcknowledgedInTheNext() {
+    addPartition(3);
+    produce(11, "aborted");
+    sequence = 0;
+    assertThat(produce(11, "aborted")).as("a retry").containsOnly(Errors.NONE);
+    end(3, false);
+    addPartition(3);
+
+    sequence = 0;
+    assertThat(produce(11, "new")).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+    sequence = 1;
+    assertThat(produce(11, "next")).containsOnly(Errors.NONE);
+    sequence = 0;
+    assertThat(produce(11, "new")).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
+  void aLateBatchOfAnAbortedTransactionCannotPassForTheNextOnesOwn() {
+    addPartition(3);
+    end(3, false);
+    addPartition(3);
+    produce(11, "late");
+
+    sequence = 0;
+    assertThat(produce(11, "late")).as("a retry").containsOnly(Errors.NONE);
+    sequence = 0;
+    assertThat(produce(11, "own")).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  /** Nothing in the request tells it from a batch of the next transaction. */
+  @Test
+  @KnownBug(id = "TX4", failsWith = "a late batch")
+  void aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere() {
+    addPartition(3);
+    ProduceRequestData late = request("aborted").setTransactionalId("a");
+    end(3, false);
+    addPartition(3);
+    new Client(cluster.followersOf(ORDERS).getFirst()).ask(11, late);
+    end(3, true);
+
+    assertThat(KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records()))
+        .as("a late batch")
+        .doesNotContain("aborted");
   }
 
   @Test

@@ -8,17 +8,30 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /** The part of a {@link PartitionState} that only a partition with transactions has. */
 final class PartitionTransactions {
   /** An entry that has yet to commit. */
   private record Step(
-      long index, long offset, Transaction transaction, boolean isMarker, boolean commits) {}
+      long index,
+      long offset,
+      int sequence,
+      int checksum,
+      Transaction transaction,
+      boolean isMarker,
+      boolean commits) {
+    Transaction.Open asFirst() {
+      return new Transaction.Open(transaction, offset, sequence, checksum);
+    }
+  }
 
   private final ArrayDeque<Step> uncommitted = new ArrayDeque<>();
 
-  /** The first offset of each open transaction, the lowest first. */
-  private final SequencedMap<Transaction, Long> open = new LinkedHashMap<>();
+  /** The oldest first. */
+  private final SequencedMap<Transaction, Transaction.Open> open = new LinkedHashMap<>();
 
   private RecentAborts aborts;
 
@@ -31,20 +44,59 @@ final class PartitionTransactions {
   }
 
   long firstOpenOffset() {
-    return open.isEmpty() ? Long.MAX_VALUE : open.firstEntry().getValue();
+    return open.isEmpty() ? Long.MAX_VALUE : open.firstEntry().getValue().firstOffset();
   }
 
   List<Transaction.Open> open() {
-    return open.entrySet().stream()
-        .map(each -> new Transaction.Open(each.getKey(), each.getValue()))
-        .toList();
+    return List.copyOf(open.values());
+  }
+
+  /** Whether the batch's transaction has begun here, with this very batch or an earlier one. */
+  boolean hasBegunBy(ByteBuffer payload) {
+    Transaction transaction = TransactionalBatches.transactionOf(payload);
+    return Stream.concat(
+            Stream.ofNullable(open.get(transaction)),
+            uncommitted.stream()
+                .filter(step -> !step.isMarker && step.transaction.equals(transaction))
+                .map(Step::asFirst))
+        .limit(1)
+        .anyMatch(
+            first -> {
+              int after =
+                  (Payload.sequence(payload) - first.firstSequence())
+                      & ProducerStates.SEQUENCE_MASK;
+              return after == 0
+                  ? first.firstChecksum() == checksumOf(payload)
+                  : after < ProducerStates.OLDEST_RECOGNIZED;
+            });
+  }
+
+  /**
+   * Of the records. A transaction that shares its epoch with an earlier one may begin with a late
+   * batch of that one, whose numbers its producer then uses again. For other transactions this is
+   * 0.
+   */
+  private static int checksumOf(ByteBuffer payload) {
+    int header = Payload.BATCH + DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    var checksum = new CRC32C();
+    if ((int) TransactionalBatches.transactionOf(payload).serial() != 0) {
+      checksum.update(payload.slice(payload.position() + header, payload.remaining() - header));
+    }
+    return (int) checksum.getValue();
   }
 
   void appended(long index, long offset, ByteBuffer payload) {
     boolean isMarker = Payload.isMarker(payload);
     boolean commits = isMarker && TransactionalBatches.commits(payload);
     uncommitted.addLast(
-        new Step(index, offset, TransactionalBatches.transactionOf(payload), isMarker, commits));
+        new Step(
+            index,
+            offset,
+            Payload.sequence(payload),
+            checksumOf(payload),
+            TransactionalBatches.transactionOf(payload),
+            isMarker,
+            commits));
   }
 
   void truncateAfter(long index) {
@@ -54,24 +106,35 @@ final class PartitionTransactions {
   void commit(long index) {
     while (!uncommitted.isEmpty() && uncommitted.getFirst().index <= index) {
       Step step = uncommitted.removeFirst();
-      Long firstOffset = step.isMarker ? open.remove(step.transaction) : null;
+      Transaction.Open ended = step.isMarker ? open.remove(step.transaction) : null;
       if (!step.isMarker) {
-        open.putIfAbsent(step.transaction, step.offset);
-      } else if (firstOffset != null && !step.commits) {
-        aborts = aborts.with(new RecentAborts.Abort(step.transaction, firstOffset, step.offset));
+        open.putIfAbsent(step.transaction, step.asFirst());
+      } else if (ended != null && !step.commits) {
+        aborts =
+            aborts.with(new RecentAborts.Abort(step.transaction, ended.firstOffset(), step.offset));
       }
     }
   }
 
   void write(Encoder out) {
     aborts.write(out);
-    out.list(open(), each -> each.transaction().write(out).number(each.firstOffset())).end();
+    out.list(
+            open(),
+            each ->
+                each.transaction()
+                    .write(out)
+                    .number(each.firstOffset())
+                    .number(each.firstSequence())
+                    .number(each.firstChecksum()))
+        .end();
   }
 
   static PartitionTransactions read(Decoder in) {
     var read = new PartitionTransactions(RecentAborts.read(in));
-    in.list(() -> new Transaction.Open(Transaction.read(in), in.number()))
-        .forEach(each -> read.open.put(each.transaction(), each.firstOffset()));
+    in.list(
+            () ->
+                new Transaction.Open(Transaction.read(in), in.number(), in.integer(), in.integer()))
+        .forEach(each -> read.open.put(each.transaction(), each));
     return in.end(read);
   }
 }

@@ -1,7 +1,5 @@
 package dev.keelson.kafka.groups;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.dialect.Quirk;
@@ -20,7 +18,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Names the node to which the requests of a group, or of a transactional ID, should go. */
-record FindCoordinatorApi(Groups groups, @Nullable Transactions transactions)
+record FindCoordinatorApi(Groups groups, Transactions transactions)
     implements Api<FindCoordinatorRequestData> {
   @Override
   public Signature<FindCoordinatorRequestData> signature() {
@@ -44,7 +42,7 @@ record FindCoordinatorApi(Groups groups, @Nullable Transactions transactions)
     if (keys.stream().noneMatch(key -> errorFor(call, request.keyType(), key) == Errors.NONE)) {
       answer.run();
     } else if (isForTransactions(request.keyType())) {
-      requireNonNull(transactions).prepare(answer);
+      transactions.prepare(answer);
     } else {
       groups.prepare(answer);
     }
@@ -59,25 +57,17 @@ record FindCoordinatorApi(Groups groups, @Nullable Transactions transactions)
     if (error != Errors.NONE) {
       return result.setErrorCode(error.code());
     }
-    Node node =
-        isForTransactions(keyType)
-            ? requireNonNull(transactions).nodeFor(key)
-            : groups.nodeFor(key);
+    Node node = isForTransactions(keyType) ? transactions.nodeFor(key) : groups.nodeFor(key);
     return node == null
         ? result.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
         : result.setNodeId(node.id()).setHost(node.kafka().bareHost()).setPort(node.kafka().port());
   }
 
   private boolean isForTransactions(byte keyType) {
-    return keyType == CoordinatorType.TRANSACTION.id()
-        && transactions != null
-        && transactions.areOn();
+    return keyType == CoordinatorType.TRANSACTION.id() && transactions.areOn();
   }
 
   private @Nullable String whyNotServed(byte keyType) {
-    if (transactions == null) {
-      return "Keelson has no transactions or share groups. Unset transactional.id.";
-    }
     return keyType == CoordinatorType.TRANSACTION.id()
         ? transactions.whyOff()
         : "Keelson has no share groups.";

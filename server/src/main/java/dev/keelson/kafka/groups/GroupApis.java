@@ -6,22 +6,16 @@ import dev.keelson.kafka.network.ApiRegistry;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.loop.Loop;
 import dev.keelson.transaction.Transactions;
-import org.jspecify.annotations.Nullable;
 
 /** Registers the APIs for consumer groups. */
 public final class GroupApis {
   private GroupApis() {}
 
   public static void register(
-      ApiRegistry registry, Loop loop, Groups groups, Cluster cluster, MetadataWaiters waiters) {
-    register(registry, loop, groups, null, cluster, waiters);
-  }
-
-  public static void register(
       ApiRegistry registry,
       Loop loop,
       Groups groups,
-      @Nullable Transactions transactions,
+      Transactions transactions,
       Cluster cluster,
       MetadataWaiters waiters) {
     var relay = new CoordinatorRelay(groups, cluster);
