@@ -79,3 +79,27 @@ and 8.7 in the worst second. The load was `bench --streams 2000 --skew 1.1 --pro
   later. So a node now refuses one batch with a leader hint, for a partition that was moved for its traffic.
 - That a copy could simply be queued. Between copysets it takes two steps, and a new plan in between sent the partition elsewhere. Plans now wait for
   the second step to begin. A change of controller at that moment still does this, which wastes the copy.
+
+## The rules in full
+
+Every five seconds the controller asks all nodes, over the gossip links, what their leaders have served. `TrafficBalancer` then
+[relieves](../docs/managing.md#balancing) the busiest by changing partitions' preferred leaders, and if need be their copysets. The
+evening out of counts sees such a partition where it was before (`Placement.origin`), so neither undoes the other's work.
+
+New partitions are spread by count. From then on the controller measures traffic, and relieves a node that carries more than its
+*fair load*: the mean, or its hottest partition if that is more. Publishes, fetches and the bytes of both count, and following a
+partition counts about a quarter as much as leading it.
+
+| a node that is a tenth over its fair load | has leaders moved away after |
+|---|---|
+| below 5% of its `--capacity` | never |
+| up to half of it | 5 minutes |
+| above half | 15 seconds. That doubles each time the node is relieved again, up to 5 minutes. |
+
+If it stays a fifth over for two more minutes, partitions are copied off it, one at a time, to other copysets. So racks stay separate,
+and no node gains a peer. A partition's leader is moved at most once in ten minutes, and its replicas once an hour. Replicas that
+were assigned by hand are left alone. Nothing moves while the cluster as a whole is above its capacity. Nothing is given to a node that is unwell, and a hand-off from one changes nobody's measured load.
+The controller logs each step.
+
+Disks are balanced by bytes in the same way. Partitions are copied off a node that has for two minutes held a fifth more than both the mean and its largest partition, and 256 MB more at least.
+No such move takes a node a fifth over its fair load, or leaves less than a fifth of its disk free. Disks of different sizes are still given equal bytes, up to that limit.

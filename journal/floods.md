@@ -54,3 +54,16 @@ publishes that are forwarded to the node.
   are what stock clients send in bulk, and pacing them would slow every import, so they are left to a quota.
 - `batches:4` at 458 MB/s gave 16 to 19 ms a second, but 309 ms in its second second, when the peers took the node for one that loses packets and it handed off its partitions.
 - The pacer works where the large publish arrives. It does not see bystanders on the other replicas' nodes, or an HTTP body of undeclared length.
+
+## What others can expect
+
+A node shares its time between connections even if no quota is set. A flood of tiny publishes, compressed bombs, replays or Metadata
+requests leaves other publishers' p99 under 10 ms. [`bench --floods`](../docs/bench.md#floods) measures it, and [the journal](floods.md) has the conditions.
+
+A publish of several megabytes holds up those behind it for 20 to 50 ms. So while other clients publish, a node spaces out publishes of **over 2 MiB**,
+to between 4 and 80 MB/s for all of them together, depending on how many others they delay. That keeps the others' p99 at about 20 ms, and is higher
+just after a start. Stock clients send 1 MB at most unless told otherwise, and a client that is alone is never held back.
+
+Only a quota protects others from a client that fills the disks' or the network's bandwidth with ordinary batches: on a saturated disk their p99 was 74 ms.
+Set `--publish-rate` well below what the disks can write. The same goes for large HTTP bodies of undeclared length, and for large publishes that arrive at a
+node where nobody else publishes, since neither is spaced out.

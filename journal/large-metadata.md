@@ -72,3 +72,13 @@ The one election is probably the audit stream's, which is created meanwhile. Bef
 - Repeating 2,048 choices of nodes throughout a large stream looked exact enough. `ManyPartitionsTest` failed, and its survivors had 5,517 and 6,483 leaders. Now the last choices are made one by one.
 - A deletion that names only the partitions which lost a slot was at first cleared by the shards that did not own them. The recovery tests found that.
 - A checkpoint that rested for two seconds outlasted the cached deltas in a burst, and so had to be a whole snapshot. It now ends its rest at 512 KiB.
+
+## What keeps a change cheap
+
+A change to the metadata costs what it changes. Each node appends the delta to its copy on disk, and a large update travels in `Fragment`s and is read in slices.
+Placement and the status count *shapes*, which are partitions on the same nodes in the same order, and a plan moves only a sample of each.
+
+The controller takes new partitions only as fast as those before them get leaders (`CreationThrottle`), since every node must follow. A node opens a large stream's replicas in the same way (`NewReplicas`).
+Each node registers how many replicas it can run, and the controller gives it no more. When more than 1,000
+replicas have work at once, they take turns at ticks and at hearing that a link has changed. A node runs at
+most 256 elections at a time. Each shard has an equal part of both limits. The controller's replica waits for neither.

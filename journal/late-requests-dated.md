@@ -69,3 +69,18 @@ No server can decide this. Take two runs. In one, a client sends a change at noo
 Every node receives the same bytes at the same times, and the proxy holds the connection open in both. The second must be carried out, so the first is too, unless every such change is first refused, which clients that never retry cannot survive.
 The same two runs, on a connection that is already open, cover those clients. What is carried out is what an authorized client did ask for, and the audit log has it with its time and address.
 The same holds for the second of two late requests, if it arrives after the answer to the first. Changes of nodes, quotas and the feature level have no tag, and are only dated.
+
+## Which requests are dated by their arrival
+
+A change with no `If-Match` is dated by its connection's previous answer, or its opening. These are dated by their arrival instead, and so are never refused as late:
+
+- a creation, and settings that keep as much as before;
+- requests about a group's members;
+- the admin calls of librdkafka and kafka-python, which would not ask again;
+- librdkafka's commits from outside a group, and deletions of groups or offsets by any client but Java's, for the same reason.
+
+A command names the version at which its client was last seen waiting and allowed (`Requester`). The controller sends it back if its target or its user's
+account has changed since, which the receipts show (`CommandOrder`). The node then asks the operating system whether the client is still connected, authorizes it again, and
+repeats the command. Coordinators do the same for groups (`LateRequests`). A request is no older than its connection's previous answer. If another connection has changed its target since then, or since the version
+in its `If-Match`, only the client may repeat it. A deletion or a revocation stays among the `PendingDeletions` until the nodes that
+`DeletionRules` names have reported a checkpoint with it.

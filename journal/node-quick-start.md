@@ -74,3 +74,9 @@ so nothing would discard code that was shaped by a training of three publishes. 
 
 The longest wait, where the limit is 5 s, was 3.8 s in a whole run on a quiet machine. On one that is slow to supply fresh pages it was **6.8 s**, and 4.0 and 4.6 s in shortened runs.
 Without touching the heap in advance, which [failover](failover.md) asked for, those two took 3.9 s. So the touching may have caused the failure.
+
+## What else the launcher does
+
+Classes are loaded from a copy of the jars in memory, since the program may be on the slow disk too. Most come sooner, from the JDK's
+[ahead-of-time cache](node-quick-start.md), whose pages a node copies before its loops start. `bin/keelson` gives the
+garbage collector and the compiler more threads on a machine with more cores, the compiler only from 512 MiB of `--memory` on. Every two seconds the JVM gives freed native memory back to the system. The launcher asks for transparent huge pages, and has the whole heap touched at the start.

@@ -46,3 +46,13 @@ To hide the setting from MirrorMaker would give a new backup topic the default o
 - A report holds 128,000 characters, and counts what does not fit.
 
 **Tests.** `HistoryTest`, `RandomHistoryTest`, `RandomRivalsTest`, `OffsetsAfterRecoveryTest` and `MergeIT`.
+
+## How a recovery reaches the nodes
+
+An operator's [recovery](../docs/recovery.md#a-lost-majority) of a partition is a change to the metadata too. It gives every replica a new member id, so that
+none from before can talk to one from after, and makes the survivor the only voter. Each other replica sets aside what the survivor may lack, and cuts its log and
+its state back to the rest (`GivenUpEntries`). Its node sends the batches that the stream lacks (`SetAsideSender`) to the leader of a returned stream, which saves each once (`ReturnedWriter`). The controller is recovered by a new version
+of the metadata that one node makes, far ahead of the old ones, and starts again on empty logs.
+
+That version begins a new `History`, and is its id. A node never adopts a history that does not descend from its own, and has no link to a node that has one (`Lineage`).
+If it has changes that the recovery lacked, it holds back (`HistoryKeeper`) until the controller has merged them (`HistoryMerge`), by one rule: it can only add data or take away rights. `ValueFamily` says what that means for each family of the metadata's values. A log's generation is a version, and so tells its history.

@@ -79,3 +79,14 @@ stayed the same up to the stall, and passed. The stories are in `HealthyMajority
 17. After a restart, a replica with a majority for a high term waited for the remaining voters, and gave way meanwhile to a rival in a low term that
     the restarted voters could not follow. While it waits, it now gives way only to a longer log or to a term as high as its own.
 18. A stall struck the handshake that followed another stall, and the handshake took 2 s to time out. For a node that has been linked before, it takes 1 s.
+
+## When a link counts as down
+
+A link is two connections, one for heartbeats and one for data. It is down after a silence of 125 ms if it is busy (`Pinger`) and has been steady, and of up to 350 ms if not, or if it is new (`SilenceTimeout`). It is also down when either connection has made
+no progress for 500 ms while the other has, not counting the time for which the shards at its ends are behind. Both limits are 650 ms longer while most peers are starved or lose packets. A new link must first carry large frames both ways, so one that loses large packets stays down.
+Raft treats all of these as a cut. Publishes, reads, commands and groups' requests for a node that is out of reach go through a third node that reaches both (`Relays`).
+A node that is left in a minority and leads nothing closes its Kafka connections at once (`Connections.hangUp`).
+A Metadata request that names a leader which may just have failed waits for the election, for at most 400 ms, so that the client need not ask twice.
+
+Behind a load balancer a node forwards to every other. Links that neither end keeps for a partition or for gossip share the heartbeats of eight, with up to 2.4 s between two (`HeartbeatPace`).
+A call that waits for a whole tick asks for a heartbeat, so a silent leader's link is down within 300 ms of a publish. Such links do not count towards a node's sickness.

@@ -37,3 +37,24 @@ Positions are not stored, since losing one costs only a failed batch. Any other 
 - The search has been run only in the simulator, since on real nodes it takes a day to reach. A device that returns after it was dropped is told to try again until a pass has ended. So is a new device of such a partition, once after each election.
   A pass has one read of 256 KiB under way. That was not measured: at an assumed 2 ms a read it takes 8 s for each GB, or 13 minutes for 100 GB.
 - The search for a Kafka producer needs nodes' clocks to agree within half a day, and with `LogAppendTime` the client's too.
+
+## Who leaves memory, and how the room is shared
+
+Producers that have been idle for a day may leave memory, and the leader then finds them in its log.
+
+| producer | leaves memory | when it returns |
+|---|---|---|
+| a Kafka client | if a node, or the partition, is over half full | Its retry is found by its timestamp, if the nodes' clocks agree within half a day. Its next batch may be [told of a gap](../docs/compatibility.md#what-a-producers-errors-mean) if a million messages have passed. |
+| an HTTP device | likewise once its last message is gone. Before that, only if a node refuses new producers or the partition has 125,000. | It gets 503 while the leader reads the older part of the log. So do new devices, once for each leader. |
+
+A node has memory for one producer for each 1,000 bytes of `--memory`, over all its replicas: 671,000 by default. A producer counts once for
+each partition that it writes to, and a partition has room for 200,000. When there is no room, **new producers are refused**, with an error
+that clients retry, and the node logs a warning. Known producers go on. So that nobody takes the others' room:
+
+- A user may take two thirds of the room that other users leave, on each node and in each partition.
+- A stream may take two thirds of the room that other streams leave, or six sevenths where users sign in.
+- While a node is away, the others together give its partitions about as many new producers as it had room for, with the same shares.
+
+A replica that moves brings its producers along, so the move waits until the new node has room for them, and the status names that node. Raise its `--memory`, or add a node, and drain the small one if that is not enough. A replica that a partition lacks may take
+its node to twice its room, as far as the heap can hold that. This covers a move away from a node that is down, a recovery, and a node that has lost its disk. Beyond that these wait too, so do not give such a node far less `--memory` than it had. After a [recovery](../docs/recovery.md#a-lost-majority),
+a partition forgets nobody until all who last wrote before it have been idle for a day.

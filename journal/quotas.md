@@ -22,3 +22,10 @@ On one real node with 5 MiB/s for publishing, four of Kafka's `ProducerPerforman
 20 MiB/s read 100 MiB in 4.1 s. Both include the second that had been saved up. That was one run, on a busy machine.
 
 A wait is at least 10 ms, or a client just over its rate would cost a timer for each request. What it does not use meanwhile is saved up, so the rate holds.
+
+## What a user in debt sees
+
+| over | a user in debt |
+|---|---|
+| Kafka | is told the wait in `throttle_time_ms` (30 s at most), and that connection is not read until the wait is over. A new connection waits for the debt too. |
+| HTTP | has each request delayed. If that would take over 5 s, it gets a 429 with `Retry-After` instead. Events are paced. Routes that need only a rule on the cluster, such as the status and these quotas, are never held back. |

@@ -60,3 +60,18 @@ The random runs have no moves of replicas, no retention and no network faults du
 - Nodes find each other at the addresses in the metadata. If every address changes at once, no recovery can help.
 
 `bin/simulate --recoveries --seeds N` runs more seeds.
+
+## What a returning node waits for
+
+A node that starts, or wakes from a pause of more than a second, votes, commits and acknowledges nothing until it has heard each of its peers, or has waited a second for them.
+If a peer knows of a newer recovery, the node also waits for that metadata, which stops the replicas that were given up, even if it loses the peer meanwhile. So does a running node, whenever a link comes up.
+If all the nodes that it hears have been away too, and two or more of the cluster's nodes have been heard by none of them, the controller and the partitions with a voter on a missing node
+[go on waiting](../docs/incidents.md#partitions-that-wait-after-a-restart). It does not wait if all the missing nodes have been down for `--rebuild-after`, or were given up by a recovery that it took part in. A node that is drained and empty, removed, or declared dead is never missed.
+
+No node can tell a peer that it does not hear from one that is dead. So a majority of replicas that were given up can still acknowledge messages, which then [come back](../docs/recovery.md#messages-that-come-back) outside the stream, in these cases:
+
+- They were cut off, and not stopped. They go on until one of them has a link to a node that knows, which can take a moment after the network is mended.
+- Their machines have not rebooted, and the survivor is the only node that they miss. They do not miss nodes that have joined since. Two nodes of three that crash while the third is dead see the same, and must serve.
+- They miss only nodes that they had themselves replaced or given up. A cluster that restarts long after those have died sees the same.
+- Their monotonic clocks did not count the pause, as when a machine is suspended. That is then the first case.
+- An answer had been decided before the pause, and is only sent after it.

@@ -84,3 +84,19 @@ Most of the miss is the start of a flood, and the busy machine. The flood of Met
 Without the flood the p99 was 15. The first run is the first to use that code, and its 48 connections sign in at once. Each publisher has one request in flight, so
 a slow second becomes a backlog. Collections paused a node for up to 78 ms. The load average fell from 47 to 39 meanwhile, so cold code and the wait for a core
 are not told apart. The other floods were not repeated in this way.
+
+## The limits that were chosen
+
+The work for a Kafka request is in proportion to its *fields*, whatever names it has. A number, a length and each 64 bytes of a name are a field each,
+so a topic or a partition takes between 1 and 11. A partition in an offset commit is one field. A request with too many loses its connection, and the node's log says why.
+
+Requests of more than about 2,000 fields are charged to their user, even if they are refused, and even with no quota. That user's next request of over 1 KiB then waits until
+the node has had about ten times as long for other work: a second, after the very longest. A change to topics' settings is also charged for those that are stored. Publishes and fetches wait only if they are behind such a request on their connection.
+Without `--security` all clients count as one user.
+
+| a client that | finds that |
+|---|---|
+| repeats old sequence numbers over HTTP | each request reads 256 MiB of the log at most. A shard has one such read of 256 KiB under way, and its users take turns. Without `--security`, partitions do. |
+| sends HTTP in tiny TLS records | beyond 16 in one read, they wait for [turns](../docs/security.md#unauthenticated-connections), as a stranger's do |
+| sends Kafka requests in tiny TLS records | it is disconnected, if over 256 in one read hold less than 32 bytes on average |
+| sends an HTTP body in tiny chunks, or pipelines requests | it takes turns with others that do, 64 chunks or one request at a time |

@@ -60,3 +60,20 @@ cryptography is still Kafka's `ScramFormatter`.
 Only reasoned about. If each node stored the first password into the metadata at start, a restart could
 bring back one that had been deleted. So it stays in each node's file, counts only until the cluster holds
 another for that user, and the user cannot be deleted.
+
+## What a stranger may do
+
+| until it has signed in, a connection | limit |
+|---|---|
+| is accepted | at 1,000 to 2,000 a second on each port, or as fast as handshakes finish. In a crowd the newest goes first, and one that has waited for 30 s is closed. |
+| may then stay | 10 s |
+| may be one of | 2,048 on each port, or fewer if open files are short; the oldest makes room |
+| may hold | its part of [a budget for all such connections](../docs/limits.md#memory), which no signed-in client depends on. When that is full, those with more than 40 KiB are closed first, and then the oldest. |
+| may send a TLS handshake | of 16 KiB |
+| may send frames to the peer port | of 16 KiB, until it has a link |
+| may send Kafka requests | of 1 KiB, or 8 KiB for a token, a few dozen at most, with one attempt at a password |
+| may send an HTTP request | whose body is not read |
+| may pipeline HTTP requests | at 4,000 a second, for all such connections together |
+| has its TLS records decoded | in turns of half a millisecond for all such connections together, with as long a rest between them. Those that have used little go first. The peer port has turns of its own. |
+
+Handshakes, password hashing and the checks of tokens run on their own threads, on up to half the cores.

@@ -105,3 +105,28 @@ The common cause is a fact that a shard read directly, ahead of the messages tha
 - **An overload still moves leaders.** With one thread for each node and bursts of five times the load, a node's late pings had it found sick.
   Heartbeats do not yet say how long work has waited, which would tell busy from sick.
 - Large batches are still written twice.
+
+## Who owns each part of a partition
+
+| sub-package of `partition` | one for the node | one for each shard | one for each partition |
+|---|---|---|---|
+| `host` | `ReplicaHost`, `Leaderships`, `WantedLinks` | `Shard`, `ActiveReplicas` (which replicas get a tick), `ElectionThrottle` | `Shard.Hosted` |
+| `fetch` | `ColdReadThrottle` | `FetchRouter` (the control loop has one too) | `LocalLeader` and its `ReplicaReader`, while this node leads |
+| `leadership` | | `LeaderBalancer` | `Reconfiguration`, which keeps no state between steps |
+| `produce` | `ProducerRoom` | `RememberedProducers`, `ProduceService`, `ProduceForwarder`, `ProduceBudget` (the control loop has one too) | `ProduceRouter`, `LeaderAppender` |
+| `replication` | `CopyMemory` | `Replication`, with a `Replicator` and a `CatchUpFlow` for each peer; `DamageRepair`, `RetainedDataCopier` | a `FollowerCursor` for each follower |
+| `replica` | | `QuorumHealth`, `CommitConflicts` | `Replica`, with its `Raft` and its `StoredLog`; `Cleanup`, which decides [what may be deleted](../docs/storage.md#what-may-be-deleted) |
+| `archive` | `Archive`, with its `UploadQueue`, `ArchiveReader` and `ObjectCollector` | | `TieredLog`, which `replica`'s `Tiering` drives. That also has a `PointWriter` for [backups](../docs/backup.md), and a `Seeding` and an `Inheritance` after a restore |
+| `state` | | | `PartitionState`: offsets, leader epochs, producers |
+
+The node-wide parts that shards use are listed in `Shard.Shared`. A shard knows the links through its own `LoopLinks`.
+
+## What a stalled thread delays
+
+A stalled thread stops its own shards, but not heartbeats. It can still delay other shards:
+
+- One shard reads each link for all (`DataConnection`), so its stall delays that link. So does a stall while writing to the link.
+- A loop that stops in the middle of an append holds up the log's syncs (`Wal`).
+- A shard that is stuck for a second withdraws [the whole node](../docs/incidents.md#a-stuck-thread) (`LoopWatch`).
+
+The simulator orders and stalls the loops by its seed, but only between turns, so it finds no data race. For those, `ManyThreads` keeps real shards changing threads.

@@ -61,3 +61,5 @@ Kafka, within the noise. The old code was not measured with this consumer.
 
 A last run of the finished code, with three replays in a row of a freshly written topic, gave 458, 722 and 764 MB/s in `ConsumerPerformance`,
 and Kafka gave 1,206, 1,307 and 1,293. So the ratio is still about 0.6. The publishers' p99 during a replay was not measured again.
+
+Fetch is the one API whose request and response are encoded by hand. Tests hold them equal to the classes of `kafka-clients` in every version.

@@ -46,3 +46,17 @@ That load moved 47 leaders under the old rule, 66 under the new one, and none wi
 - Idle links give little evidence, so a small loss is found late there. Nobody waits for them.
 - A network that stops for less than a quarter of the time is taken for noise.
 - Nodes of 0.3.0 report on another scale, so during an upgrade each release compares itself only with its own.
+
+## What a sick node does, and when
+
+| when | what happens |
+|---|---|
+| 1 to 2.5 s | The node finds itself sick. `LeaderBalancer` transfers its partitions within 200 ms, to followers that can lead. |
+| then | It answers producers with NOT_LEADER and a hint, and `/readyz` fails. It goes on following, since a commit does not wait for it. |
+| if a hand-off takes over 75 ms, or 400 on a stalling node | It withdraws for half a second: it closes its links and sends its clients away, and the followers elect leaders. |
+| about 17 s after the fault ends | It takes its partitions back. `HoldDown` doubles that wait with each relapse. |
+
+A severe fault is found in a second or two, and stalls that are up to 5 s apart at the second stall. A node that drops out more seldom is not called sick, but waits twice as long for its partitions each time that it drops out soon after getting them: 5 s, 10 s, and so on up to 21 minutes. The status names it meanwhile. A small loss takes longer on idle links. A loss beyond a TCP proxy, or on another system than Linux, is found only if it makes most heartbeats late.
+For 5 s after a node starts or gains peers its stalls are excused. New replicas excuse a node's stalls for up to 20 s. For a minute or two after noise on most nodes, a fault must be over three times as bad as that noise to be found.
+
+A sick node gives a partition to a follower that is `fit` or `recovering`. If it fell sick again during its hold-down, the follower must be `fit`, so that a fault that comes with leading cannot chase leaders around the cluster.

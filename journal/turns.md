@@ -111,3 +111,13 @@ Nobody has yet looked whether the clients or the nodes are behind.
 
 Sending to the second follower only with the next acknowledgment, or a third sync at once, would buy CPU and time at the same rate as the spacing of turns.
 Holding a frame until just before the peer's next sync would save 2%.
+
+## The spacing that was chosen
+
+A node uses the fewest threads that keep up. `ThreadPlan` packs the shards by their measured load, and a thread that has been behind for a few milliseconds gets help at once, unless it was waiting for a core.
+Shards move between threads, so keep no state in a thread-local. A Kafka producer's connection follows its partition, but leaves a shard that nearly fills a thread by itself (`ShardSeats`).
+
+A thread works in *turns*: its shards' messages, peers and consumers, and then publishers. Then it starts a sync, sends each peer one frame, and last answers
+clients. An idle thread begins a turn as soon as anything comes. Turns start at least 0.2 ms apart, rising to 1 ms on a node that needs a whole core. A thread that is behind reads publishers only every 5 ms, so an overload waits in the clients.
+
+A consumer's responses are at least 1.5 ms apart, rising to 10 ms on a busy node (`ResponsePace`). After a response from the disk, the node reads ahead while the consumer works.

@@ -72,3 +72,38 @@ In 400 seeds there were 201 such endings: 63 with a stop mark, 57 with an absenc
 Amid random faults the check still excuses any start that was not clean, since a witness is certain only after some seconds of calm. A node's word can end that excuse, which now also ends after ten calm seconds, whatever the node says. The two new waits are excused from the faults and the metadata.
 
 **Tests.** `WitnessTest`, `RestartModelTest`, `WaitingPartitionsTest`, `RebootBesideADeadNodeIT`.
+
+## The whole rule
+
+1. A disk is *new* if it is empty, damaged or [a copy](../docs/storage.md#a-copied-folder), if it is behind what a peer or [its own machine](../docs/storage.md#a-volume-that-was-rolled-back)
+   remembers of it, if it learns that a clone of it has started, or if the operator says that it was restored. Its replicas then vote only once a leader has caught them up.
+2. A start is *clean* if the machine's memory shows that the log has not gone back, as it does when only the process was stopped or killed.
+   The node then hears the peers that it can reach, for a second at most, and takes part.
+3. After any other start, such as a reboot, each replica is *in doubt*. It takes no part until it has compared its log with those of all its partition's other voters,
+   or has a witness. It then votes only for a log that is as good as the best of those, until it has caught up with that itself.
+   A partition's only voter asks the controller instead, and any replicas that it is being given. The controller's only replica asks the other nodes that it lists, unless they are drained or replaced, and any that call within a second.
+
+A sound disk cannot be told from one that was rolled back, or that undid its last write. So a reboot while another node is down needs a *witness*. With one, the partitions that the two share write again within 5 s of the start. Witnesses need feature level 5.
+
+| after | the witness | it takes |
+|---|---|---|
+| an orderly stop, on any cluster | The stop leaves its high-water mark with one peer, which the log names. | The other node was down when the stop began, and that peer is up at the start, and has not lost power meanwhile. |
+| a power cut | The controller has recorded the absent node as *out*, and the other replicas have ignored it since. So the replica compares its log with theirs alone. | The other node had been down for about 2 s, the controller has a majority without both, and the other replicas are not in doubt. |
+
+What is left waits, without limit, for the absent node or [an operator's word](../docs/incidents.md#partitions-that-wait-after-a-restart): a power cut of one node of three while a second is dead, two nodes that go together, or a cluster that comes back from a power cut without one of its nodes.
+The same holds among five replicas: one that lost power together with a node that stays away takes no part, so a third failure stops the partition. The status then names `keelson node vouch`.
+Witnesses bring two rare waits of their own:
+
+- A node that has left its mark with a peer keeps no copy. If that peer dies too, even a restart of the process counts as a reboot.
+- A node that was out counts again once the controller, or every other replica of the partition, has recorded its return. So if it returns while the controller and another replica are both down, that partition waits for one of them. A replica that has rebooted since the node went needs the controller, unless it left a mark.
+
+A site that never restores a volume, and trusts its disks, may set a limit with `--restart-wait`.
+
+A replica in doubt also waits while the best log is on a node that cannot be elected, because its disk has been frozen since before the restart.
+
+Three cases are not decided by this rule. The first peer that remembers better tells the node, but if none that is within reach does, a saved message can leave its stream. It then [comes back, or is kept in a file](../docs/recovery.md#replicas-that-disagree).
+So never restore a node from a snapshot: give it an empty folder, and keep [a backup](../docs/backup.md).
+
+- The machine's memory vouches for the old disk. A virtual machine that is taken back together with its memory sees just what a paused one would. A node that is started again after its clone has run elsewhere is told by the voters that the clone compared logs with, or by the metadata, before it takes part in a partition that was created meanwhile. That takes a clone that did not get the memory too, and no `--restart-wait`.
+- Two nodes of one partition are restored or cloned: both disks that saved a message go back, or a clone runs beside its original while another of those nodes is cloned too, or both others go back. Nodes of 0.3.0 notice fewer clones.
+- The first node of a cluster goes back to before the controller had other replicas, and hears nobody who knows of those: no other node had joined by then, or each was drained or replaced, or has not heard of them either. It sees just what a cluster of one sees after a reboot, and serves. When it meets a node that remembers it, it becomes [a rival history](../docs/recovery.md#rival-recoveries), and nothing that either side has saved is dropped.
