@@ -97,3 +97,19 @@ Three runs each of `ArchiveBenchmark`. These replace the rough figures above, bu
 | replay from the bucket, MB/s | **221; 234; 229** | 300 |
 | publish p99 meanwhile, in ms | 10.1; 7.5; 7.5 | 20 |
 | a rebuild with 2 GB of history, in seconds | 2.7; 2.5; 2.5 | 60 |
+
+To measure latency and CPU with no bucket, a working one and a stalled one, and then a replay and a rebuild:
+
+    for run in 'none 320' 'working 320' 'stalled 320' 'history 2' 'history 20'; do
+      java -cp "$(bin/build-tests)" dev.keelson.bucket.ArchiveBenchmark /dev/shm $run
+    done
+
+## The steps, with their periods
+
+1. A partition's leader uploads its committed messages when the oldest has waited 45 s, or they fill an object: 1/80 of `--memory`, up to 32 MiB. A smaller local retention lowers both.
+   The object's name is never used again, and each 256 KB has a checksum.
+2. The leader commits an `Uploaded` entry, and then an `Archived` one. Only then may a replica drop the segments, and an empty replica start after them.
+3. The partition's state lists about 24 objects, however long its history. Each object's head lists the earlier ones, so a month is six requests deep.
+4. A reader gets 1 MB a request, with up to 32 more ahead of it.
+5. Once in each 45 s in which the partition has changed, the leader writes a *restore point*: its state, with the producers and the objects up to that instant. The controller's leader stores the metadata each 15 s.
+6. Once in each period of grace, the leader lists the partition's oldest objects, and deletes the expired ones. Once in 24 it lists them all. An orphan goes once another object has been named in its place.

@@ -67,3 +67,17 @@ had ended. A node held 32 to 63 MB, against 34 to 56 MB before the change.
 
 On real processes there is only a rough comparison, on a machine so busy that neither build kept up with the 240 MB/s offered to 2,000 partitions. With a retention of 4 s,
 a node's segments peaked at 4.2 GB, against 4.3 GB before, and both builds then deleted them all. The cost in latency and CPU at such a rate has not been measured.
+
+## The steps of a deletion
+
+1. Five times a second, or less often on a crowded node, each leader asks its log what is due. If nothing is, it sends and writes nothing.
+2. The leader's node has the controller commit a *grant* for the partition, and waits until its own metadata has that. One request serves all its partitions, four times a second at most.
+3. If the settings are still those that the leader went by, it proposes the entry. A full disk refuses publishes, but takes these entries.
+4. Once the entry commits, consumers see the new start. Each replica's next checkpoint deletes the segments that lie wholly below it.
+5. The leader confirms that it still leads and has no deletion under way, and has the grant ended. If it has failed, its successor does so.
+
+A change of settings is done once each of the stream's partitions has no grant, or its leader has confirmed the same (`CleanupBarrier`). A later grant brings the new settings with it.
+After a migration or a recovery of the controller, every partition has a grant until its leader ends it.
+
+**A follower** tells the leader when it has had something due for a second. So messages expire on time even if the leader's node has been down.
+The leader answers with the committed start, which lets a follower that has no room for more entries free some.

@@ -65,3 +65,5 @@ a correction spreads through the sets to the whole cluster.
   and racks of 500, 499 and 1 it took 450 to 700 ms, which is long enough for the node to be taken for dead. It is now
   [drawn in slices](cluster-storms.md#drawing-copysets).
 - A repair whose new node has a slow disk waits for that node, though another in its rack might do. The alert covers this.
+
+Within a rack, nodes are kept within about a tenth of their mean, and more roughly with five replicas or more. When racks change, a node has 8 partitions moving at a time, and those that share a rack go before those that only even the load.

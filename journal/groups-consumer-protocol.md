@@ -78,3 +78,12 @@ is cut off or freezes. It has passed 300 seeds of each of its two stories (`-Dse
   way to say "about to own".
 - Share groups and Streams' own protocol are not advertised. A share consumer fails on its first poll, and Streams 4.4
   with `group.protocol=streams` failed in half a second, each with an error that names the protocol.
+
+## Heartbeats, epochs and memory
+
+- A session lasts 45 s, unless the nodes are started with another `--consumer-session-timeout`. Members send 15 heartbeats
+  in that time, and more while they wait for a partition. There are no settings for single groups.
+- A member's epoch rises when its own partitions change, and not when only the others' do. So the members of a stable group have
+  different epochs, where in Kafka they have the same one.
+- An assigned partition takes 20 bytes, and each topic 40 more, and another 40 for each member that reads it.
+  Each name in each member's subscription takes about 80 bytes, so a large group should name thousands of topics by a regular expression.

@@ -104,3 +104,14 @@ FindCoordinator, which brings the node up to date; the simulated one now does to
   out. It now gets `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, and prints our message.
 - kafkajs took 35 s over a story that took the others 4. It sends everything, even its LeaveGroup,
   to a dead coordinator until its retries run out. No server can help that; the test shortens them.
+
+## What clients see when a coordinator moves
+
+- Any node takes any group's requests. When a coordinator moves, the group keeps its generation, and only a change
+  that is over a second old by then gets `NOT_COORDINATOR`, on which clients ask again. Requests wait while the new coordinator reads the partition that the group
+  shares with others, so the wait grows with the number of offsets.
+- With no coordinator, an OffsetFetch from librdkafka gets `COORDINATOR_LOAD_IN_PROGRESS`, since it would not be repeated after `NOT_COORDINATOR`. Leave `client.software.name` as it is, by which it is known.
+- A topic is said to be unknown only with the controller's word, and is otherwise `COORDINATOR_LOAD_IN_PROGRESS`. A commit that gives a topic's ID never reaches a later topic of that name.
+- A deletion, or a removal of members, that a coordinator may have carried out before it lost its place gets `REQUEST_TIMED_OUT` rather than a refusal. A commit gets `NOT_COORDINATOR`.
+
+`__consumer_offsets` is created on first use, with a partition for each node and eight at least. For Java's client, which drops duplicates, each node lists the groups of all its replicas.

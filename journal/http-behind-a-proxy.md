@@ -16,3 +16,8 @@ It cannot protect reads there: the proxy must answer only to its own name.
 since that is all that a node sees of [one that has given up](bugs/l16-late-commands.md).
 
 **Tests.** `SemanticsTest`, `RebindingTest`, and `ProxyIT` with a real nginx and Chromium.
+
+## Which names a node on loopback answers to
+
+A node that is guarded only by loopback answers HTTP only to an address, to `localhost`, and to the names in `--http-listen` and `--advertise-http`, so that
+no web page can reach it under a name of its own. A client that is no browser may also send a `Host` of one word, and so may a proxy that uses HTTP/1.0 or `Via`. Give a proxy's name with `--advertise-http`.

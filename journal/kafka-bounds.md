@@ -62,3 +62,14 @@ The first attempt failed after 11 inputs, on the allocation limit. That was Jazz
 they loaded, so an input that passes the limit is now run a second time. Then: 6,530,267 inputs in
 601 s on one core, and no finding. Again at commit 2407086, after the change to finishers: 8,173,755
 inputs, 6,409 edges covered, and no finding.
+
+## How a request and a session are weighed
+
+| what | limit | beyond it | the status warns |
+|---|---|---|---|
+| a request's weight | 3.75% of `--memory` (24 MiB): 96 bytes for each field, and 128 plus twice the length for each name or array of bytes other than batches | the same | |
+| partitions in a node's fetch sessions, each at its largest | one for each 5,000 bytes of `--memory`, and 200,000 at most. With `--security`, one user's may take four times what is left free, or an eighth of it for partitions that the user cannot read. | a session of over 256 loses its connection; beyond a quarter more, so does one of over four | no |
+| one user's groups in a partition, with `--security` | four times what is left free, and so four fifths at most. A group counts for the user who first wrote to it. | the same | |
+| work on a group of over 16 KiB | for each user and partition, in a second: 20 MB to save or send in rebalances; and 20 MB to describe or fetch, for which a request waits up to 2 s, or 5 MB to go through to delete offsets or change protocol | `COORDINATOR_LOAD_IN_PROGRESS`; for a sync, `REBALANCE_IN_PROGRESS` | |
+| the topics in a classic member's subscription, where the coordinator must read it | 50,000. Names of over 255 characters are left out, and a rack is cut to that. | the group cannot use the consumer protocol | |
+| requests and answers in progress | for each partition, as much as a group may hold; for a node, twice that | `COORDINATOR_LOAD_IN_PROGRESS`, which clients retry | |

@@ -28,3 +28,16 @@ them, and the answer has room for one offset.
 node. Under the referee's `crash` workload at commit 2202b4a, shortened and at 3,000 messages a second,
 with two nodes cut off in turn, the longest wait for an acknowledgment was 672 ms. (Its limit on p99
 was missed: 347 ms on the affected streams. The machine was shared, with a load average near 30.)
+
+## Gaps, and nodes that turn clients away
+
+| error | the batch is |
+|---|---|
+| `OUT_OF_ORDER_SEQUENCE_NUMBER` | not stored by this attempt: the batch before it is missing. That one could still arrive, so the Java client, and one that gives no name, is told only when it has gone back and sent the batch again. Any other first has one batch failed with `INVALID_RECORD`, after 32 resends. librdkafka then raises its epoch and goes on. |
+| `UNKNOWN_PRODUCER_ID` | not stored by this attempt: the partition does not know the producer, which should start again from 0. Said only to a client that gives no name. |
+
+A producer begins at sequence 0. In a stream that was made again it may also go on from where it stood in the deleted one. Nodes keep 10,000 such positions, of their own and their peers'
+partitions, until they restart. A producer whose position is not known, or whose batches a recovery gave up, is told of a gap.
+
+While a leader has no room for more clients, a node that an idempotent producer asks for metadata names itself, and forwards.
+When a node that is starting or cut off closes its connections, an administrative change that is under way first gets up to 30 s for its answer, or 5 s if the node stays cut off.

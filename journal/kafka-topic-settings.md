@@ -37,3 +37,5 @@ half a second. It has two threads of its own, and levels above 19 are refused. T
 stops once the result outgrows `max.message.bytes`.
 
 The first version returned each result through serial code. That stops every lane, once for each publish to such a topic. It now returns through the connection's lane.
+
+Conversion runs on two threads that do nothing else, and the connection's later requests wait for it. At any level Zstandard looks back 2 MiB at most, with small tables, which is why high levels gain less than in Kafka.

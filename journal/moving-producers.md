@@ -57,3 +57,10 @@ A busy application would pay that once. The run without moving had a stall of th
 
 Parking did not cause the stall: a batch that waits in vain is parked for 200 ms, and the longest wait was 95. We also took 30 Java producers, each with six partitions and no linger, through a hand-off and a hand-back on an overloaded machine.
 They got 52 hints, and no other error in the seconds of those moves. All 990,000 messages had the offsets expected.
+
+## When a slow node's producers move
+
+After about a second at five times its peers' latency, and over 20 ms, the node hands off what it leads.
+That takes up to a second and a half. It forwards its clients' publishes, which costs them one more round trip. After 2 s of that, any node sends its idempotent Java producers
+(3.7 or later) to the leader, 200 a second at most. Each of them logs one `NOT_LEADER_OR_FOLLOWER` and retries at once, so leave `retries` at its default.
+Other clients would back off or could lose their order, so they are forwarded until they next refresh their metadata.

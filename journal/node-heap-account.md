@@ -53,3 +53,26 @@ Java producer on its worst partition. None of its sends failed where the node li
 - A link to a peer may queue 64 MiB, and the sum allows for two. Frames that arrive from peers, and the cluster's metadata, are not counted.
 - With 9,000 partitions and all floods, 9 of 10 requests for metrics took over 2 s. The cause was not looked for.
 - While one kind of client holds all that can be borrowed, others have only their floors. That needs quotas by user.
+
+## How the memory is divided
+
+A buffer that a client can keep is allocated by itself and not from a pool's chunk, so it holds no more than it is charged.
+Each HTTP budget has one half for reservations up to 64 KiB and one for larger ones, and the last reservation may overdraw a half.
+
+The shares are ceilings, and those on the heap add up to more than the heap. So the heap is divided as it is used:
+
+1. 48 MiB is for the node itself and for large messages in passing. Copies and repairs from peers hold at most 12 MiB of it.
+2. State comes next: replicas with their segments, consumer groups, entries that cannot commit, and producers in what those leave.
+3. Clients' budgets borrow what state leaves of three quarters of the heap, and at least 8 MiB. Each has a sixteenth of its
+   share whatever the others hold. Connections and fetch sessions may borrow only three quarters, and connections are closed if state grows into that.
+
+When `keelson_heap_borrowed_bytes` reaches `keelson_heap_lendable_bytes`, each of these budgets counts as full: raise `--memory`.
+With little state there is 168 MiB to lend by default, and 38 MiB at `--memory 256m`.
+
+Direct memory is divided in the same way, and `keelson_direct_borrowed_bytes` and `keelson_direct_lendable_bytes` show it. The store, the cleaner's map, the links' buffers and room for a few of the largest messages come first.
+`kafka_requests`, `kafka_responses` and `http_responses` borrow the rest, and at least 8 MiB. When that is used up, large messages take turns and fetches get shorter answers.
+Links cannot be refused memory, and each that is backed up can hold 64 MiB. So links, a flood of small requests, or messages of many megabytes with a `--memory` below 512m can take direct buffers past their half, and the JVM's limit is set above that.
+Unpacking a batch takes up to 8 MiB of native memory on each of seven background threads, and for one Snappy block of that size up to 8 MiB more.
+A shard unpacks at most 256 KiB of a batch itself, and leaves a longer batch to those threads.
+
+A quarter of `unanswered_publishes` is kept for the node's own clients, whatever other nodes forward. Reads from disk hold up to 16 MiB, and fetch sessions a twentieth of `--memory`.

@@ -80,3 +80,8 @@ Without touching the heap in advance, which [failover](failover.md) asked for, t
 Classes are loaded from a copy of the jars in memory, since the program may be on the slow disk too. Most come sooner, from the JDK's
 [ahead-of-time cache](node-quick-start.md), whose pages a node copies before its loops start. `bin/keelson` gives the
 garbage collector and the compiler more threads on a machine with more cores, the compiler only from 512 MiB of `--memory` on. Every two seconds the JVM gives freed native memory back to the system. The launcher asks for transparent huge pages, and has the whole heap touched at the start.
+
+`keelson train` runs three small nodes on loopback for some seconds, and leaves a cache of 90 MB in `lib/node.aot`, with which a node listens after
+0.9 s instead of 1.7 s on 32 cores. Run it again after a change of Java. A node that cannot use the cache says so, and starts without it.
+So does a node with ZGC, or with a heap of 32 GB or more.
+A checkout's build makes the cache itself.

@@ -24,3 +24,13 @@ the zone to the pod, so the manifest uses that, and has no racks before 1.35.
 well again 2.2 to 3.9 s after each of twelve restarts at a new address, on a busy machine. Its names are in a hosts file, not in DNS.
 
 No engine was at hand. [The guide](../docs/containers.md#what-was-tested) says what was run instead.
+
+## What the check covers
+
+`bin/check-image` builds the image and unpacks its layers. It runs the entry point three times over, with the user, arguments and variables that the Compose
+file gives, and again with those of the StatefulSet. Each node has a read-only root, no capabilities, and a network of its own. The script checks that the
+health check and the probes pass, that the memory limit and the zones are used, that each node stops cleanly on SIGTERM and rejoins at a new address,
+that a renewed secret is loaded, and that a Kafka client reads what was published. The manifests have also passed `kubectl kustomize`, the Kubernetes API's
+JSON schemas, and `docker-compose config` (1.29).
+
+The script builds on an empty base, with the machine's own Debian and Temurin 25 in its place. The memory limit is only shown to the node, as a control group's file, and the reading of CPU limits has only a unit test.

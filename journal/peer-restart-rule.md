@@ -47,3 +47,13 @@ waits too, and for it time without a link counts.
 
 **Closed on the way.** A volume from before a move used to be judged by its old assignment, unless it was a copy. A peer now counts as
 heard only once its metadata has arrived, which may name more peers to wait for.
+
+## The high-water mark
+
+A snapshot of the whole volume keeps the fingerprint, so only something outside the volume can tell. Each node remembers how far its peers said that their logs were
+durable. And after each sync, before anything is acknowledged, a node writes the log's position to a *high-water mark* in its machine's memory.
+
+An orderly stop while a peer is away moves the mark to another peer, so that it outlives a reboot. The mark also names the peers that have restarted, until the log has that. Such a peer may be a clone, which a node that is killed during a stall must not forget.
+
+The marks are in `/dev/shm/keelson-UID`, one for each data folder, named by the folder's device and inode. A clone has another, and so has a volume that was attached anew, on Linux 5.15 or later.
+The 1,024 that were last written are kept, and any may be deleted. If `/dev/shm` is no tmpfs or cannot be written, the node says so, and none of its starts is clean.

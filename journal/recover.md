@@ -75,3 +75,24 @@ No node can tell a peer that it does not hear from one that is dead. So a majori
 - They miss only nodes that they had themselves replaced or given up. A cluster that restarts long after those have died sees the same.
 - Their monotonic clocks did not count the pause, as when a machine is suspended. That is then the first case.
 - An answer had been decided before the pause, and is only sent after it.
+
+## What replicas, readers and the controller do afterwards
+
+- **Other replicas** keep their data if it agrees with the survivor's, so moved folders are not copied again. Spare nodes take the place of unreachable ones.
+- **Publishes** wait until `MIN COPIES` replicas have caught up. That is two of three, or four of five, so that a message is always saved on a majority. If too few nodes are left, bring one back, replace one, or give the stream fewer replicas. Reads work at once.
+- **A node that returns**, from a stop or a pause, hears of the recovery before it votes or acknowledges. Its other partitions go on as before. Its replica keeps
+  what it shares with the survivor, which can mend the survivor's damage or survive a second recovery, and the rest [comes back](../docs/recovery.md#messages-that-come-back) in a stream of its own.
+  If a spare node has taken its place, it keeps that copy until the new replicas all vote. Until then the partition is listed as being reassigned.
+- **Offsets jump** by one to two billion, so that none that was given up is used again. A reader or a group that had got beyond the survivor's end goes on with the first new message.
+  The offsets in between hold nothing, as after compaction, but they count in a group's lag until it has passed them. Below [feature level](../docs/upgrading.md#the-feature-level) 3 offsets do not jump: reset such groups.
+- **Clients** may have seen messages that are now lost. A producer whose last messages were lost is told of a gap in its sequence numbers.
+  If `SAFE BELOW` is less than `END OFFSET`, readers may have seen other messages at the offsets between the two. [HTTP readers](../docs/http.md#reading) and consumers that keep leader epochs go back by themselves. Take the others back to `SAFE BELOW`.
+  A Kafka reader that keeps leader epochs, and whose epoch was given up, is told of a truncation and goes back by itself, however many recoveries it has missed. It may get some messages again.
+  A reader that stopped before the jump of offsets goes on even after the jump has been deleted, unless a message that it has not read was deleted too.
+- **The controller** goes on from the newest metadata within reach, even if none of its own nodes is. Changes that only the lost nodes knew are undone:
+  a stream created since is gone, a user deleted since is back, and so is a retention that was lifted since. While the survivor is its only node, its changes are on that one disk.
+  The very last change in the survivor's log was not answered, unless the survivor had fallen behind. Without a majority of the logs it is kept only if it can do no harm.
+- **Retention and compaction pause** after a recovery of the controller, unless its loss is `none known` and every node answered. Nothing is deleted by a setting from before the recovery, so **disks fill until you resume them**.
+  `keelson status` names the streams. A setting that you give again takes effect by itself, and so do those of new streams. Compaction needs `cleanup.policy` and `min.compaction.lag.ms`. Offsets of deleted streams from before the recovery are kept until you resume, and the status says so even if it has no stream to name.
+  Check the settings with `keelson stream describe`. Kafka's clients are shown 999999999999999999 in place of a paused retention, and the greatest lags in place of a paused compaction, so that no tool copies them to another cluster. Do not let a tool write those back. No topic is created on first use meanwhile.
+  The logs of a stream that was created just before the crash, and that the recovery lacks, wait too. A node that knows the stream brings it back with them. When you resume, they are set aside.

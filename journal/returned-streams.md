@@ -79,3 +79,12 @@ They are never deleted. They can mend the survivor, and are the last resort if t
 Five nodes of 0.3.0, with `--memory 256m`, set aside 200,000 messages of 1 KB in four partitions, on two nodes each. They were upgraded, and the level was raised.
 A partition's leader was killed twice during the copy and twice during the append. Both ended with all 200,000, once each and in order.
 The copy took 53 s and the append 72 s, restarts included, on eight cores that other work kept busy.
+
+## When a replica is set aside whole
+
+A replica is set aside whole, and then copied afresh, if it cannot be cut at the recovery's point. Its node needs room for both copies. That is so if it has compacted or expired its log beyond that point,
+has beyond it a deletion of records, a new producer, a producer's new epoch or damage, was still copying compacted data, missed two recoveries, or is of a rival history.
+If a record is damaged in the survivor, and a later one has replaced it in all those files, the stream goes on without it. Files that were not compacted as far as a tombstone that the survivor has purged mend nothing before it.
+
+The node passes over a damaged part of a set-aside file with a warning, and another replica's file can supply it. The files are gone through again after a further recovery.
+To find retried messages, an append reads the stream from the recovery on, once for every 50,000 returned messages.

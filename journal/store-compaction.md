@@ -67,3 +67,46 @@ segments would have waited behind the cleaner 2,000 times. The cleaner syncs eac
 
 Once the topic settings were accepted, Streams, Connect and MirrorMaker needed nothing else from the server. The first Streams test expected a restore to read one
 record for each key as soon as the leader had compacted, and read 328 for 200 keys. The leader had been killed, and each replica compacts in its own time.
+
+## Pace and memory
+
+Each replica compacts its own copy, as far as the partition's log allows. A node has one thread for that, which takes the partitions in turn. It rests after each
+512 KB for as long as that took, up to 200 ms, and syncs what it writes in pieces of that size, so a slower disk gets less work.
+
+The map of keys takes 1/16 of `--memory`, up to 128 MiB, from the first compaction on. It holds 1.7 million keys by default, and 5.9 million at most.
+An eighth of that memory is kept for partitions whose batches unpack to over 64 times their size. Four of those at a time are compacted beside the others, each with a thirty-second of it, so no ordinary partition waits for them.
+More new keys than that take several passes, each of which reads all that has been compacted so far. A segment in which
+nothing changes is not written again. Old segments are replaced 64 MB or so at a time, and compaction goes on
+while the disk counts as full, until half of the reserve is used.
+
+While three nodes on one disk compacted 10 million keys from 2.25 GB to 1.14 GB, which took 176 s, 2,000 publishes a second to the same
+partition had a p99 of 6.5 ms, against 7.0 ms before. The worst second had 28.5 ms. That is one run of `bin/keelson bench compaction`, with 2 ms added to each fsync.
+
+## The rules that keep replicas safe
+
+**Deciding** is the leader's job, and [goes through the log](../docs/storage.md#what-may-be-deleted). When its own copy is due, the leader proposes
+`Compact(N)`: a message may go if a later one below offset N has its key. Every replica then compacts to exactly N.
+Once a replica has been without the replaced values for `delete.retention.ms`, it tells the leader. When every member has, and no member
+has left within that time, the leader proposes `Purge(N)`: the tombstones below N may go.
+A crash or a restore can undo a replica's compaction. If such a replica leads, it serves nothing below N until it has compacted again.
+A leader that was paused and removed may hold such values too. So a compacted partition is read only within a second of a ReadIndex, which a read starts if need be.
+
+**Compacting** (`store.compaction`) writes new segments, syncs them, and swaps them for the old ones in memory, which moves the base.
+The next checkpoint makes that durable, and only then are the old files deleted. After a crash, the checkpoint names either the old files or the new.
+If the last messages of a range are gone, an empty batch stands for them, so that a consumer can reach the end. A fetch gets it only if no message follows, and only when its wait is over.
+
+**A replica that is behind the base** is sent Raft's InstallSnapshot, as it would be after retention. It then follows the log at once, and
+meanwhile copies the retained data from any other replica (`RetainedDataCopier`). Until that copy is durable it
+acknowledges nothing. So no commit counts on it, a move does not end, and a recovery does not choose it. A copy that a restart interrupts begins again.
+Its old segments stay on the disk meanwhile, and a recovery [sets them aside](../docs/recovery.md#set-aside-files). If the disk cannot hold both, they are deleted one by one
+as the copy needs their room. If there is still none, the copy waits, and the disk counts as full.
+
+**Damage** to retained data is repaired by copying the same offsets from a peer. So is damage in a part of the Raft log that the peer has compacted.
+
+**Replicas differ** for a while, since each compacts in its own time. A copy could get a value from a replica whose compaction was undone, and miss the tombstone because another has
+already dropped it. Two marks prevent that (`CleanerMarks`). No message is left that was replaced by one below the *cleaned offset*, and no
+tombstone has been dropped at or above the *purged offset*. Pieces are put together only while the highest purged offset among them is not
+above the lowest cleaned offset. Otherwise the copy starts again, and takes all the retained data from one peer.
+
+- A compacted topic refuses a batch that unpacks to more than 8 MiB, so that whatever remains of a batch can be stored again, if need be uncompressed. A longer one that was stored before the topic was compacted
+  is tried in its own codec and then in Zstandard. If neither brings it within 8 MiB, or if it cannot be read, it is kept whole.

@@ -49,3 +49,31 @@ mark is the `ctime`, which nothing can set, and each checkpoint has a new file. 
 Tried by hand on ext4: `cp -a` to a new folder and over the old, `tar x` over it, `rsync -a --delete` and
 `rsync -a --inplace` were all recognised; restarts and `mv` were not mistaken for them; `chown -R` was. A reboot and a remount were
 not tried, except as the simulator's power cuts, where a false alarm fails the run.
+
+## The rule for a tear
+
+A write to the log has whole sectors of 512 bytes to itself. Each holds a checksum, and at both ends a mark
+that rises along the log. A power cut leaves a sector old or new, and a process that is killed, or a disk that is
+full, leaves one whose end is old. So a start looks at the first sector that is not sound. If it has an older mark at either
+end (zero, in a new file), its write never finished, and the log is cut there. If not, it is damaged. No
+single flipped bit passes for a tear, and one beyond the last write costs nothing.
+
+What still passes for a tear is damage that leaves just what a tear would, in a write that no later one
+vouches for. A start searches all of the log's files for such a later one. That leaves the last write, or the last few while syncs overlap.
+
+- A whole sector goes back to its old contents, or to zeros.
+- The first or the last 8 bytes of a sector do, and more of it with them.
+- A file is cut short within such a write, but not below 16 MB. Only a record of about 1 MB or more can reach that far.
+
+Such a loss is treated like [a volume that was rolled back](../docs/storage.md#a-volume-that-was-rolled-back), and costs no saved message.
+
+## The fingerprint, as it now is
+
+A copy may be older than what the node has acknowledged, so it counts as a new disk. Each checkpoint makes an empty `N.seal`
+and records its birth time, as the folder's *fingerprint*. `cp`, `tar`, `rsync` and a move to another file system all change the fingerprint; a restart, a remount,
+a rename, `chown -R` and `chmod -R` do not. A copy that is written over `N.seal` itself would keep the birth time, so that file
+also has 16 KB reserved beyond its end, which overwriting frees. A copy may be only in the page cache, so its segments are synced before it is used.
+
+Where the file system has no birth times or cannot reserve space (NFS and ZFS, for example), the inode's change time is used instead.
+There a new owner or mode changes the fingerprint too. `rsync` passes over `N.seal` if its copy was taken from a running node since the last checkpoint.
+A log that is put back in that way is [a rollback](../docs/storage.md#a-volume-that-was-rolled-back).

@@ -64,3 +64,31 @@ The last two were caught after `CheckpointTest` was added, and early syncs were 
 
 After these fixes the model test passed seeds 0 to 19,999 (before the last, which only adds a check), and
 `bin/fuzz store.RecoveryFuzzTest` ran 817,514 inputs in 10 minutes without a failure.
+
+## The steps, with their thresholds
+
+1. The partition's [shard](../docs/architecture.md#threads) copies it once, into off-heap chunks that are both the log's write buffer and the cache of
+   every partition's newest entries. Several shards may do so at once, each into room that it has reserved.
+2. One of the log's four threads takes all that lies before the first entry still being copied, and makes one write and one
+   `fdatasync`. Their syncs overlap, and each counts only once the earlier ones have returned. They start about a millisecond
+   apart, and on average 0.8 at least, to stay within [a volume's cap on operations](store-capped-volumes.md).
+3. Every 2 s, or as soon as new entries fill an eighth of the store's memory or a checkpoint is due, a *flush* copies committed entries to their partitions' segments and
+   frees the oldest memory. It waits for no sync. An entry that is still uncommitted moves to the heap, and so do the few entries of a partition that has never had a message, which takes no file. After a large write it records the commit in the log, so that a start need not hold those entries in memory.
+   One thread does this, with pauses. When flushing falls behind, the pauses go and up to seven more threads join in.
+4. Every 64 MB of log, or every minute, a *checkpoint* takes each changed partition's snapshot, drops the segments
+   that [may be deleted](../docs/storage.md#what-may-be-deleted), syncs the segments one by one, and records the store at one position of the log. Then the
+   log's older files are reused and dropped segments are deleted.
+   A segment goes to the device in pieces of 256 KB, at 1.2 times the rate at which the log grows, so that the log's
+   own syncs [do not wait behind it](store-gentle-syncs.md). A busy one is synced early, at each 2 MB. A checkpoint that is late drops the pace, but still [queues only 10 ms of the log's growth](store-near-the-cap.md) at a time.
+   A node that writes 64 MB in under 4 s, or would sync over 128 segments a second, [spaces its checkpoints](store-throughput.md) by what they cost, up to 512 MB apart.
+   Its log then takes 1 to 2 GB of the disk, and a start after a crash takes a few seconds.
+   A checkpoint writes only the notes, producers and segments that have changed. It is whole once its files are three times the state, and also hourly, on a full disk, at a start or a stop, and below feature level 5.
+   Flushes and checkpoints [pass over idle partitions](store-checkpoints-of-changes.md) (`LogChanges`).
+5. A start reads the checkpoint and the log after it, and writes a new checkpoint before it uses anything. It cuts each partition's last segment
+   back to what the checkpoint knows of, and goes on in it. It begins a new segment only if that one is damaged or has a second name, or had been closed.
+
+A scrub reads each segment within the time for which its partition keeps messages, and at least weekly, so damage is found without a reader.
+It reads 4 MB/s, or up to 2.5 times what the node takes in if that is more. Messages that are kept for under an hour may go unread. Each start begins it at a random
+segment. One that is short or missing is found at start. One case costs more: a
+start writes segments that the next checkpoint covers with snapshots, moments later. If the node stops
+before that *and* those segments are damaged, the partition is cut there and the incarnation is renewed.

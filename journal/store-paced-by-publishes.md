@@ -11,7 +11,7 @@ and 4 MB/s for the scrub. For a week's 5.4 TB that is 35 hours on two replicas, 
 | copy whole segments, from any replica, past the write-ahead log | It would write a copy once, and so nearly double the rate on a capped disk. It needs a second way for entries to become durable, and a node that was only away still needs the first. Not built. |
 | keep Raft's appends, and take the limits from feedback | Built. It removes three classes, and passed 400 MB/s in its first run. |
 
-`Headroom` adjusts one `Pace` for each kind of work, by [these rules](../docs/storage.md#background-work). A receiver answers each acknowledgment with a pause, so it need not count its senders.
+`Headroom` adjusts one `Pace` for each kind of work, by [these rules](#the-rules). A receiver answers each acknowledgment with a pause, so it need not count its senders.
 The window is FAST TCP's idea: the rate of acknowledgments, times the round trip and a little more. [The guide](../docs/performance.md#replay-and-repair) has the figures.
 
 Replay also got reads of up to 1 MB in place of 128 KB, three threads in place of one, and a scanner that stops reading ahead at what was asked for. Their gains were not measured apart.
@@ -65,3 +65,15 @@ These counts are from the model of `SpreadRepairsTest`, with three racks and 150
   A second source would help only where the leader's disk or link is the slower one. It needs entries from two links to be put in order, outside Raft's appends, and was not built.
 - A compacted partition's retained data follows the same pace, but still comes in pieces of 128 KB, one for each round trip.
 - A node that leads nothing has only its disk and memory to judge by.
+
+## The rules
+
+Catch-up, the copying of replicas, consumers' reads from disk and the scrub have no fixed rate and no setting. Each has a `Pace`, which `Headroom` adjusts every 25 ms.
+It rises by 5% while it is used, and falls by 20% when any of these holds:
+
+- The node's publishes waited over 7 ms, and 15% longer than they often do with no background work. That is by the root of their mean square, so the slowest weigh most.
+- A write to the log has waited 3 ms more than twice the peers' usual sync.
+- Three fifths of the store's memory are in use.
+
+A copy goes at the slower of its two nodes' paces, and keeps about a millisecond's worth queued in their link (`CatchUpFlow`). Each partition comes from its leader,
+so a node is refilled by all its peers at once, and a lost node's replicas are rebuilt on up to four nodes for each of its copysets, and then moved on to one. Where nodes hold under 1 GB, or with `--capacity 0`, they go straight to that one. A copy that a commit waits for is not paced.

@@ -15,3 +15,11 @@ others on 800 MB, and messages of 1 MB over HTTP. Nothing needed fixing.
 
 The foreign folder is noticed by asking the seeds, so the node listens briefly first, and runs on if a
 majority of them cannot be reached. It never links to the other cluster.
+
+## A full follower, and a start
+
+**A full follower** says in its heartbeats how much of that first quarter is left. A leader sends it messages only if a commit waits for it, and only if
+all that it lacks of the partition will fit. The last messages of a partition that refuses publishes may take more, but never the room to start. Every five seconds it asks its leaders what has been trimmed or compacted, and frees that.
+
+**A start** first frees what was written to segments after the checkpoint, and spare log files too if room is short. It then needs 16 MB and room for what had yet to be flushed,
+and at worst for as much again as the log that it replays. So as the disk fills, checkpoints come more often, and a log that is longer than the room allows gets no more credit.

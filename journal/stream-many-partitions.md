@@ -66,3 +66,14 @@ cycles also grew long enough to drop links: the limits are counts, not times, so
 - Each restart gives every log a new segment, which stays until retention removes it. After five, the heap held 183 MB.
   Dozens of restarts within the retention time would fill it.
 - Moves still run eight to a node at a time. Moving tens of thousands of replicas was not tried.
+
+## What else to expect at the limit
+
+- The replicas fill half the heap, which leaves clients about 10 MiB beyond [their guaranteed shares](../docs/limits.md#memory): some 4,000 connections. With more, raise `--memory`.
+- With 250,000 partitions on twelve nodes, a dead node's partitions save again after 1.7 s, against 0.25 s with 25,000. The controller never waits.
+- While tens of thousands are created, or first written to, other clients can wait 0.2 to 0.8 s. Peers may take such a pause for a failure, and elect again.
+- Status and metrics can be a second old.
+- Each election that a partition has had takes 2 to 6 bytes of heap on each of its replicas, until retention removes the messages before it.
+- A node remembers 200,000 leader epochs, in equal shares of 8 to 1,000 for each replica, and those on both sides of each recovery. OffsetForLeaderEpoch finds the end of an older one by reading the log: it is the first batch of a later epoch that is still there.
+
+Revocations and changes of password may use the metadata's room on the node with most to spare, and other changes only that on the node with least.

@@ -3,8 +3,7 @@ package dev.keelson.group.state;
 import java.time.Duration;
 
 /**
- * The bounds that clients can meet. They are listed in docs/compatibility.md. See also {@link
- * GroupRoom}.
+ * The bounds that clients can meet. They are listed in docs/limits.md. See also {@link GroupRoom}.
  */
 public final class GroupLimits {
   public static final int NAME_CHARS = 255;
