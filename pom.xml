@@ -64,7 +64,7 @@
       <plugin><artifactId>maven-dependency-plugin</artifactId><version>3.8.1</version></plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <version>3.5.4</version>
+        <version>3.5.6</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
@@ -73,7 +73,7 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.4</version>
+        <version>3.5.6</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
