@@ -40,6 +40,16 @@ public final class CatchUpFlow {
   /** A shard of 0.3.0 divides 48 MB/s by the answer. */
   private static final int LEADERS_FOR_WIRE_VERSION_4 = 8;
 
+  /** Entries that a commit waits for need no admission, so the link may never run empty. */
+  private static final long LONGEST_EMPTYING_NANOS = Nanos.millis(250);
+
+  /** The steps of timing a round trip with no chunk ahead of it. None is admitted meanwhile. */
+  private enum Timing {
+    NOT_NOW,
+    EMPTYING_THE_LINK,
+    AWAITING_THE_ANSWER
+  }
+
   private final Loop loop;
   private final LoopLinks links;
   private final int peer;
@@ -52,6 +62,9 @@ public final class CatchUpFlow {
   private int windowBytes;
   private long inLinkBytes;
   private long baseTripNanos;
+
+  private Timing timing = Timing.NOT_NOW;
+  private long timingSinceNanos;
 
   // Since the last call for an acknowledgment.
   private long sentBytes;
@@ -103,7 +116,9 @@ public final class CatchUpFlow {
 
   /** Whether another chunk may follow those that are in the link or still being read. */
   boolean admits(int chunksBeingRead) {
-    if (inLinkBytes + (long) chunksBeingRead * chunkBytes() >= windowBytes) {
+    // Chunks end with whole entries, so two leave a little room, which must not let in a third.
+    long roomBytes = windowBytes - inLinkBytes - (long) chunksBeingRead * chunkBytes();
+    if (timing != Timing.NOT_NOW || roomBytes < chunkBytes() / 2) {
       return false;
     }
     long nowNanos = loop.nanos();
@@ -135,6 +150,10 @@ public final class CatchUpFlow {
       sentBytes = 0;
       pacedBytes = 0;
     }
+    if (timing == Timing.EMPTYING_THE_LINK && inLinkBytes == 0) {
+      timing = Timing.AWAITING_THE_ANSWER;
+      askForAckOf(0, loop.nanos());
+    }
   }
 
   private void askForAckOf(long bytes, long askedAtNanos) {
@@ -151,11 +170,16 @@ public final class CatchUpFlow {
             ByteBuffer::getInt,
             pauseMicros -> {
               inLinkBytes -= bytes;
+              timing = bytes == 0 ? Timing.NOT_NOW : timing;
               if (pauseMicros != null) {
                 long tripNanos = loop.nanos() - askedAtNanos;
                 arrivedBytes += bytes;
                 byteNanosInWindow += (double) bytes * (double) tripNanos;
-                quickestTripNanos = Math.min(quickestTripNanos, tripNanos);
+                if (bytes == 0) {
+                  baseTripNanos = tripNanos;
+                } else {
+                  quickestTripNanos = Math.min(quickestTripNanos, tripNanos);
+                }
                 pausedUntilNanos = pauses ? loop.nanos() + Nanos.micros(pauseMicros) : 0;
               }
               onRoom.run();
@@ -185,12 +209,9 @@ public final class CatchUpFlow {
    * for which the window must have room.
    */
   private long wantedWindowBytes(long periodNanos) {
-    // The narrowest window makes no queue of its own, so a link that has got longer shows there.
-    if (quickestTripNanos < baseTripNanos || windowBytes == narrowestBytes) {
-      baseTripNanos = quickestTripNanos;
-    }
+    reviewBaseTrip();
     double meanTripNanos = byteNanosInWindow / (double) arrivedBytes;
-    long spareNanos = QUEUE_NANOS + baseTripNanos / 2 - (quickestTripNanos - baseTripNanos);
+    long spareNanos = spareNanos();
     double toFillLink = (double) arrivedBytes * (meanTripNanos + (double) spareNanos);
     if (spareNanos < 0) {
       // What was in the link may have been let in by a wider window, and is no reason to widen this
@@ -199,5 +220,28 @@ public final class CatchUpFlow {
     }
     double toGain = 1.5 * (double) grownBytes * meanTripNanos;
     return (long) (Math.max(toFillLink, toGain) / (double) periodNanos);
+  }
+
+  /**
+   * A delay at the narrowest window means a longer link, or that window's own queue in a narrow
+   * link. Only an empty link tells which.
+   */
+  private void reviewBaseTrip() {
+    baseTripNanos = Math.min(baseTripNanos, quickestTripNanos);
+    if (timing == Timing.NOT_NOW
+        && windowBytes == narrowestBytes
+        && (baseTripNanos == 0 || spareNanos() < 0)) {
+      timing = Timing.EMPTYING_THE_LINK;
+      timingSinceNanos = loop.nanos();
+    } else if (timing == Timing.EMPTYING_THE_LINK
+        && loop.nanos() - timingSinceNanos > LONGEST_EMPTYING_NANOS) {
+      timing = Timing.NOT_NOW;
+      baseTripNanos = quickestTripNanos;
+    }
+  }
+
+  /** How much longer the queue in the link may grow. */
+  private long spareNanos() {
+    return QUEUE_NANOS + baseTripNanos / 2 - (quickestTripNanos - baseTripNanos);
   }
 }

@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
@@ -17,7 +18,17 @@ class CatchUpTest {
 
   @Test
   void forwardedPublishesWaitLittleWhenTheLinkNarrowsUnderACatchUp() {
-    var cluster = Simulation.setup(3).store(CatchUpTest::store).start().withStream("scans");
+    assertShortWaitsOnANarrowedLink(Simulation.setup(3));
+  }
+
+  /** With one shard, all of the queue in the link is one flow's own. */
+  @Test
+  void aCatchUpDoesNotTakeItsOwnQueueForALongRoundTrip() {
+    assertShortWaitsOnANarrowedLink(Simulation.setup(3).shards(1));
+  }
+
+  private static void assertShortWaitsOnANarrowedLink(Setup setup) {
+    var cluster = setup.store(CatchUpTest::store).start().withStream("scans");
     SimNode behind = cluster.leaderOf("scans");
     cluster.producer("scans").window(5).sendSteadily(200, MESSAGE_BYTES);
     fallBehind(cluster, behind, seconds(11));
