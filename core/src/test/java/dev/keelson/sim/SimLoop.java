@@ -335,6 +335,12 @@ public final class SimLoop implements Loop {
     wallSkewMillis += millis;
   }
 
+  /** Takes a pause of this length off the clock, as suspending a virtual machine can. */
+  public void hidePause(long nanos) {
+    startNanos += nanos;
+    alarmNanos = 0;
+  }
+
   /** Forward only, as a fault of a hypervisor would. */
   public void jumpMonotonicClock(long nanos) {
     startNanos -= nanos;

@@ -52,6 +52,7 @@ public final class Inflow {
   private static final int MAX_BATCH_BYTES = 128 << 10;
   private static final long FIRST_PAUSE_NANOS = Nanos.millis(10);
   private static final long MAX_PAUSE_NANOS = Nanos.millis(500);
+  private static final long ANNOUNCEMENT_TRUSTED_NANOS = Nanos.seconds(30);
 
   /** What all of a node's connections share. {@code memory} is for the messages that are kept. */
   public record Shared(
@@ -326,6 +327,7 @@ public final class Inflow {
       hasWaited = true;
       announcement = shared.loops().current().random().nextLong(1, Long.MAX_VALUE);
       long partitionId = stream.partitionId(partitionFor(first.to.keyBytes()));
+      long askedAtNanos = shared.loops().nanos();
       shared
           .state()
           .announce(
@@ -335,11 +337,13 @@ public final class Inflow {
               first.to,
               partitionId,
               owner,
-              reply -> onAnnounced(reply, proceed));
+              reply -> onAnnounced(reply, askedAtNanos, proceed));
     }
 
-    private void onAnnounced(StateReply reply, Runnable proceed) {
-      if (reply == StateReply.Plain.DONE) {
+    private void onAnnounced(StateReply reply, long askedAtNanos, Runnable proceed) {
+      // If this node has stood still since the reply was sent, the announcement may have ended.
+      if (reply == StateReply.Plain.DONE
+          && shared.loops().nanos() - askedAtNanos < ANNOUNCEMENT_TRUSTED_NANOS) {
         proceed.run();
         return;
       }

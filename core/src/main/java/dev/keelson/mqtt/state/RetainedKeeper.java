@@ -119,12 +119,15 @@ final class RetainedKeeper {
   /**
    * Retains a message only under an announcement that was open when it was stored, since a search
    * could have missed any other. {@code reported} is the one whose publisher has named the message.
+   * That may be a numbered repeat, which is about to be acknowledged. So it replaces a message that
+   * is surely older than its original.
    */
   private void offer(StoredMessage stored, @Nullable Announcement reported) {
     String topic = stored.message().topic();
     for (Announcement each : announced.on(topic)) {
       if (each.mayBe(stored)
-          && (!each.isOvertaken || isAfterRetained(stored, each.equals(reported)))) {
+          ? !each.isOvertaken || isAfterRetained(stored, each.equals(reported))
+          : each.equals(reported) && isAfterRetained(stored, false)) {
         put(topic, new Kept(each.said.user(), clock.millis(), stored));
         return;
       }

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
+import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -24,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("long")
 class MqttRetainedAndWillsTest {
+  private static final int TRUCKS = 80;
+
   private final Simulation cluster = Simulation.ofNodes(3).withStream("status");
   private final SimMqtt mqtt = new SimMqtt(cluster);
 
@@ -161,6 +165,68 @@ class MqttRetainedAndWillsTest {
 
     // A message that was found in its stream has two more headers.
     assertThat(usedBytes()).isLessThan(withAnnouncements).isLessThan(usedBytes + 220);
+  }
+
+  @Test
+  void aNodeThatWasPausedUntilItsAnnouncementsEndedStoresNothingThatIsNotRetained() {
+    outlastAnnouncements(false);
+
+    assertThat(retainedNow()).hasSameSizeAs(mqtt.values("status"));
+    assertEachRepeatIsAcknowledgedAndRetained();
+  }
+
+  @Test
+  void aNumberedRepeatReplacesAnOlderValueThoughItsOriginalWasNotRetained() {
+    IntStream.range(0, TRUCKS).forEach(truck -> retain("status/" + truck, "a"));
+    outlastAnnouncements(true);
+
+    assertEachRepeatIsAcknowledgedAndRetained();
+  }
+
+  @Test
+  @KnownBug(id = "MQ2", failsWith = "the retained messages")
+  void aTopicsFirstValueIsRetainedThoughItsNodeWasSuspendedWithItsClock() {
+    outlastAnnouncements(true);
+
+    assertEachRepeatIsAcknowledgedAndRetained();
+  }
+
+  /** Stops node 2 while it has numbered messages at every stage of their way. */
+  private void outlastAnnouncements(boolean stopsClock) {
+    retain("status/depot", "a");
+    List<SimMqttClient> trucks = Stream.generate(() -> mqtt.connect(2)).limit(TRUCKS).toList();
+    for (int truck = 0; truck < TRUCKS; truck++) {
+      trucks.get(truck).send(numberedAndRetained("status/" + truck));
+      cluster.runFor(Nanos.micros(100));
+    }
+    cluster.node(2).pause();
+    cluster.runFor(Nanos.seconds(1_000));
+    SimLoop control = cluster.node(2).loop();
+    control.hidePause(stopsClock ? Nanos.seconds(1_000) : 0);
+    control.stall(control, Nanos.millis(5)); // It reads its answers before it misses its links.
+    cluster.node(2).resume();
+    cluster.runFor(Nanos.seconds(15));
+  }
+
+  private void assertEachRepeatIsAcknowledgedAndRetained() {
+    for (int truck = 0; truck < TRUCKS; truck++) {
+      assertThat(mqtt.connect(1).send(numberedAndRetained("status/" + truck)).next())
+          .isEqualTo("PUBACK 1");
+    }
+    assertThat(retainedNow().stream().filter(each -> each.endsWith(" b")).count())
+        .as("the retained messages")
+        .isEqualTo(TRUCKS);
+  }
+
+  private List<String> retainedNow() {
+    return mqtt.connect(3).subscribe(0, "status/#").soon();
+  }
+
+  private static MqttPublishMessage numberedAndRetained(String topic) {
+    return Packets.message(topic, "b", 1, 1)
+        .properties(Packets.pairs("Producer-Id", topic, "Sequence", "0"))
+        .retained(true)
+        .build();
   }
 
   @Test
