@@ -87,18 +87,23 @@ class ArchiveIT {
 
   @Test
   void aSecondClusterOnThePrefixDeletesOnlyItsOwnObjects() {
-    // A cluster deletes its own restore points as it writes newer ones.
-    List<String> before = objects().stream().filter(key -> !key.contains("/point-")).toList();
+    List<String> before = lastingObjects();
     createTiered(neighbour, "scans", lines("other", 100));
-    List<String> its = objects().stream().filter(key -> !key.startsWith(clusterFolder)).toList();
+    List<String> its =
+        lastingObjects().stream().filter(key -> !key.startsWith(clusterFolder)).toList();
     assertThat(read(neighbour, "scans", "beginning")).isEqualTo(lines("other", 100));
 
     keelson(neighbour, "stream", "delete", "scans", "--yes");
-    await("its objects to go", () -> !objects().containsAll(its));
+    await("its objects to go", () -> !lastingObjects().containsAll(its));
 
-    assertThat(objects())
+    assertThat(lastingObjects())
         .containsAll(before.stream().filter(key -> key.startsWith(clusterFolder)).toList());
     assertThat(read(cluster, "scans", "beginning")).isEqualTo(SCANS);
+  }
+
+  /** A cluster keeps replacing a partition's restore points, so those count as one object. */
+  private static List<String> lastingObjects() {
+    return objects().stream().map(key -> key.replaceFirst("/point-.*", "/point")).toList();
   }
 
   @Test

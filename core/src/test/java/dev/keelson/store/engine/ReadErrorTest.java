@@ -5,20 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.store.UnusableFolderException;
+import dev.keelson.store.disk.SimDisk.Kind;
 import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An error in reading a file says nothing about what the file holds. */
 class ReadErrorTest {
-  @Test
-  void whicheverReadOfAStartFailsNothingIsGivenUp() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whicheverReadOfAStartFailsNothingIsGivenUp(boolean checkpointHasSections) {
     boolean failed = true;
     for (int reads = 0; failed; reads++) {
-      var rig = new StoreRig(1);
+      var rig = checkpointHasSections ? new StoreRig(1).withSections() : new StoreRig(1);
       rig.save(rig.newLog(1), 40);
       // Two starts with no snapshot between them, so that the second must read segments too.
       rig.cutPowerAndStart();
       rig.save(rig.log(1), 30);
+      if (checkpointHasSections) {
+        long wholeBytes = rig.disk.bytesIn(Kind.CHECKPOINT);
+        rig.runUntil(() -> rig.disk.bytesIn(Kind.CHECKPOINT) > wholeBytes);
+        rig.runMillis(1_000);
+      }
       int incarnation = rig.store.incarnation();
       rig.disk.crash();
 
