@@ -36,7 +36,7 @@ The cost is that a node which really falls silent amid such noise is replaced th
 Its heartbeats came, while the shard that reads its data was half a second behind. That time is now taken off, as it already was for lateness (`SickNodeTest.shardsThatAreBehindByLessThanASecondLoseNoLink`).
 That load moved 47 leaders under the old rule, 66 under the new one, and none with this as well. Those are single runs on a busy machine, whose median waits were 40, 24 and 10 s, so the last was the mildest.
 
-**A link that is down looked sound,** since it loses no more packets. So a node with 30% loss and one link left was not found, in 1 run of 1,000. Such a link now counts as the worst.
+**A link that is down looked sound,** since it loses no more packets. So a node with 30% loss and one link left was not found, in 1 run of 1,000. Such links are now left out, unless they are most.
 
 **Chance.** To take five lost packets off the count missed 5% in 2 runs of 300. To take three off made a quiet node sick in 1 of 30. A count of six or less is now ignored, and a higher one counts in full.
 

@@ -144,7 +144,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | F14 | [Partitions that cannot elect delay one that can](f14-elections-behind-stuck-partitions.md) | fixed |
 | F15 | [A stream that is created on lost disks never gets a leader](f15-created-on-lost-disks.md) | fixed |
 | F16 | [One failure stops a partition that grows from one replica](f16-growth-from-one.md) | fixed |
-| F17 | [Promises 10, 14 and 17 hold in their tests only at the chosen seeds](f17-lucky-seeds.md) | **in part** |
+| F17 | [Promises 10, 14 and 17 hold in their tests only at the chosen seeds](f17-lucky-seeds.md) | fixed by [three symptoms](../three-symptoms.md) |
 | F18 | [A clock that is set back keeps secured nodes apart](f18-clock-set-back.md) | fixed |
 | F19 | [Each start adds a segment to each replica](f19-starts-add-segments.md) | **in part** |
 | F20 | [A disk with no free inodes stops the node](f20-no-inodes.md) | fixed |
@@ -165,7 +165,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N12 | [Two disks of five acknowledge while emptied replicas catch up](n12-two-disks-of-five.md) | fixed |
 | N13 | [The backup of a deleted stream gets the default retention](n13-backup-gets-the-defaults.md) | fixed |
 | N14 | [A member that was removed commits once its group is empty](n14-departed-member-commits.md) | fixed |
-| N15 | [One message stops the backup of every stream](n15-one-message-stops-the-backup.md) | **in part** |
+| N15 | [One message stops the backup of every stream](n15-one-message-stops-the-backup.md) | closed: the bucket is the backup |
 | N16 | [A deleted user's rules stay, and go to the next of that name](n16-deleted-users-rules-stay.md) | fixed |
 | N17 | [A replacement stops for the founder that it has replaced](n17-replacement-gives-way.md) | fixed |
 | N18 | [`stream set` lowers a retention without asking](n18-retention-lowered-unasked.md) | fixed |
@@ -175,7 +175,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N22 | [Replacing a disk makes the healthy nodes run out of memory](n22-large-batches-in-copies.md) | fixed |
 | N23 | [`tail --follow` skips messages of a partition that was down at its start](n23-tail-skips.md) | fixed |
 | N24 | [A restart makes the other two nodes sick](n24-restart-makes-peers-sick.md) | fixed |
-| N25 | [A recovery undoes a change that the survivor has in its log](n25-recovery-undoes-the-last-change.md) | fixed, except on a leader of an earlier release |
+| N25 | [A recovery undoes a change that the survivor has in its log](n25-recovery-undoes-the-last-change.md) | fixed |
 | N26 | [A merge undoes a change that the recovery applied](n26-merge-undoes-what-a-recovery-applied.md) | fixed, except between two controllers of an earlier release |
 | N27 | [A recovery gives up a node that has only moved](n27-moved-node-given-up.md) | fixed |
 | N28 | [A node that starts on its own disk says that it is empty](n28-starting-node-called-empty.md) | fixed |
@@ -184,7 +184,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N31 | [A group is deleted, and the answer is that there was none](n31-deleted-group-is-not-found.md) | fixed |
 | N32 | [A publish finds no leader though a healthy majority has one](n32-large-message-waits.md) | fixed |
 | N33 | [A backup or a restore silently leaves out a stream's first messages](n33-mirrormaker-keeps-its-place.md) | fixed by a step in the guides |
-| N34 | [Streams with some names are not backed up, or are renamed](n34-mirrormaker-and-names.md) | **in part** |
+| N34 | [Streams with some names are not backed up, or are renamed](n34-mirrormaker-and-names.md) | closed: the bucket is the backup |
 | N35 | [A group that was behind skips messages after a move or a switch to the backup](n35-mirrored-group-skips.md) | fixed by a step in the guides |
 | N36 | [A renewal of certificates brings the former administrator back](n36-former-administrator-returns.md) | fixed |
 | N37 | [A batch that was given up is stored behind later ones](n37-late-batch.md) | fixed |
@@ -221,3 +221,9 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N68 | [An HTTP reader skips messages of a stream that was made again](n68-reader-resumes-in-a-namesake.md) | undecidable in part |
 | N69 | [A backup that was recovered keeps a hole](n69-recovered-backup-has-a-hole.md) | fixed by a step in the guides |
 | N70 | [A group that is reset backward stays ahead in the backup](n70-backup-misses-a-reset.md) | fixed by a step in the guides |
+| N71 | [After a restore, a device with several keys is not told of lost messages](n71-keyed-device-is-not-told.md) | **open** |
+| N72 | [A recovery that loses added partitions stalls numbered publishes](n72-lost-partitions-stall-numbers.md) | **open** |
+| N73 | [Publishes wait for earlier ones that crawl to a former leader](n73-former-leader-holds-publishes.md) | **open** |
+| N74 | [A catch-up takes its own queue for a long round trip](n74-catch-up-learns-its-own-queue.md) | fixed |
+| MQ2 | [A node that was paused stores a message that is not retained](mq2-paused-node-stores-unretained.md) | **in part** |
+| TX4 | [A late batch of the older protocol joins the next transaction](tx4-late-batch-joins-the-next.md) | undecidable in part |

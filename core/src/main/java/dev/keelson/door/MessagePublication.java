@@ -39,7 +39,8 @@ public abstract class MessagePublication extends Publication {
   public static final int MAX_MESSAGES = 10_000;
 
   private static final Refusal STALE =
-      OfferedBatch.tryAgain("Not stored: this node has yet to hear of partitions that were added.");
+      OfferedBatch.tryAgain(
+          "Not stored: this node has yet to hear of partitions that were added, or a recovery has lost them and they must be added again.");
   private static final Refusal UNTOLD =
       OfferedBatch.tryAgain("Not stored: a partition could not say which numbers are saved.");
   private static final Refusal UNFINISHED =

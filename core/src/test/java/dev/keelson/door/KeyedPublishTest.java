@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -18,6 +20,7 @@ import dev.keelson.partition.Outcome.Reused;
 import dev.keelson.partition.Outcome.Saved;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.Refusal;
+import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
@@ -156,8 +159,8 @@ class KeyedPublishTest {
     assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
   }
 
-  @Test
-  void afterARestoreAGapBeginsNoLaterThanTheFirstLostNumber() {
+  /** Of the 40 scans, the partition loses those from number 20 on. */
+  private void restoreWithOnePartitionBehind(int partition) {
     var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT);
     stream =
         new KeyedStream(
@@ -171,7 +174,7 @@ class KeyedPublishTest {
     Set<String> early = Set.copyOf(stream.cluster.bucket().objects.keySet());
     IntStream.range(20, 40).forEach(i -> client.publish(i, SCANS[i]));
     stream.cluster.runFor(seconds(2));
-    String behind = "/" + stream.topic().partitionId(1) + "/";
+    String behind = "/" + stream.topic().partitionId(partition) + "/";
     stream
         .cluster
         .bucket()
@@ -181,6 +184,32 @@ class KeyedPublishTest {
     stream = new KeyedStream(Simulation.setup(3).startInPlaceOf(stream.cluster));
     stream.cluster.restore();
     stream.cluster.runFor(seconds(2));
+  }
+
+  @Test
+  @KnownBug(id = "N71", failsWith = "the answer to the next number")
+  void aDeviceWhoseLastMessageWasRestoredIsToldOfEarlierOnesThatWereNot() {
+    int homeOfLast = Home.of("parcel-19".getBytes(UTF_8), 3).partition();
+    restoreWithOnePartitionBehind((homeOfLast + 1) % 3);
+    assertThat(stream.readAll()).contains(SCANS[39]).hasSizeLessThan(40);
+
+    assertThat(stream.connect(2).publish(40, "parcel-7=next"))
+        .as("the answer to the next number")
+        .isInstanceOf(OutOfSequence.class);
+  }
+
+  @Test
+  void afterARestoreADeviceMaySendItsLastMessagesAgainUnasked() {
+    restoreWithOnePartitionBehind(1);
+
+    IntStream.range(10, 40).forEach(i -> stream.connect(2).publish(i, SCANS[i]));
+
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
+  }
+
+  @Test
+  void afterARestoreAGapBeginsNoLaterThanTheFirstLostNumber() {
+    restoreWithOnePartitionBehind(1);
 
     var gap = (OutOfSequence) stream.connect(2).publish(41, "parcel-7=early");
 
@@ -215,6 +244,49 @@ class KeyedPublishTest {
     var gap = (OutOfSequence) stream.connect(2).publish(41, "parcel-7=early");
 
     assertThat(gap.expected()).isBetween(1, 20);
+  }
+
+  /** The survivor's partitions hear of a third one, but its metadata does not. */
+  private void loseAnAddedPartitionInARecoveryOfTheController() {
+    var scans = new Command.NewTopic("scans", 2, 3, TopicSettings.DEFAULT);
+    Simulation cluster = Simulation.setup(3).shards(4).start().withTopics(List.of(scans));
+    stream = new KeyedStream(cluster);
+    cluster.runFor(seconds(2));
+    SimNode survivor = cluster.node(3);
+    SimLoop loop = survivor.loop();
+    loop.stall(loop, seconds(60));
+    loop.stall(loop.loops().shardOf(Cluster.CONTROLLER_PARTITION), seconds(60));
+    cluster.submit(cluster.node(1), new Command.AddPartitions(stream.topic().id(), 3));
+    stream
+        .connect(1)
+        .send(Numbering.of("user", "truck", 0), List.of(SCANS).subList(0, 20), _ -> {});
+    cluster.runFor(millis(50));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.node(1).wipe();
+    cluster.node(2).wipe();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(survivor);
+    cluster.runFor(seconds(10));
+    assertThat(stream.topic().partitions()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(id = "N72", failsWith = "yet to hear of partitions")
+  void numberedPublishesGoOnAfterARecoveryHasLostAddedPartitions() {
+    loseAnAddedPartitionInARecoveryOfTheController();
+
+    assertThat(stream.connect(3).publish(0, SCANS[0])).isInstanceOf(Outcome.class);
+  }
+
+  @Test
+  void numberedPublishesGoOnOnceLostPartitionsAreAddedAgain() {
+    loseAnAddedPartitionInARecoveryOfTheController();
+
+    stream.growTo(3);
+
+    IntStream.range(0, 40).forEach(i -> stream.connect(3).publish(i, SCANS[i]));
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
   }
 
   @Test

@@ -364,6 +364,40 @@ class RestartRuleTest extends OnePartition {
   }
 
   @Test
+  @KnownBug(id = "L2", failsWith = "the stream and what was returned")
+  void savedMessageStaysReadableThoughAMachineGoesBackWithItsMemory() {
+    goOnWithoutTheParcelAfter(SimNode::cutPower);
+    leader.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(new Operator(cluster).readWithReturned("scans"))
+        .as("the stream and what was returned")
+        .contains(PARCEL);
+  }
+
+  /** No copy is left, and no node can tell that there was one: journal/witnesses.md. */
+  @Test
+  @KnownBug(id = "L2", failsWith = "a publish at the parcel's offset")
+  void offsetIsNotGivenOutAgainThoughBothDisksThatSavedItGoBack() {
+    stale.cutPower();
+    cluster.runFor(seconds(3));
+    SimDisk.Backup ofLeader = leader.disk().backup();
+    SimDisk.Backup ofSuspect = suspect.disk().backup();
+    saveParcelVia(leader);
+    suspect.crash();
+    cluster.history.of(partitionId()).mayLoseCommits = true;
+    leader.restartOnSnapshot(ofLeader);
+    suspect.restartOnSnapshot(ofSuspect);
+    stale.start();
+    cluster.runFor(seconds(10));
+
+    Publish next = cluster.publish(stale, "scans", "parcel 8");
+    cluster.runFor(seconds(5));
+
+    assertThat(next.isSaved()).as("a publish at the parcel's offset").isFalse();
+  }
+
+  @Test
   void lastReplicaKeepsItsLogIfASnapshotHasForgottenTheEpochThatWouldContradictIt() {
     goOnWithoutTheParcelAfter(SimNode::pause);
     int elections = 1_010;

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.peer.transport.PeerRpc;
@@ -103,6 +104,31 @@ class UnfitLeaderTest {
     load.runFor(seconds(20));
 
     assertThat(load.partitionsLedBy(narrow)).as("led by the narrow node").isEmpty();
+  }
+
+  /** Lost packets can do the same, as in about one seed in 5,000 of the next test. */
+  @Test
+  @KnownBug(id = "N73", failsWith = "saved within 2 s")
+  void publishDoesNotWaitForAnEarlierOneThatCrawlsToAFormerLeader() {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    long partitionId = cluster.partitionOf("scans");
+    SimNode former = cluster.leaderOf("scans");
+    SimNode via = cluster.followersOf("scans").getFirst();
+    former.host().setBytesPerSecond(50_000);
+    former.disk().freeze();
+    cluster.publish(former, "scans", "shows that the disk is frozen");
+    cluster.runFor(millis(5));
+    cluster.publish(via, "scans", "x".repeat(400_000));
+    cluster.await(
+        "another leader",
+        () ->
+            cluster.nodes().stream()
+                .anyMatch(node -> !node.equals(former) && node.leadership(partitionId) != null));
+
+    Publish next = cluster.publish(via, "scans", "parcel 7 left the depot");
+    cluster.runFor(seconds(2));
+
+    assertThat(next.isSaved()).as("saved within 2 s").isTrue();
   }
 
   @Test

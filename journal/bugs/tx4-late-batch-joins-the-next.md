@@ -1,0 +1,9 @@
+# TX4: A late batch of the older protocol joins the next transaction
+
+**How it shows.** A producer aborts while a batch is held up on a connection that the node still sees open. Its next transaction adds the same partition. The batch then arrives, and is committed with that one.
+
+**Cause.** Before KIP-890, a producer's transactions share one epoch, and librdkafka uses an aborted batch's numbers again. So the late batch has just the bytes that the next transaction's own first batch could have.
+
+**Fixed in part.** If the next transaction does send a first batch there, the two are compared, and a difference aborts it. If it sends none, no node can tell.
+
+**Tests.** `TransactionApisTest.aLateBatchOfAnAbortedTransactionCannotPassForTheNextOnesOwn`, and `aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere`, which is expected to fail.
