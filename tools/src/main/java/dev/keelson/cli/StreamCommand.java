@@ -390,7 +390,8 @@ final class StreamCommand {
     api.print(
         answer,
         table
-            + "\n\nAny earlier messages are no longer in the archive, or beyond the retention: raise that first.");
+            + "\n\nAny earlier messages are no longer in the archive, or beyond the retention: raise that first."
+            + "\nTo bring back a deleted stream that had this name, add --as NEW-NAME.");
   }
 
   private static String contentsOf(StreamView stream) {

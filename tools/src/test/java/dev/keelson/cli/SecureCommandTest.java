@@ -38,6 +38,15 @@ class SecureCommandTest {
     assertThat(folder.resolve("admin.scram")).hasContent(before);
   }
 
+  @Test
+  void renewalInTheWrongFolderMakesNoNewAuthority(@TempDir Path folder) {
+    Ran renewal = secure(folder, "--fleet", "trucks", "--device", "truck-7", "--renew");
+
+    assertThat(renewal.exitCode()).isNotZero();
+    assertThat(renewal.err()).contains("no authority for the fleet trucks");
+    assertThat(folder).isEmptyDirectory();
+  }
+
   private static Ran secure(Path folder, String... words) {
     var start = Stream.of("secure", "--out", folder.toString());
     return Ran.keelson(Stream.concat(start, Stream.of(words)).toArray(String[]::new));

@@ -90,6 +90,12 @@ public final class SecureCommand implements Callable<Integer> {
       throw new CommandFailure(Fleet.NAME_RULE);
     } else if (days < 1 || days > MAX_DAYS) {
       throw new CommandFailure("--days is from 1 to " + MAX_DAYS + ".");
+    } else if (renews
+        && fleet != null
+        && !Files.exists(new Keyring(folder).fleetAuthorityFile(fleet))) {
+      throw new CommandFailure(
+          "%s has no authority for the fleet %s, so there is nothing to renew. Give the fleet's folder with --out."
+              .formatted(folder, fleet));
     }
     if (!nodes.isEmpty()) {
       secureNodes();

@@ -52,8 +52,10 @@ public final class ApiClient {
   /** {@code headers} go with every request. */
   public ApiClient(List<URI> nodes, HttpClient.Builder http, Map<String, String> headers) {
     this.nodes = List.copyOf(nodes);
-    this.http =
-        http.version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(3)).build();
+    // This includes a cold JVM's TLS handshake, so it is short only if there is another node to
+    // try.
+    Duration connectTimeout = Duration.ofSeconds(nodes.size() > 1 ? 3 : 10);
+    this.http = http.version(HttpClient.Version.HTTP_1_1).connectTimeout(connectTimeout).build();
     this.headers = Map.copyOf(headers);
   }
 
