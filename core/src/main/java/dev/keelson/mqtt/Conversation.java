@@ -121,7 +121,12 @@ public final class Conversation {
         + (subscriber == null ? 0 : subscriber.heldBytes());
   }
 
-  /** The listener calls this a few times a second. */
+  /** Whether {@link #tick} has only the credential to check. No PUBLISH changes that. */
+  public boolean onlyPublishes() {
+    return subscriber == null;
+  }
+
+  /** The listener calls this a few times a second, unless it knows that there is nothing to do. */
   public void tick() {
     if (!user.isCurrent()) {
       close(ReasonCode.NOT_AUTHORIZED.because("The credential has expired, or has been revoked."));

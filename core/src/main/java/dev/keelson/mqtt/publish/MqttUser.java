@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.publish;
 
+import dev.keelson.access.Claim;
 import dev.keelson.access.Identity;
 import dev.keelson.access.Rights;
 import dev.keelson.quota.Quotas;
@@ -19,6 +20,10 @@ public record MqttUser(@Nullable Identity identity, String address) {
   /** Whether its credential has neither expired nor been revoked. */
   public boolean isCurrent() {
     return identity == null || identity.isCurrent();
+  }
+
+  public long expiresMillis() {
+    return identity == null ? Claim.NEVER : identity.expiresMillis();
   }
 
   public Rights rights() {

@@ -47,6 +47,8 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   private static final long CONNECT_WITHIN_NANOS = Nanos.seconds(10);
   private static final int CONNECT_BYTE = MqttMessageType.CONNECT.value() << 4;
 
+  private static final long UNCHECKED = Long.MIN_VALUE;
+
   private enum State {
     AWAITS_CONNECT,
     CONNECTING,
@@ -81,6 +83,15 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   private int shortPacket;
 
   private long heardNanos;
+  private long maxSilentNanos = CONNECT_WITHIN_NANOS;
+  private long credentialExpiresMillis;
+
+  /**
+   * The version of the accounts at the last tick, if the client has done nothing since but publish,
+   * and has no subscriptions. Otherwise {@link #UNCHECKED}.
+   */
+  private long checkedVersion = UNCHECKED;
+
   private boolean isTaking;
   private boolean isWaiting;
   private boolean isFlushDue;
@@ -134,6 +145,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
       close(e.reason);
     }
     isTaking = false;
+    checkedVersion = isWaiting ? UNCHECKED : checkedVersion;
     if (state == State.CLOSED || (state == State.ORPHANED && !isWaiting)) {
       dispose();
     } else {
@@ -165,6 +177,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
       } else if (isFirst) {
         onConnect(input.take(bytes));
       } else if (mayTakeNext()) {
+        checkedVersion = isPublishNext() ? checkedVersion : UNCHECKED;
         requireNonNull(reader).read(listener.codecsFor(client).get(), input.take(bytes));
         if (state != State.ORPHANED) {
           releaseRoom();
@@ -268,6 +281,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   private void begin(MqttUser user) {
     if (state == State.CONNECTING) {
       onSignIn.run();
+      credentialExpiresMillis = user.expiresMillis();
       var begun = new Conversation(listener.broker, this, user, client.isVersion5());
       conversation = begun;
       reader = new PacketReader(begun, writer);
@@ -284,6 +298,8 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   public void accept(boolean isResumed, String clientId, long expirySeconds) {
     state = State.OPEN;
     heardNanos = listener.clock.awakeNanos();
+    long keepAliveNanos = Nanos.seconds(client.keepAliveSeconds());
+    maxSilentNanos = keepAliveNanos == 0 ? Long.MAX_VALUE : keepAliveNanos * 3 / 2;
     writer.accept(isResumed, clientId, expirySeconds);
   }
 
@@ -429,24 +445,29 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
 
   // Ending.
 
-  /** A client is not blamed for a silence while its socket is not being read. */
-  void tick(long nowNanos, boolean isCongested) {
+  /**
+   * A client is not blamed for a silence while its socket is not being read. The tick of an
+   * ordinary publisher reads only this object, since each of the others is a cache miss.
+   */
+  void tick(long nowNanos, long wallMillis, long accountsVersion, boolean isCongested) {
+    if (checkedVersion == accountsVersion
+        && !isCongested
+        && nowNanos - heardNanos <= maxSilentNanos
+        && wallMillis < credentialExpiresMillis) {
+      return;
+    }
     if (state == State.OPEN
         && (isCongested || (!socket.isReading() && socket.unsentBytes() == 0))) {
       heardNanos = nowNanos;
     }
-    long silentNanos = nowNanos - heardNanos;
-    if (!isAccepted() && silentNanos > CONNECT_WITHIN_NANOS) {
-      close(ReasonCode.UNAVAILABLE);
-    } else if (isAccepted()
-        && client.keepAliveSeconds() > 0
-        && silentNanos > Nanos.seconds(client.keepAliveSeconds()) * 3 / 2) {
-      close(ReasonCode.KEEP_ALIVE_TIMEOUT);
+    if (nowNanos - heardNanos > maxSilentNanos) {
+      close(isAccepted() ? ReasonCode.KEEP_ALIVE_TIMEOUT : ReasonCode.UNAVAILABLE);
     } else if (isAccepted()) {
       if (outgoingRoom != null && socket.unsentBytes() == 0) {
         releaseOutgoingRoom(); // Its message was passed over.
       }
       requireNonNull(conversation).tick();
+      checkedVersion = socket.isReading() && conversation.onlyPublishes() ? accountsVersion : UNCHECKED;
     }
   }
 

@@ -39,6 +39,29 @@ public final class MqttListener {
   /** A node that has only stood still for a moment must not cost all its clients a handshake. */
   private static final long CUT_OFF_NANOS = Nanos.seconds(2);
 
+  /** One loop's connections. To walk the set for each tick would be a chain of cache misses. */
+  private static final class Connections {
+    private final Set<MqttConnection> all = new LinkedHashSet<>();
+    private @Nullable List<MqttConnection> snapshot;
+
+    void add(MqttConnection connection) {
+      all.add(connection);
+      snapshot = null;
+    }
+
+    void remove(MqttConnection connection) {
+      all.remove(connection);
+      snapshot = null;
+    }
+
+    List<MqttConnection> snapshot() {
+      if (snapshot == null) {
+        snapshot = List.copyOf(all);
+      }
+      return snapshot;
+    }
+  }
+
   final Loop control;
   final MqttBroker broker;
   final List<Poller> pollers;
@@ -55,7 +78,7 @@ public final class MqttListener {
   private final @Nullable SignIn signIn;
   private final PerLoop<PacketCodec> version3Codecs;
   private final PerLoop<PacketCodec> version5Codecs;
-  private final PerLoop<Set<MqttConnection>> connections;
+  private final PerLoop<Connections> connections;
   private final MemoryAccount.Share packetMemory;
   private final LongAdder open = new LongAdder();
   private long inTouchNanos;
@@ -88,7 +111,7 @@ public final class MqttListener {
             ReservationPool.Order.OLDEST);
     version3Codecs = loops.each(_ -> new PacketCodec(MqttVersion.MQTT_3_1_1));
     version5Codecs = loops.each(_ -> new PacketCodec(MqttVersion.MQTT_5));
-    connections = loops.each(_ -> new LinkedHashSet<>());
+    connections = loops.each(_ -> new Connections());
     control.every(ShardSeats.REVIEW_NANOS, seats::review);
     control.every(TICK_NANOS, this::tickAll);
   }
@@ -234,12 +257,16 @@ public final class MqttListener {
   private void tick() {
     long nowNanos = clock.awakeNanos();
     boolean isCongested = lines.get().isClosed();
-    List.copyOf(connections.get()).forEach(connection -> connection.tick(nowNanos, isCongested));
+    long wallMillis = signIn == null ? 0 : signIn.accounts().wallMillis();
+    long accountsVersion = signIn == null ? 0 : signIn.accounts().version();
+    for (MqttConnection connection : connections.get().snapshot()) {
+      connection.tick(nowNanos, wallMillis, accountsVersion, isCongested);
+    }
   }
 
   private void dismissAll(ReasonCode reason) {
     onEachLoop(
-        () -> List.copyOf(connections.get()).forEach(connection -> connection.dismiss(reason)));
+        () -> connections.get().snapshot().forEach(connection -> connection.dismiss(reason)));
   }
 
   private void onEachLoop(Runnable task) {

@@ -152,6 +152,18 @@ class MqttRightsTest {
         .allMatch(node -> mqtt.listenerOf(node).broker.state().usedBytes() == 0);
   }
 
+  @Test
+  void anIdlePublisherIsClosedOnceItsPasswordHasChanged() {
+    SimMqttClient client = mqtt.connect(2, as("seven").build());
+    client.send(Packets.publish("orders/7", "m", 1, 1)).next();
+    cluster.runFor(Nanos.seconds(2));
+
+    change(
+        StoredAccounts.put("seven", Credential.ofPassword(ScramMechanism.SCRAM_SHA_256, "other")));
+
+    assertThat(client.isOpen()).isFalse();
+  }
+
   private TokenIssuer trustFleet() throws GeneralSecurityException {
     var issuer = TokenIssuer.withKeyId("one");
     var tokens =
