@@ -55,7 +55,7 @@ public final class Accounts {
 
   /** Changes whenever a user, a fleet, a rule or a revocation may have. */
   public long version() {
-    return cluster.metadata().contentVersion() + published.changes();
+    return cluster.metadata().accountsVersion() + published.changes();
   }
 
   /** Says which keys the fleets' issuers publish now: see {@link Claim}. Only one thread calls. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client that has shown who it is, and the one place where its rights are decided. It is asked
- * for each batch, so it keeps what it has looked up until the metadata changes. That is all that a
+ * for each batch, so it keeps what it has looked up until the accounts change. That is all that a
  * node holds for a device, and it goes with the connection. Any thread may ask.
  */
 public final class Identity implements Rights {

@@ -338,7 +338,7 @@ class CleanupThroughTheLogTest {
     assertThat(logOn(6).allowed().startOffset()).isEqualTo(KEYS);
   }
 
-  /** Consumer groups and the caches of accounts start over when it changes. */
+  /** Consumer groups start over when it changes. */
   @Test
   void expiryLeavesTheVersionOfTheMetadatasContent() {
     create(set(RETENTION_MS, 5_000));

@@ -60,6 +60,8 @@ public final class Metadata implements ValueFamily.Values {
   private volatile long appliedVersion;
 
   private volatile long contentVersion;
+  private volatile long accountsVersion;
+  private boolean hasPublished;
   private volatile long settingsVersion;
   private volatile long nextPartitionId;
   private volatile long deletedPartitions;
@@ -112,6 +114,11 @@ public final class Metadata implements ValueFamily.Values {
    */
   public long contentVersion() {
     return contentVersion;
+  }
+
+  /** As {@link #contentVersion}, for passwords, access rules, fleets and revocations alone. */
+  public long accountsVersion() {
+    return accountsVersion;
   }
 
   /** No stream's settings have changed after this version. It rises before they are seen to. */
@@ -402,7 +409,17 @@ public final class Metadata implements ValueFamily.Values {
     if (!applied.stream().allMatch(Metadata::isAboutGrants)) {
       contentVersion = version;
     }
+    // A snapshot replaces other metadata, and has no change for what was deleted in between.
+    if (!hasPublished || applied.stream().anyMatch(Metadata::isAboutAccounts)) {
+      accountsVersion = version;
+    }
+    hasPublished = true;
     appliedVersion = version;
+  }
+
+  private static boolean isAboutAccounts(Change change) {
+    return (change instanceof Change.ValuePut put && ValueFamily.isOfAccounts(put.key()))
+        || (change instanceof Change.ValueDeleted(String key) && ValueFamily.isOfAccounts(key));
   }
 
   private static boolean isAboutGrants(Change change) {

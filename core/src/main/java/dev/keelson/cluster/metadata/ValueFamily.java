@@ -209,6 +209,11 @@ public final class ValueFamily<V> {
     return MergeRule.LISTED;
   }
 
+  /** Whether the value bears on who may sign in, or on what they may do. */
+  static boolean isOfAccounts(String key) {
+    return Stream.of(PASSWORDS, ACCESS_RULES, FLEETS, REVOCATIONS).anyMatch(each -> each.owns(key));
+  }
+
   /** Whether a cluster that is restored from a backup gets the value. It has other nodes. */
   public static boolean isRestored(String key) {
     return mergeRuleOf(key) == MergeRule.OF_ONE_HISTORY
