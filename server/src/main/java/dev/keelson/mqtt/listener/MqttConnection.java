@@ -467,7 +467,8 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
         releaseOutgoingRoom(); // Its message was passed over.
       }
       requireNonNull(conversation).tick();
-      checkedVersion = socket.isReading() && conversation.onlyPublishes() ? accountsVersion : UNCHECKED;
+      checkedVersion =
+          socket.isReading() && conversation.onlyPublishes() ? accountsVersion : UNCHECKED;
     }
   }
 

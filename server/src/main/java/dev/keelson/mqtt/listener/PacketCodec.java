@@ -28,6 +28,10 @@ final class PacketCodec {
     this.version = version;
   }
 
+  boolean isVersion5() {
+    return version == MqttVersion.MQTT_5;
+  }
+
   /** The caller must release a PUBLISH. A CONNECT sets the version of what follows. */
   MqttMessage decode(ByteBuf packet) throws BadPacketException {
     EmbeddedChannel channel = pipeline();

@@ -60,6 +60,12 @@ final class PacketReader {
 
   void read(PacketCodec codec, ByteBuf packet) throws BadPacketException {
     int packetBytes = packet.readableBytes();
+    var usual = new UsualPublish(packet);
+    ApplicationMessage published = usual.read(codec.isVersion5());
+    if (published != null) {
+      conversation.publish(usual.packetId(), published, packetBytes);
+      return;
+    }
     MqttMessage message = codec.decode(packet);
     try {
       switch (message.fixedHeader().messageType()) {
