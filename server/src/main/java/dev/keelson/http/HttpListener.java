@@ -44,6 +44,7 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.Poller;
+import dev.keelson.socket.ShardSeats;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.StatusCollector;
 import io.netty.buffer.Unpooled;
@@ -158,11 +159,14 @@ public final class HttpListener {
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());
     routes.addAll(FileRoutes.load());
     List<ShardLoop> shards = loop.loops().shards();
+    var seats = new ShardSeats(loop.loops());
+    loop.every(ShardSeats.REVIEW_NANOS, seats::review);
     shared =
         new HttpConnection.Shared(
             loop,
             pollers,
             () -> shards.get(Math.floorMod(nextShard++, shards.size())),
+            seats,
             cluster,
             node.door(),
             new Router(routes, hosts),

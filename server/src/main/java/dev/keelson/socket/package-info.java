@@ -1,7 +1,7 @@
 /**
  * Sockets that the loops read and write themselves. A {@code Poller} belongs to one shard, and a
  * {@code ThreadPoller} to one thread. {@code LoopSocket} says which loop may call each of its
- * methods.
+ * methods. {@code ShardSeats} and {@code ShardAffinity} decide which shard serves a client.
  */
 @NullMarked
 package dev.keelson.socket;

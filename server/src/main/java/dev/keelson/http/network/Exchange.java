@@ -297,6 +297,16 @@ public final class Exchange {
     answer(response, null);
   }
 
+  /**
+   * Gives a publish its short answer, once the turn's frames and sync are under way. The connection
+   * may then move to the partition's shard. Only for the connection's loop.
+   */
+  public void acknowledge(Response response, long partitionId) {
+    if (end() && connection != null) {
+      connection.acknowledge(response, partitionId);
+    }
+  }
+
   private void answer(Response response, @Nullable Problem problem) {
     if (audit != null && !answered) {
       audit.answered(user(), response.message().status(), problem);

@@ -13,6 +13,8 @@ import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.socket.ClientProbe;
 import dev.keelson.socket.LoopSocket;
 import dev.keelson.socket.Poller;
+import dev.keelson.socket.ShardAffinity;
+import dev.keelson.socket.ShardSeats;
 import dev.keelson.socket.TcpState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -50,9 +52,10 @@ import org.slf4j.LoggerFactory;
  * memory that the connection holds is reported to the node, which closes connections if together
  * they hold too much.
  *
- * <p>A connection begins on the control loop, and moves to a shard for good with the first publish
- * or read that it is allowed. So monitoring depends on no shard, and no stranger reaches one. Any
- * other request runs on the control loop, as an {@link Exchange} that answers by message.
+ * <p>A connection begins on the control loop, and moves to the shards for good with the first
+ * publish or read that it is allowed. So monitoring depends on no shard, and no stranger reaches
+ * one. Between requests, a publisher follows its partition. Any other request runs on the control
+ * loop, as an {@link Exchange} that answers by message.
  */
 public final class HttpConnection implements LoopSocket.Handler {
   /** What all connections of a node have in common. */
@@ -60,6 +63,7 @@ public final class HttpConnection implements LoopSocket.Handler {
       Loop control,
       List<Poller> pollers,
       Supplier<ShardLoop> nextShard,
+      ShardSeats seats,
       Cluster cluster,
       FrontDoor door,
       Router router,
@@ -124,6 +128,7 @@ public final class HttpConnection implements LoopSocket.Handler {
   final HttpQuota quota;
   final ClientSession session;
   private final RequestParser parser = new RequestParser();
+  private final ShardAffinity affinity = new ShardAffinity();
   private final Runnable evict;
   private @Nullable Unsent unsent;
   private volatile State state = new AwaitingHead();
@@ -161,6 +166,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     this.onHeldBytes = onHeldBytes;
     isEncrypted = channel.pipeline().get(SslHandler.class) != null;
     socket = new LoopSocket(channel, shared.control(), shared.pollers(), this);
+    shared.seats().take(shared.control());
     evict = socket::abort;
     session = shared.door().connect(false);
     quota = new HttpQuota(shared.control().loops(), session.quota());
@@ -192,6 +198,7 @@ public final class HttpConnection implements LoopSocket.Handler {
 
   @Override
   public void onClosed() {
+    shared.seats().leave(socket.owner());
     deadlineCheck.cancel();
     quota.stopCharging();
     releaseUnstarted();
@@ -330,17 +337,25 @@ public final class HttpConnection implements LoopSocket.Handler {
 
   private void moveToShard(HttpAuthorizer.Admitted user) {
     if (!isClosing()) {
-      deadlineCheck.cancel();
-      deadlineCheck = () -> {};
-      socket.moveTo(shared.nextShard().get());
-      socket.post(
-          () -> {
-            if (!isClosing()) {
-              checkDeadline();
-              admitted(user);
-            }
-          });
+      moveTo(shared.nextShard().get(), () -> admitted(user));
     }
+  }
+
+  /** After this, the caller's loop must not touch the connection. */
+  private void moveTo(ShardLoop shard, Runnable then) {
+    deadlineCheck.cancel();
+    deadlineCheck = () -> {};
+    shared.seats().leave(socket.owner());
+    shared.seats().take(shard);
+    socket.moveTo(shard);
+    socket.post(
+        () -> {
+          if (!isClosing()) {
+            deadlineCheck.cancel(); // A later move may have set one already.
+            checkDeadline();
+            then.run();
+          }
+        });
   }
 
   private void start(Request request, HttpAuthorizer.Admitted user) {
@@ -505,6 +520,34 @@ public final class HttpConnection implements LoopSocket.Handler {
       socket.execute(() -> refuse(Problem.unavailable("This node has too many answers unread.")));
     } else {
       socket.execute(() -> reply(response, room));
+    }
+  }
+
+  /** See {@link Exchange#acknowledge}. */
+  void acknowledge(Response response, long partitionId) {
+    socket.owner().afterTurn(new Acknowledgment(this, response, partitionId));
+  }
+
+  private record Acknowledgment(HttpConnection connection, Response response, long partitionId)
+      implements Runnable {
+    @Override
+    public void run() {
+      connection.reply(response, null);
+      connection.follow(partitionId);
+    }
+  }
+
+  /** Only an idle connection moves: any other may be in one of its loop's lines. */
+  private void follow(long partitionId) {
+    if (state instanceof AwaitingHead
+        && !awaitsTurn
+        && !parser.hasInput()
+        && socket.owner() instanceof ShardLoop here) {
+      affinity.onBatch(here.loops().shardOf(partitionId), here);
+      ShardLoop to = shared.seats().betterThan(here, affinity);
+      if (to != null) {
+        moveTo(to, () -> {});
+      }
     }
   }
 

@@ -298,7 +298,9 @@ public final class PublishRoutes {
         json.append(",\"duplicates\":").append(duplicates);
       }
       byte[] body = json.append('}').toString().getBytes(UTF_8);
-      exchange.reply(new Response(HttpResponseStatus.OK, Response.JSON, body));
+      exchange.acknowledge(
+          new Response(HttpResponseStatus.OK, Response.JSON, body),
+          requireNonNull(topic()).partitionId(partition()));
     }
   }
 

@@ -7,7 +7,6 @@
  *   <li>{@code RequestHeap}: the objects of a request, from its start until it is answered.
  *   <li>{@code ResponseBudget}: fetched batches and encoded responses, until the socket takes them.
  *   <li>{@code RequestThrottle}: how many requests may start in one cycle of a loop.
- *   <li>{@code ShardSeats}: how many connections each shard serves. It has no queue.
  * </ul>
  *
  * <p>They know a connection only as a {@code BudgetedConnection}. Any loop charges the three

@@ -4,7 +4,6 @@ import static dev.keelson.mqtt.listener.BadPacketException.require;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.door.ReservationPool;
-import dev.keelson.kafka.budget.ShardAffinity;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
@@ -16,6 +15,7 @@ import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.socket.ClientBuffers;
 import dev.keelson.socket.LoopSocket;
+import dev.keelson.socket.ShardAffinity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.access.Identity;
 import dev.keelson.door.ReservationPool;
-import dev.keelson.kafka.budget.ShardSeats;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
@@ -20,6 +19,7 @@ import dev.keelson.mqtt.publish.MqttUser;
 import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.security.SignIn;
 import dev.keelson.socket.Poller;
+import dev.keelson.socket.ShardSeats;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttVersion;

@@ -1,4 +1,4 @@
-package dev.keelson.kafka.budget;
+package dev.keelson.socket;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ShardLoop;

@@ -1,4 +1,4 @@
-package dev.keelson.kafka.budget;
+package dev.keelson.socket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
