@@ -9,8 +9,10 @@ import dev.keelson.door.ReservationPool;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.HttpConnection;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,29 @@ class ConnectionTest {
     assertThat(client.answer().text("/offset")).isEqualTo("1");
     assertThat(client.answer().values()).containsExactly("a", "b");
     assertThat(client.isBeingRead()).isTrue();
+  }
+
+  @Test
+  void publishersFollowTheirPartitionToItsShardAndAreStillClosedWhenIdle() {
+    Loops loops = node.loop().loops();
+    var askedOn = new ArrayList<Loop>();
+    HttpAuthorizer noting =
+        (authorization, needed, done) -> {
+          askedOn.add(loops.current());
+          HttpAuthorizer.OPEN.admit(authorization, needed, done);
+        };
+    var publishers = new ArrayList<SimHttpClient>();
+    for (int i = 0; i < 2; i++) { // They begin on different shards.
+      SimHttpClient publisher = http.connect(node, noting);
+      publishers.add(publisher);
+      publisher.call(PUBLISH, "a");
+      publisher.call(PUBLISH, "b");
+
+      assertThat(askedOn.getLast()).isEqualTo(loops.shardOf(cluster.partitionOf("scans")));
+    }
+
+    cluster.runFor(seconds(315));
+    assertThat(publishers).noneMatch(SimHttpClient::isOpen);
   }
 
   @Test

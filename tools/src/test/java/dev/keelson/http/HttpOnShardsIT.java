@@ -92,7 +92,9 @@ class HttpOnShardsIT {
       clients.add(
           () -> {
             try (Socket socket = sockets.createSocket(node.host(), node.port())) {
-              converse(new Client(socket, authorization), number);
+              var client = new Client(socket, authorization);
+              converse(client, number);
+              wander(client, number);
               return true;
             }
           });
@@ -124,6 +126,23 @@ class HttpOnShardsIT {
       assertThat(client.answer(200).path("offset").asInt(-1)).isEqualTo(i);
       client.answer(200);
       assertThat(client.answer(200).findValuesAsText("value")).containsExactly(values.get(i));
+    }
+  }
+
+  /** Keeps to each partition for long enough that the connection follows it to its shard. */
+  private static void wander(Client client, int number) throws IOException {
+    String stream = "/v1/streams/parcels-" + number;
+    client.send("PUT " + stream, "{\"replicas\":1,\"partitions\":3}");
+    client.answer(201);
+    for (int partition = 0; partition < 3; partition++) {
+      String messages = stream + "/messages?partition=" + partition;
+      List<String> values = IntStream.range(0, 18).mapToObj(i -> messages + " " + i).toList();
+      for (String value : values) {
+        client.send("POST " + messages, value);
+        client.answer(200);
+      }
+      client.send("GET " + messages + "&from=0", "");
+      assertThat(client.answer(200).findValuesAsText("value")).isEqualTo(values);
     }
   }
 
