@@ -88,7 +88,7 @@ This was the plan. [What was built](backup-and-restore.md) differs in every row,
 
 ## Speed, on a machine that ran nothing else
 
-Three runs each of `ArchiveBenchmark`. These replace the rough figures above, but the stalled bucket and 20 GB of history were not run.
+Three runs each of `ArchiveBenchmark`. These replace the rough figures above.
 
 | | runs | aim |
 |---|---|---|
@@ -97,6 +97,21 @@ Three runs each of `ArchiveBenchmark`. These replace the rough figures above, bu
 | replay from the bucket, MB/s | **221; 234; 229** | 300 |
 | publish p99 meanwhile, in ms | 10.1; 7.5; 7.5 | 20 |
 | a rebuild with 2 GB of history, in seconds | 2.7; 2.5; 2.5 | 60 |
+
+At e09c38d2, which also writes restore points, three clusters ran side by side for 315 s, once. One's bucket was stalled for the last five minutes.
+
+| the bucket | publish p99, ms | in the worst second | the nodes' CPU, s | peak resident, MB |
+|---|---|---|---|---|
+| none | 6.0 | 28.5 | 516 | 641 |
+| working | 6.0 | 37.0 | 559 | 679 |
+| stalled | 6.0 | 28.5 | 520 | 672 |
+
+| history, one run each | rebuild, s | replay, MB/s | publish p99 meanwhile, ms | from the last publish until no local copy was left, s |
+|---|---|---|---|---|
+| 2 GB | 2.6 | **228** | 9.1 | 27 |
+| 20 GB | 2.6 | **252** | 7.6 | 255 |
+
+The last figure shows a limit. The 20 GB came in 100 s and took 355 s to leave, so with 30 ms a request, one partition uploads about 56 MB/s.
 
 To measure latency and CPU with no bucket, a working one and a stalled one, and then a replay and a rebuild:
 

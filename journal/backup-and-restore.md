@@ -84,4 +84,4 @@ A node with a wrong `--archive` marks itself in the metadata, and goes last amon
 | peak resident memory | 677 MB | 675 MB |
 | publish p99 | 23 ms | 119 ms |
 
-So memory is bounded in a stall. The latencies settle nothing: in most of the stalled run's bad seconds, the load generator was itself late by 20 to 350 ms. That p99 stays within 1 ms is still to be shown.
+So memory is bounded in a stall. The latencies settle nothing: in most of the stalled run's bad seconds, the load generator was itself late by 20 to 350 ms. [On a quiet machine](archive-tiering.md#speed-on-a-machine-that-ran-nothing-else) the stall did not change the p99.

@@ -2,7 +2,7 @@
 
 These are from when one thread served a node. [The guide](../docs/performance.md) has the present figures.
 
-For 120 and 1,000 real machines, see [the fleet's page](../docs/performance-fleet.md). [Measuring it yourself](../docs/bench.md)
+For 120 and 1,000 real machines, see [the fleet's page](fleet-chosen-machines.md). [Measuring it yourself](../docs/bench.md)
 explains the load and the report.
 
 | aim | measured | |
@@ -115,7 +115,7 @@ Earlier commits, on another and mostly busy machine, failed all seven such runs 
 Add `--faults '3 slow 2 2000'` to the command above, or `'2 freeze 1; 37 heal 1' --seconds 47` for the run below,
 in which every write blocks. There p99 was 7.1 before, 10.3 on affected partitions and 10.7 as they caught up.
 
-![A frozen disk, with each mechanism removed](../docs/mechanisms.svg)
+![A frozen disk, with each mechanism removed](mechanisms.svg)
 
 The journal has [what each mechanism is worth](stream-what-each-mechanism-is-worth.md),
 [the first hand-off](node-first-hand-off.md) and [G1 against ZGC](node-collector.md).
@@ -137,7 +137,7 @@ The second run also had one second at 69 ms, 6 s after the first node was starte
     bin/keelson bench --local 12 --under /dev/shm --streams 2000 --producers 30000 --rate 150000 \
         --warmup 24 --seconds 12 --faults '2 slow 2 2000' --patience 10
 
-![p99 against rate for Keelson, its baseline and Kafka](../docs/p99-by-rate.svg)
+![p99 against rate for Keelson, its baseline and Kafka](p99-by-rate.svg)
 
 Each request holds one message. "Late" is the p99 of the generator's own lateness, which is part of the waits.
 The plot has the worst run at each rate.
@@ -211,7 +211,7 @@ All 2,000 had leaders after 0.8 s. From 10 to 20 s later, the nodes each used 4.
 it probably still compiling. On three 8-core machines that each ran all 12 nodes, it took two and a half minutes to
 settle, at 1.4 to 1.8%, 2.3 to 3.1% and 3.1 to 3.9% (commit ed1e4e6). Idle replicas have since stopped getting ticks, which
 took off [a quarter to a third](node-bottlenecks.md). In three rough runs on a busy machine, the mean was then 4.3 to 4.9% in the first minute
-and 1.9 to 2.8% in the second, with the busiest node at 2.6 to 3.3%. On [machines of their own](../docs/performance-fleet.md), idle nodes used 2.4 to 2.9%.
+and 1.9 to 2.8% in the second, with the busiest node at 2.6 to 3.3%. On [machines of their own](fleet-chosen-machines.md), idle nodes used 2.4 to 2.9%.
 
 ## TLS
 

@@ -1,7 +1,7 @@
 # The fleet on machines as they come
 
 **The problem.** [The earlier figures](fleet-chosen-machines.md) were for 120 nodes chosen for being quiet, with disks that had no cap. Users have neither.
-This page has every run made for [the present figures](../docs/performance-fleet.md), in order. All passed their check of what was read. "Stolen" is the share of a node's time
+This page has every run made for [the figures at 350,000 a second](fleet-at-full-load.md), in order. All passed their check of what was read. "Stolen" is the share of a node's time
 that its host took: the median node's, and the worst one's. Waits are in ms.
 
 ## Capped disks

@@ -21,7 +21,7 @@ forwarded calls, fetches from memory, leaders' ticks and even the counting of pu
 
 ## Results
 
-Single runs on a 32-core virtual machine, data in memory, with `--memory 2g`. [The performance page](../docs/performance.md) has repeated ones.
+Single runs on a 32-core virtual machine, data in memory, with `--memory 2g`. [Another page](runs-with-shards.md) has repeated ones of later builds.
 
     bin/keelson bench --local 3 --under /dev/shm --streams 2000 --producers 30000 --rate RATE -- --memory 2g
 

@@ -1,7 +1,7 @@
 # The main job's bottlenecks, in the order in which they were found
 
 Runs are the referee's, on an otherwise idle 32-core virtual machine, unless they are called rough. The
-tuning runs here are single and shortened; [the performance page](../docs/performance.md) has full ones.
+tuning runs here are single and shortened; [another page](earlier-runs.md) has full ones.
 
 ## 1. Wake-ups and packets
 

@@ -35,7 +35,7 @@ At 17,500 a second, gathering for 0.5, 0.9 and 1.4 ms gave a p99 of 6.1, 6.6 and
 
 ## On the EPYC machine
 
-Commit 4419e1b alternated with 0f687c9, in which one thread serves a node. [The guide](../docs/performance.md) has the other runs.
+Commit 4419e1b alternated with 0f687c9, in which one thread serves a node. [Another page](runs-with-shards.md) has the other runs.
 
 | | 4419e1b | 0f687c9 |
 |---|---|---|

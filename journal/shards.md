@@ -40,7 +40,7 @@ the lanes' own machinery. At both commits, a quarter of all CPU went on sleeping
 |---|---|---|---|
 | light load: p99, ms | 7.4; 7.2; 7.1 | 7.8; 7.7; 8.0 | 7.6; 7.5; 7.4 |
 | light load: messages a CPU-second | 5,343; 5,545; 5,868 | 4,479; 4,462; 4,341 | 4,976; 5,031; 4,985 |
-| one thread stopped for 300 ms | | waits of 2 to 4 s | [about 300 ms](../docs/performance.md#a-stopped-thread), and no leader moves |
+| one thread stopped for 300 ms | | waits of 2 to 4 s | [about 300 ms](runs-with-shards.md#a-stopped-thread), and no leader moves |
 | 150,000 a second through a slow disk: p99, ms | | 18.9; 16.6 | 14.0; 17.0; 17.7 |
 | 250,000 a second through a slow disk: p99, ms | | 2,400; 24; 102 | 45 (one run) |
 | 350,000 a second through a slow disk | | falls behind | falls behind; 330,000 is carried at a p50 of 107 ms |

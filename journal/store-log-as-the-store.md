@@ -14,7 +14,7 @@ Commit 6566cd86 has both designs, and the next commit removes the second.
     bin/keelson bench --local 3 --under /dev/shm --streams 150 --producers 1500 --warmup 18 --seconds 15 --patience 3 --rate R -- --disk-caps 50,3000
     bin/keelson bench history --under /dev/shm --streams 150 --gigabytes 0.35 --fill-rate 25000 --rate 3000 --seconds 5 -- --disk-caps 125,3000
 
-The caps are [a model](../docs/bench.md#replay-and-repair). Each figure is from three runs, in which each cluster and its load had five or six cores.
+The caps are [a model](../docs/bench.md#capped-disks). Each figure is from three runs, in which each cluster and its load had five or six cores.
 
 | | twice | once |
 |---|---|---|

@@ -20,7 +20,7 @@
 
     bin/keelson bench --local 3 --under /dev/shm --patience 10 --streams 150 OPTIONS
 
-Three runs of each build in turn, on a quiet machine with ten or twelve cores for each cluster and its load. The caps are [a model](../docs/bench.md#replay-and-repair), which charges nothing extra for a sparse file.
+Three runs of each build in turn, on a quiet machine with ten or twelve cores for each cluster and its load. The caps are [a model](../docs/bench.md#capped-disks), which charges nothing extra for a sparse file.
 The changes were not measured apart, nor on a real volume.
 
 | options | p99 before, ms | after | longest before | after |

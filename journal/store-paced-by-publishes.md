@@ -12,7 +12,7 @@ and 4 MB/s for the scrub. For a week's 5.4 TB that is 35 hours on two replicas, 
 | keep Raft's appends, and take the limits from feedback | Built. It removes three classes, and passed 400 MB/s in its first run. |
 
 `Headroom` adjusts one `Pace` for each kind of work, by [these rules](#the-rules). A receiver answers each acknowledgment with a pause, so it need not count its senders.
-The window is FAST TCP's idea: the rate of acknowledgments, times the round trip and a little more. [The guide](../docs/performance.md#replay-and-repair) has the figures.
+The window is FAST TCP's idea: the rate of acknowledgments, times the round trip and a little more. [Another page](runs-with-shards.md#replay-and-repair) has the figures.
 
 Replay also got reads of up to 1 MB in place of 128 KB, three threads in place of one, and a scanner that stops reading ahead at what was asked for. Their gains were not measured apart.
 

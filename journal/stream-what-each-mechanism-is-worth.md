@@ -41,7 +41,7 @@ one that was already waiting during the transfer is still forwarded. So these ro
 
 `frozen-disk warmup=15 seconds=47 "faults=2 freeze 1; 37 heal 1"`: 35 s frozen, against the full workload's 120.
 
-![p99 of each second with each mechanism removed](../docs/mechanisms.svg)
+![p99 of each second with each mechanism removed](mechanisms.svg)
 
 | removed | p99, affected | p99, catching up | worst second | longest wait | peak resident, MB |
 |---|---|---|---|---|---|

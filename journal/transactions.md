@@ -57,7 +57,21 @@ From any other it gets a retriable error, so only a client that still waits can 
 | Spring Kafka 4.2, with three listeners' failures, by hand | 300 of 300 once each |
 
 On three nodes of a busy machine, librdkafka published 35,000 to 56,000 messages of 1 KB a second in transactions of 10,000, against 57,000 to 85,000 without: each of its requests waits for the coordinator's ReadIndex.
-A replay of 300 MB took 1.0 to 1.3 s while the state knew its aborts, and 1.4 to 1.9 s once markers had to be searched for. The rate of small transactions has not been measured on a quiet machine.
+A replay of 300 MB took 1.0 to 1.3 s while the state knew its aborts, and 1.4 to 1.9 s once markers had to be searched for.
+
+## Speed
+
+Sixteen stock Java producers ran transactions of three 1 KB messages back to back, and aborted a tenth. Three nodes had 32 quiet cores, data in memory, and 2 ms added to each fsync. Kafka made no fsync.
+Each pair of rows alternated, for 30 s after 20 s of warm-up. A reader found every transaction whole or absent.
+
+| | commits a second | p99, ms |
+|---|---|---|
+| Kafka's defaults | 306; 304; 311 | 72; 73; 70 |
+| Keelson, e09c38d2 | 1,666; 1,638; 1,596 | 11.3; 11.7; 12.1 |
+| Kafka with `add.partitions.to.txn.retry.backoff.ms=1` | 901; 828; 882 | 29; 32; 28 |
+| Keelson, da882feb | 1,560; 1,618; 1,417 | 12.9; 12.0; 16.1 |
+
+The aims were four times the first and 1.5 times the second. With one node's fsync at 2 s from the start of the warm-up, so with the hand-off untimed, one run had 1,605 a second and a p99 of 12.3 ms.
 
 ## Wrong guesses
 

@@ -3,7 +3,7 @@
 **The problem.** With [shards](shards.md), light load cost a tenth more CPU than with one thread (0f687c9), and its p99 was 0.3 ms longer.
 One hot partition had a p99 of 74 ms from 3,000 connections, and stock clients at 60,000 a second missed 20 ms through a slow disk.
 
-The machine and "light load" are as on that page. Semicolons separate runs. [The guide](../docs/performance.md) has the results.
+The machine and "light load" are as on that page. Semicolons separate runs. [Another page](runs-with-shards.md) has the results.
 
 ## How it was measured
 
