@@ -32,6 +32,7 @@ public final class ScaleBench {
     PUBLISH,
     ADMIN,
     FAILOVER,
+    RESTART,
     JOIN,
     HEAP
   }
@@ -39,6 +40,7 @@ public final class ScaleBench {
   private static final String PREFIX = "device-";
   private static final int ACTIVE_PERCENT = 40;
   private static final int SINGLE_CREATIONS = 100;
+  private static final int IDLE_PERIODS = 4;
   private static final Duration SETTLING = Duration.ofSeconds(5);
   private static final Duration IDLING = Duration.ofSeconds(15);
   private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -91,8 +93,12 @@ public final class ScaleBench {
     if (parts.contains(Part.ADMIN)) {
       administer();
     }
-    if (parts.contains(Part.FAILOVER)) {
-      failOver();
+    if (parts.contains(Part.FAILOVER) || parts.contains(Part.RESTART)) {
+      LocalNode victim = watched.removeLast();
+      failOver(victim);
+      if (parts.contains(Part.RESTART)) {
+        restart(victim);
+      }
     }
     if (parts.contains(Part.JOIN)) {
       measure("add a node, until it is ready", () -> "node " + cluster.addNode().id());
@@ -113,12 +119,17 @@ public final class ScaleBench {
     return "";
   }
 
+  /** At first the nodes still compile, and write their checkpoint of the new partitions. */
   private void idle() throws InterruptedException {
-    double before = cpuSeconds();
-    Thread.sleep(IDLING);
+    var cores = new ArrayList<String>();
+    while (cores.size() < IDLE_PERIODS) {
+      double before = cpuSeconds();
+      Thread.sleep(IDLING);
+      cores.add("%.3f".formatted((cpuSeconds() - before) / IDLING.toSeconds() / watched.size()));
+    }
     out.accept(
-        "idle: %.3f cores a node"
-            .formatted((cpuSeconds() - before) / IDLING.toSeconds() / watched.size()));
+        "idle, cores a node in each %d s: %s"
+            .formatted(IDLING.toSeconds(), String.join(", ", cores)));
   }
 
   private void publish() throws IOException, InterruptedException {
@@ -157,8 +168,7 @@ public final class ScaleBench {
     measure("delete them", () -> admin.delete(more));
   }
 
-  private void failOver() throws IOException, InterruptedException {
-    LocalNode victim = watched.removeLast();
+  private void failOver(LocalNode victim) throws IOException, InterruptedException {
     List<KnownPartition> orphans =
         KnownPartition.listedBy(admin.node(), "").stream()
             .filter(each -> each.leader() == victim.id())
@@ -179,6 +189,9 @@ public final class ScaleBench {
           return "it led %,d".formatted(orphans.size());
         });
     victim.kill();
+  }
+
+  private void restart(LocalNode victim) throws IOException, InterruptedException {
     measure(
         "start it, until all is well",
         () -> {
