@@ -108,7 +108,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
                     links::takeTicket));
     coldReads = new ColdReadThrottle(control, this::publishedBytes);
     CatchUpFlow.acknowledgeOn(control, links.rpc());
-    var wantedLinks = new WantedLinks(control, links);
+    var wantedLinks = new WantedLinks(control, links, leaderships);
     producerRoom = new ProducerRoom(control, links, producerLimits);
     var shared =
         new Shard.Shared(

@@ -14,12 +14,14 @@ import org.agrona.collections.Int2IntCounterMap;
 final class WantedLinks {
   private final Loop loop;
   private final Links links;
+  private final Leaderships leaderships;
   private final Int2IntCounterMap usesByNode = new Int2IntCounterMap(0);
   private boolean updateDue;
 
-  WantedLinks(Loop loop, Links links) {
+  WantedLinks(Loop loop, Links links, Leaderships leaderships) {
     this.loop = loop;
     this.links = links;
+    this.leaderships = leaderships;
   }
 
   /** A replica that needed the nodes {@code before} now needs those {@code after}. */
@@ -41,5 +43,6 @@ final class WantedLinks {
     var nodes = new TreeSet<Integer>();
     usesByNode.forEach((node, _) -> nodes.add(node));
     links.keep(Service.RAFT, nodes);
+    links.setReplicas(leaderships.replicas());
   }
 }

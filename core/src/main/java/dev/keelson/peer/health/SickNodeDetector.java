@@ -44,6 +44,15 @@ public final class SickNodeDetector {
 
   private static final long WELL_AFTER_NANOS = Nanos.seconds(3);
 
+  /** Time for TCP to send a packet twice more. It makes the longest silence a second. */
+  private static final long MOST_PATIENCE_NANOS = Nanos.millis(650);
+
+  /** About what a collection takes to copy one replica's objects. */
+  private static final long PAUSE_NANOS_PER_REPLICA = Nanos.micros(5);
+
+  /** The usual slack for silence has room for the pauses that so many replicas cause. */
+  private static final int FEW_REPLICAS = 10_000;
+
   private final LoopWatch loops;
   private final long periodNanos;
   private final HoldDown holdDown = new HoldDown(false);
@@ -53,6 +62,7 @@ public final class SickNodeDetector {
   private boolean isNoiseShared;
   private boolean relapsed;
   private int mostPeers;
+  private int replicas;
   private long sinceNewPeerNanos;
   private long sinceNewReplicaNanos;
   private long sinceNewMemberNanos = WARM_UP_NANOS;
@@ -125,6 +135,10 @@ public final class SickNodeDetector {
   public void onNewMemberRegistered() {
     sinceNewMemberNanos = 0;
     sinceNewPeerNanos = 0;
+  }
+
+  public void setReplicas(int count) {
+    replicas = count;
   }
 
   public void onReplicaCreated() {
@@ -232,9 +246,15 @@ public final class SickNodeDetector {
     return loops.waitNanos() + (theirs == null ? 0 : theirs.waitNanos());
   }
 
-  /** Whether most peers are starved or lose packets, so that a short silence means nothing. */
-  public boolean isNoiseShared() {
-    return isNoiseShared;
+  /**
+   * How much longer than usual a peer may be silent. A short silence means nothing while most peers
+   * are starved or lose packets. And a node's pauses grow with its replicas, of which its peers
+   * hold about as many as this node. See journal/large-metadata.md.
+   */
+  public long extraPatienceNanos() {
+    return isNoiseShared
+        ? MOST_PATIENCE_NANOS
+        : Math.clamp((replicas - FEW_REPLICAS) * PAUSE_NANOS_PER_REPLICA, 0, MOST_PATIENCE_NANOS);
   }
 
   /** Null unless the node is sick. */

@@ -331,6 +331,11 @@ public final class Links implements Peers {
     return identity.seeds();
   }
 
+  /** The more replicas this node holds, the longer its peers may be silent. */
+  public void setReplicas(int count) {
+    sickNode.setReplicas(count);
+  }
+
   /** Says that the node has one-off work, for which it should not be found sick. */
   public void onReplicaCreated() {
     sickNode.onReplicaCreated();

@@ -55,9 +55,6 @@ public final class LinkManager implements Relays.Dialer {
     void down(int node);
   }
 
-  /** Time for TCP to send a packet twice more. It makes the longest silence a second. */
-  private static final long PATIENCE_AMID_NOISE_NANOS = Nanos.millis(650);
-
   /** How often {@link #sendHeartbeats} must be called. Peers rely on it to notice silence. */
   public static final long HEARTBEAT_NANOS = Link.HEARTBEAT_NANOS;
 
@@ -309,7 +306,7 @@ public final class LinkManager implements Relays.Dialer {
     boolean wanted = peer.isWanted(nowNanos);
     if (link != null) {
       link.discountPause(lateNanos);
-      long judgedAtNanos = nowNanos - (sickNode.isNoiseShared() ? PATIENCE_AMID_NOISE_NANOS : 0);
+      long judgedAtNanos = nowNanos - sickNode.extraPatienceNanos();
       if (link.hasFailed(judgedAtNanos)) {
         LOG.info("node {} has gone silent", node);
         if (link.mayBeUpAtThisEndOnly()) {
