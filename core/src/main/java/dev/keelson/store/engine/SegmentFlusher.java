@@ -28,6 +28,12 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   /** How often a full disk is looked at between two flushes. */
   private static final int LOOKS_PER_INTERVAL = 8;
 
+  /**
+   * The timer skips one interval for each so many logs that a flush visits. See
+   * journal/large-metadata.md.
+   */
+  private static final int LOGS_PER_INTERVAL = 10_000;
+
   private final Loop loop;
   private final StoreSettings settings;
   private final Disk disk;
@@ -42,6 +48,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   private boolean running;
   private boolean watchesForRoom;
   private boolean wasComplete;
+  private int intervalsToSkip;
   private long startedAtNanos;
   private long targetPosition;
 
@@ -100,7 +107,7 @@ final class SegmentFlusher implements ShardFlusher.Pace {
    */
   void start(boolean hasRecoveredLogs) {
     long periodNanos = settings.flushIntervalNanos();
-    loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::flush));
+    loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::onInterval));
     wal.onSync(_ -> flushIfNeeded());
     if (hasRecoveredLogs) {
       // Recovery has written segments that no snapshot covers, so take a checkpoint soon. By the
@@ -145,6 +152,21 @@ final class SegmentFlusher implements ShardFlusher.Pace {
    */
   private long flushBytes() {
     return Math.min(settings.memoryBytes() / 8, checkpointer.distanceBytes());
+  }
+
+  /** Only a flush notes that the disk has filled, and that must not wait. */
+  private void onInterval() {
+    if (intervalsToSkip == 0 || space.isFull()) {
+      flush();
+      return;
+    }
+    intervalsToSkip--;
+    space.peek(
+        isFull -> {
+          if (isFull) {
+            flush();
+          }
+        });
   }
 
   private void flushIfNeeded() {
@@ -214,6 +236,8 @@ final class SegmentFlusher implements ShardFlusher.Pace {
   private void onFlushed(List<ShardFlusher.Result> results) {
     checkpointer.written(results.stream().flatMap(each -> each.written().stream()).toList());
     wasComplete = results.stream().allMatch(ShardFlusher.Result::isComplete);
+    int visitedLogs = results.stream().mapToInt(ShardFlusher.Result::visitedLogs).sum();
+    intervalsToSkip = wasComplete ? visitedLogs / LOGS_PER_INTERVAL : 0;
     if (wasComplete) {
       release();
     } else {

@@ -43,7 +43,7 @@ final class ShardFlusher {
   }
 
   /** {@code isComplete} unless the disk had no room for some of the entries. */
-  record Result(List<Segment.Growth> written, boolean isComplete) {}
+  record Result(List<Segment.Growth> written, boolean isComplete, int visitedLogs) {}
 
   /** Entries of one log on their way to the end of {@code segment}. */
   private record Write(
@@ -137,7 +137,8 @@ final class ShardFlusher {
         loop.schedule(0, this::step);
       } else if (writes.isEmpty()
           || !space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
-        done.accept(new Result(written, writes.isEmpty() && bytesWithoutFiles <= heapShareBytes()));
+        boolean isComplete = writes.isEmpty() && bytesWithoutFiles <= heapShareBytes();
+        done.accept(new Result(written, isComplete, contents.changes().awakeLogs().size()));
       } else {
         writes.forEach(write -> write.state().beginFlush());
         long nowMillis = contents.serviceMillis();
