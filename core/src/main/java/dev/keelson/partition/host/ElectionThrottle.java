@@ -4,6 +4,7 @@ import dev.keelson.loop.Nanos;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -22,14 +23,24 @@ final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
   /** An election that gets no answer, or cannot commit, must not keep the others waiting. */
   private static final long GIVE_UP_NANOS = Nanos.millis(500);
 
+  /**
+   * On a crowded shard each step of an election waits behind a full tick, so more elections share
+   * that wait. See journal/large-metadata.md.
+   */
+  private static final int REPLICAS_PER_PLACE = 60;
+
+  private static final int MAX_GROWTH = 4;
+
   private final Map<R, Long> admittedAtNanos = new LinkedHashMap<>();
   private final SequencedSet<R> waiting = new LinkedHashSet<>();
   private final SequencedSet<R> waitingAgain = new LinkedHashSet<>();
   private final Set<R> givenUp = new HashSet<>();
-  private final int maxUnderWay;
+  private final List<R> all;
+  private final int fewestPlaces;
 
-  ElectionThrottle(int maxUnderWay) {
-    this.maxUnderWay = maxUnderWay;
+  ElectionThrottle(List<R> all, int fewestPlaces) {
+    this.all = all;
+    this.fewestPlaces = fewestPlaces;
   }
 
   /** Whether the replica may campaign now. The controller always may; others may have to queue. */
@@ -94,6 +105,7 @@ final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
   }
 
   private boolean hasRoom(boolean isAgain) {
-    return admittedAtNanos.size() < (isAgain ? Math.ceilDiv(maxUnderWay, 2) : maxUnderWay);
+    int places = Math.clamp(all.size() / REPLICAS_PER_PLACE, fewestPlaces, MAX_GROWTH * fewestPlaces);
+    return admittedAtNanos.size() < (isAgain ? Math.ceilDiv(places, 2) : places);
   }
 }

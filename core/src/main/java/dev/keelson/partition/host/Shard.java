@@ -152,7 +152,7 @@ final class Shard {
         new RememberedProducers(
             loop, links, node.directory, node.producerRoom, replicas, this::replica);
     balancer = new LeaderBalancer(loop, links, node.directory, node.events, node.balancing);
-    elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
+    elections = new ElectionThrottle<>(all, balancer.maxElectionsAtOnce());
     repairs =
         new DamageRepair(
             loop, node.store, links, node.directory, node.copyMemory, this::replica, node.events);
