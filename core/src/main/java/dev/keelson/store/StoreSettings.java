@@ -11,8 +11,8 @@ import dev.keelson.loop.Nanos;
  * @param checkpointBytes how much the write-ahead log grows before a checkpoint is due, if
  *     checkpoints are cheap
  * @param reserveBytes the free space below which the disk counts as full
- * @param flushIntervalNanos the longest that entries wait to be flushed to segments, in a
- *     store of under 10,000 logs. The other background work is timed in multiples of it.
+ * @param flushIntervalNanos the longest that entries wait to be flushed to segments, in a store of
+ *     under 10,000 logs. The other background work is timed in multiples of it.
  */
 public record StoreSettings(
     int nodeId,

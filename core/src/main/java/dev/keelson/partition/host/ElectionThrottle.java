@@ -105,7 +105,8 @@ final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
   }
 
   private boolean hasRoom(boolean isAgain) {
-    int places = Math.clamp(all.size() / REPLICAS_PER_PLACE, fewestPlaces, MAX_GROWTH * fewestPlaces);
+    int places =
+        Math.clamp(all.size() / REPLICAS_PER_PLACE, fewestPlaces, MAX_GROWTH * fewestPlaces);
     return admittedAtNanos.size() < (isAgain ? Math.ceilDiv(places, 2) : places);
   }
 }

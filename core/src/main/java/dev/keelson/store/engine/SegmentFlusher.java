@@ -107,7 +107,8 @@ final class SegmentFlusher implements ShardFlusher.Pace {
    */
   void start(boolean hasRecoveredLogs) {
     long periodNanos = settings.flushIntervalNanos();
-    loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::onInterval));
+    loop.schedule(
+        loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::onInterval));
     wal.onSync(_ -> flushIfNeeded());
     if (hasRecoveredLogs) {
       // Recovery has written segments that no snapshot covers, so take a checkpoint soon. By the

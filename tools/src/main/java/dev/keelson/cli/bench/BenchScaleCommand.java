@@ -42,7 +42,8 @@ final class BenchScaleCommand implements Callable<Integer> {
       names = "--steps",
       paramLabel = "STEP",
       split = ",",
-      description = "Some of idle, publish, admin, failover, restart, join and heap (default: all).")
+      description =
+          "Some of idle, publish, admin, failover, restart, join and heap (default: all).")
   List<ScaleBench.Part> steps = List.of(ScaleBench.Part.values());
 
   @Option(
