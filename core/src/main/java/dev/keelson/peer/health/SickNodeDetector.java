@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * {@link Symptoms}, and is sick if one is above its limit by far more than the noise that its peers
  * report in their heartbeats. See journal/three-symptoms.md.
  *
- * <p>Three things are left out, so that they make no node sick: the time for which a thread is
- * busy, the worst half second, and the worse half of the links.
+ * <p>Four things are left out, so that they make no node sick: the time for which a thread is busy,
+ * the worst half second, the pauses that very many replicas cause, and the worse half of the links.
  */
 public final class SickNodeDetector {
   /** A leader that is no later than this can still keep publishes under 20 ms. */
@@ -164,7 +164,7 @@ public final class SickNodeDetector {
     long stalledNanos = Window.withoutWorstStall(List.of(loops.stalled));
     var own =
         new Symptoms(
-            stalledNanos,
+            Math.max(0, stalledNanos - pausesOfReplicasNanos()),
             lostPerMillion(links, SickNodeDetector::lostBeyondChance),
             Window.withoutWorstStall(List.of(late)));
     // The noise leaves out less than a verdict does, or rare events would leave it at nothing until
@@ -248,13 +248,15 @@ public final class SickNodeDetector {
 
   /**
    * How much longer than usual a peer may be silent. A short silence means nothing while most peers
-   * are starved or lose packets. And a node's pauses grow with its replicas, of which its peers
-   * hold about as many as this node. See journal/large-metadata.md.
+   * are starved or lose packets. Otherwise a peer is taken to hold as many replicas as this node.
    */
   public long extraPatienceNanos() {
-    return isNoiseShared
-        ? MOST_PATIENCE_NANOS
-        : Math.clamp((replicas - FEW_REPLICAS) * PAUSE_NANOS_PER_REPLICA, 0, MOST_PATIENCE_NANOS);
+    return isNoiseShared ? MOST_PATIENCE_NANOS : pausesOfReplicasNanos();
+  }
+
+  /** How long a healthy node may stand still for its replicas. See journal/large-metadata.md. */
+  private long pausesOfReplicasNanos() {
+    return Math.clamp((replicas - FEW_REPLICAS) * PAUSE_NANOS_PER_REPLICA, 0, MOST_PATIENCE_NANOS);
   }
 
   /** Null unless the node is sick. */

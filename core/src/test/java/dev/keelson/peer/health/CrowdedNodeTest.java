@@ -28,4 +28,26 @@ class CrowdedNodeTest {
     cluster.runFor(millis(downMillis - stillUpMillis));
     assertThat(links.isUp(2)).isFalse();
   }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 2, true", "62500, 2, false", "62500, 5, true"})
+  void theMoreReplicasANodeHoldsTheMorePausesItTakesToMakeItSick(
+      int replicas, int pauses, boolean isSick) {
+    cluster.runFor(seconds(25));
+    var links = (Links) cluster.node(1).core().peers();
+    links.setReplicas(replicas);
+    // Its peers must keep their links to it in every case.
+    cluster.nodes().stream()
+        .skip(1)
+        .forEach(peer -> ((Links) peer.core().peers()).setReplicas(62_500));
+
+    for (int pause = 0; pause < pauses; pause++) {
+      cluster.node(1).pause();
+      cluster.runFor(millis(160));
+      cluster.node(1).resume();
+      cluster.runFor(millis(700));
+    }
+
+    assertThat(links.sickness()).isEqualTo(isSick ? Sickness.STALLING : null);
+  }
 }
