@@ -190,6 +190,13 @@ final class Reconciler {
       long deadlineNanos =
           Math.min(member.sessionEndNanos(members.nanos()), progressOf(member).deadlineNanos);
       if (deadlineNanos <= members.nanos()) {
+        LOG.info(
+            "The group {} has removed its member {}, which {}",
+            members.group(),
+            member.membership().memberId(),
+            deadlineNanos == progressOf(member).deadlineNanos
+                ? "did not give up its partitions in time"
+                : "sent no heartbeat for a whole session");
         remove(member);
       } else {
         members.wakeBy(deadlineNanos);

@@ -28,11 +28,14 @@ final class Readers implements AutoCloseable {
   private volatile boolean isClosed;
 
   Readers(String servers, String protocol, List<String> streams, int partitions) {
+    // Consumers report each partition to JMX, on the thread that sends their heartbeats, and all in
+    // one process share one lock for that. See journal/groups-at-scale.md.
     this.settings =
         Map.of(
             "bootstrap.servers", servers,
             "group.id", protocol,
             "group.protocol", protocol,
+            "metric.reporters", "",
             "auto.offset.reset", "earliest");
     this.streams = streams;
     this.partitions = partitions;
@@ -62,7 +65,8 @@ final class Readers implements AutoCloseable {
         throw new IOException(
             "the members hold %s partitions, and have read %d: %s"
                 .formatted(
-                    heldByMember.values(), read.size(), failure == null ? "out of time" : failure));
+                    heldByMember.values(), read.size(), failure == null ? "out of time" : failure),
+            failure);
       }
       Thread.sleep(20);
     }
