@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * {@link Symptoms}, and is sick if one is above its limit by far more than the noise that its peers
  * report in their heartbeats. See journal/three-symptoms.md.
  *
- * <p>Three things are left out, so that they make no node sick: the time for which a thread is
- * busy, the worst half second, and the worse half of the links.
+ * <p>Four things are left out, so that they make no node sick: the time for which a thread is busy,
+ * the worst half second, the pauses that very many replicas cause, and the worse half of the links.
  */
 public final class SickNodeDetector {
   /** A leader that is no later than this can still keep publishes under 20 ms. */
@@ -44,6 +44,15 @@ public final class SickNodeDetector {
 
   private static final long WELL_AFTER_NANOS = Nanos.seconds(3);
 
+  /** Time for TCP to send a packet twice more. It makes the longest silence a second. */
+  private static final long MOST_PATIENCE_NANOS = Nanos.millis(650);
+
+  /** About what a collection takes to copy one replica's objects. */
+  private static final long PAUSE_NANOS_PER_REPLICA = Nanos.micros(5);
+
+  /** The usual slack for silence has room for the pauses that so many replicas cause. */
+  private static final int FEW_REPLICAS = 10_000;
+
   private final LoopWatch loops;
   private final long periodNanos;
   private final HoldDown holdDown = new HoldDown(false);
@@ -53,6 +62,7 @@ public final class SickNodeDetector {
   private boolean isNoiseShared;
   private boolean relapsed;
   private int mostPeers;
+  private int replicas;
   private long sinceNewPeerNanos;
   private long sinceNewReplicaNanos;
   private long sinceNewMemberNanos = WARM_UP_NANOS;
@@ -127,6 +137,10 @@ public final class SickNodeDetector {
     sinceNewPeerNanos = 0;
   }
 
+  public void setReplicas(int count) {
+    replicas = count;
+  }
+
   public void onReplicaCreated() {
     sinceNewReplicaNanos = 0;
   }
@@ -150,7 +164,7 @@ public final class SickNodeDetector {
     long stalledNanos = Window.withoutWorstStall(List.of(loops.stalled));
     var own =
         new Symptoms(
-            stalledNanos,
+            Math.max(0, stalledNanos - pausesOfReplicasNanos()),
             lostPerMillion(links, SickNodeDetector::lostBeyondChance),
             Window.withoutWorstStall(List.of(late)));
     // The noise leaves out less than a verdict does, or rare events would leave it at nothing until
@@ -232,9 +246,17 @@ public final class SickNodeDetector {
     return loops.waitNanos() + (theirs == null ? 0 : theirs.waitNanos());
   }
 
-  /** Whether most peers are starved or lose packets, so that a short silence means nothing. */
-  public boolean isNoiseShared() {
-    return isNoiseShared;
+  /**
+   * How much longer than usual a peer may be silent. A short silence means nothing while most peers
+   * are starved or lose packets. Otherwise a peer is taken to hold as many replicas as this node.
+   */
+  public long extraPatienceNanos() {
+    return isNoiseShared ? MOST_PATIENCE_NANOS : pausesOfReplicasNanos();
+  }
+
+  /** How long a healthy node may stand still for its replicas. See journal/large-metadata.md. */
+  private long pausesOfReplicasNanos() {
+    return Math.clamp((replicas - FEW_REPLICAS) * PAUSE_NANOS_PER_REPLICA, 0, MOST_PATIENCE_NANOS);
   }
 
   /** Null unless the node is sick. */
