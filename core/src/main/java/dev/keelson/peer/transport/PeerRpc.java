@@ -27,7 +27,8 @@ public final class PeerRpc {
   /** A link, or a route through a third node. */
   public sealed interface Path permits Direct, Relays.Route {}
 
-  private record Direct(Link link) implements Path {}
+  /** A path may be remembered long after its link has gone, so it must not hold the link. */
+  private record Direct(long session) implements Path {}
 
   /** Takes one-way messages. */
   public interface Receiver<T> {
@@ -212,7 +213,7 @@ public final class PeerRpc {
    */
   public @Nullable Path pathTo(int node) {
     Link link = reach(node);
-    return link != null ? new Direct(link) : routeTo(node);
+    return link != null ? new Direct(link.session()) : routeTo(node);
   }
 
   private Relays.@Nullable Route routeTo(int node) {
