@@ -24,8 +24,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param longList the path of the long list
  * @param topicId the ID of the topic {@code scans}
+ * @param producerId the producer that holds the transactional ID {@code scans}, in epoch 1
  */
-record HostileRequests(ApiKeys api, short version, String longList, Keys keys, Uuid topicId) {
+record HostileRequests(
+    ApiKeys api, short version, String longList, Keys keys, Uuid topicId, long producerId) {
   /** How the items of the long list differ. */
   enum Keys {
     EQUAL,
@@ -99,7 +101,8 @@ record HostileRequests(ApiKeys api, short version, String longList, Keys keys, U
       case "INT8" -> (byte) (path.contains("resource_type") ? 2 : 0);
       case "UINT16" -> 1;
       case "INT16" -> (short) 1;
-      case "INT64" -> path.endsWith("timestamp") ? -1L : 0L;
+      case "INT64" ->
+          path.endsWith("timestamp") ? -1L : path.endsWith("producer_id") ? producerId : 0L;
       case "FLOAT64" -> 1.0;
       case "BOOLEAN" -> true;
       case "BYTES" -> ByteBuffer.allocate(0);

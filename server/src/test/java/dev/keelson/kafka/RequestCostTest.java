@@ -34,11 +34,14 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Tag;
@@ -146,6 +149,7 @@ class RequestCostTest {
     private final Simulation cluster = Simulation.ofNodes(1).withStream("scans", 1);
     private final SimLoop loop = cluster.node(1).loop();
     private final KafkaListener listener;
+    private final long producerId;
     private boolean permits = true;
     private long cycleBeganAtSteps;
     private long longestCycleSteps;
@@ -179,7 +183,27 @@ class RequestCostTest {
 
       // This creates the stream that groups are kept in.
       ask(List.of(TestKafkaListener.frame(new FindCoordinatorRequestData().setKey("g"), 2, 1)));
+      // And this the one for transactions.
+      var find = new FindCoordinatorRequestData().setKeyType((byte) 1).setKey("scans");
+      ask(List.of(TestKafkaListener.frame(find, 2, 1)));
       cluster.runFor(seconds(1));
+      initTransactions();
+      InitProducerIdResponseData producer = initTransactions();
+      assertThat(producer.producerEpoch()).isEqualTo((short) 1);
+      producerId = producer.producerId();
+    }
+
+    private InitProducerIdResponseData initTransactions() {
+      var init =
+          new InitProducerIdRequestData()
+              .setTransactionalId("scans")
+              .setTransactionTimeoutMs(60_000);
+      return new InitProducerIdResponseData(askInFirstVersion(init), (short) 0);
+    }
+
+    private ByteBufferAccessor askInFirstVersion(ApiMessage request) {
+      byte[] answer = ask(List.of(TestKafkaListener.frame(request, 0, 1))).getFirst();
+      return new ByteBufferAccessor(Unpooled.wrappedBuffer(answer).skipBytes(8).nioBuffer());
     }
 
     @Override
@@ -199,9 +223,7 @@ class RequestCostTest {
     }
 
     List<HostileRequests> hostileRequests() {
-      byte[] answer =
-          ask(List.of(TestKafkaListener.frame(new ApiVersionsRequestData(), 0, 1))).getFirst();
-      var body = new ByteBufferAccessor(Unpooled.wrappedBuffer(answer).skipBytes(8).nioBuffer());
+      ByteBufferAccessor body = askInFirstVersion(new ApiVersionsRequestData());
       Uuid topicId = Routing.idOf(requireNonNull(cluster.metadata().topic("scans")));
 
       var all = new ArrayList<HostileRequests>();
@@ -211,12 +233,14 @@ class RequestCostTest {
         for (short version : new TreeSet<>(List.of(oldest, offered.maxVersion()))) {
           for (String list : HostileRequests.listsOf(api, version)) {
             for (Keys keys : Keys.values()) {
-              all.add(new HostileRequests(api, version, list, keys, topicId));
+              all.add(new HostileRequests(api, version, list, keys, topicId, producerId));
             }
           }
         }
       }
-      assertThat(all).hasSizeGreaterThan(400);
+      assertThat(all)
+          .hasSizeGreaterThan(400)
+          .anyMatch(each -> each.api() == ApiKeys.TXN_OFFSET_COMMIT);
       return all;
     }
 

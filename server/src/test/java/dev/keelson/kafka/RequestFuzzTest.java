@@ -15,11 +15,13 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.junit.jupiter.api.Tag;
 
 /**
  * Whatever a client sends, the listener does not fail, allocates little, keeps nothing afterwards,
  * and stores only batches that a consumer can read.
  */
+@Tag("long")
 public class RequestFuzzTest extends PortFuzzing {
   // An input's first byte says what the rest is. Without help, few would pass a length or checksum.
   private static final byte BYTES = 0;
@@ -31,6 +33,9 @@ public class RequestFuzzTest extends PortFuzzing {
 
   /** What a {@link FuzzedMember} puts in its subscription and its assignment. */
   private static final byte MEMBER = 4;
+
+  /** The calls that a {@link FuzzedTransactor} makes. */
+  private static final byte TRANSACTOR = 5;
 
   private static final int LONG_LIST_ITEMS = 2_000;
 
@@ -47,6 +52,12 @@ public class RequestFuzzTest extends PortFuzzing {
       var member = new FuzzedMember();
       long allocatedBefore = allocatedBytes();
       member.play(Arrays.copyOfRange(input, 1, input.length));
+      return allocatedBytes() - allocatedBefore;
+    }
+    if (input[0] == TRANSACTOR) {
+      var transactor = new FuzzedTransactor();
+      long allocatedBefore = allocatedBytes();
+      transactor.play(Arrays.copyOfRange(input, 1, input.length));
       return allocatedBytes() - allocatedBefore;
     }
     var node = new TestKafkaListener();
@@ -99,7 +110,7 @@ public class RequestFuzzTest extends PortFuzzing {
     var keys = pick(List.of(HostileRequests.Keys.values()), choices[3]);
 
     byte[] frame =
-        new HostileRequests(api, version, list, keys, Uuid.ONE_UUID).frame(LONG_LIST_ITEMS);
+        new HostileRequests(api, version, list, keys, Uuid.ONE_UUID, 0).frame(LONG_LIST_ITEMS);
     for (int at = 4; at + 1 < choices.length; at += 2) {
       frame[Byte.toUnsignedInt(choices[at]) % frame.length] = choices[at + 1];
     }
@@ -133,6 +144,7 @@ public class RequestFuzzTest extends PortFuzzing {
         seeds.add(memberSeed(company, part));
       }
     }
+    FuzzedTransactor.seeds().forEach(calls -> seeds.add(seed(TRANSACTOR, calls)));
     return seeds;
   }
 

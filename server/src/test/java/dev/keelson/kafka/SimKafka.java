@@ -51,13 +51,14 @@ public final class SimKafka {
         List.of());
   }
 
-  /** Adds the calls for groups to a listener that runs on {@code loop}. */
+  /** Adds the calls for groups and transactions to a listener that runs on {@code loop}. */
   public static void serveGroups(KafkaListener listener, SimNode node, Loop loop, Groups groups) {
     Core core = node.core();
     var transactions =
         new Transactions(loop, core::rpcOf, core.partitions(), core.cluster(), groups, 1 << 20);
     GroupApis.register(
         listener, loop, groups, transactions, core.cluster(), listener.metadataWaiters());
+    listener.serveTransactions(loop, transactions, groups);
   }
 
   /** Sends one request about users or rules, as a client that may do anything. */

@@ -164,7 +164,7 @@ class UserSharesTest {
       for (short version : api.allVersions()) {
         for (String list : HostileRequests.listsOf(api, version)) {
           var requests =
-              new HostileRequests(api, version, list, HostileRequests.Keys.EQUAL, Uuid.ONE_UUID);
+              new HostileRequests(api, version, list, HostileRequests.Keys.EQUAL, Uuid.ONE_UUID, 0);
           connectAs("nobody").sendBytes(requests.frame(0));
           connectAs("nobody").sendBytes(requests.frame(1));
         }
