@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,15 +14,32 @@ class ReleaseIT {
   /** Fewer than any Java runtime has, and no compiler. */
   private static final String RUNTIME_MODULES = "java.se,jdk.management,jdk.unsupported";
 
-  @TempDir Path folder;
+  @TempDir static Path folder;
 
-  @Test
-  void theArchiveRunsAClusterWithOnlyAJavaRuntime() throws Exception {
+  @BeforeAll
+  static void unpack() {
     String archive =
         Ran.program("", "bin/release", folder.toString()).output().lines().toList().getLast();
     Ran.program("", "tar", "-xzf", archive, "-C", folder.toString(), "--strip-components=1")
         .output();
+  }
 
+  @Test
+  void theArchivesNoticeNamesEachOfItsLibraries() throws Exception {
+    String notice = Files.readString(folder.resolve("NOTICE"));
+    try (var files = Files.walk(folder.resolve("lib"))) {
+      assertThat(notice.split("[\\s,]+", -1))
+          .containsAll(
+              files
+                  .map(file -> file.getFileName().toString())
+                  .filter(name -> name.endsWith(".jar") && !name.startsWith("keelson-"))
+                  .map(name -> name.replaceFirst("-\\d.*", ""))
+                  .toList());
+    }
+  }
+
+  @Test
+  void theArchiveRunsAClusterWithOnlyAJavaRuntime() throws Exception {
     // As if the archive had been unpacked over an installation that had a cache.
     Path staleCache = Files.createFile(folder.resolve("lib/node.aot"));
     String launcher = folder.resolve("bin/keelson").toString();
