@@ -8,7 +8,6 @@ import dev.keelson.cli.Ran;
 import dev.keelson.http.network.Json;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
-import dev.keelson.peer.Address;
 import dev.keelson.security.SecureCluster;
 import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.setup.Keyring;
@@ -117,9 +116,9 @@ class RestoreIT {
     leaversPassword = old.keelson("user add leaver --read idle").strip();
     old.keelson("user delete leaver --yes");
     old.keelson("stream create orders");
-    mosquitto(old, "mosquitto_sub -c -i truck-7 -q 1 -t orders/truck-7 -E");
-    mosquitto(old, "mosquitto_pub -q 1 -t orders/truck-7 -m return");
-    mosquitto(old, "mosquitto_pub -q 1 -r -t orders/depot -m open");
+    old.mosquitto(old.nodes().node(1), "mosquitto_sub -c -i truck-7 -q 1 -t orders/truck-7 -E");
+    old.mosquitto(old.nodes().node(1), "mosquitto_pub -q 1 -t orders/truck-7 -m return");
+    old.mosquitto(old.nodes().node(1), "mosquitto_pub -q 1 -r -t orders/depot -m open");
   }
 
   /** For long enough that the first seconds' messages are over a minute old. */
@@ -236,9 +235,14 @@ class RestoreIT {
 
   @Test
   void mqttHasItsSessionsAndRetainedMessages() {
-    assertThat(mosquitto(cluster, "mosquitto_sub -c -i truck-7 -q 1 -t orders/none -C 1 -W 60"))
+    assertThat(
+            cluster.mosquitto(
+                cluster.nodes().node(1),
+                "mosquitto_sub -c -i truck-7 -q 1 -t orders/none -C 1 -W 60"))
         .isEqualTo("return");
-    assertThat(mosquitto(cluster, "mosquitto_sub -t orders/depot -C 1 -W 60")).isEqualTo("open");
+    assertThat(
+            cluster.mosquitto(cluster.nodes().node(1), "mosquitto_sub -t orders/depot -C 1 -W 60"))
+        .isEqualTo("open");
   }
 
   @Test
@@ -336,17 +340,5 @@ class RestoreIT {
     settings.putAll(
         Map.of("group.id", group, "auto.offset.reset", "earliest", "enable.auto.commit", false));
     return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
-  }
-
-  private static String mosquitto(SecureCluster nodes, String line) {
-    Address address = nodes.nodes().node(1).mqtt();
-    String access =
-        " -h %s -p %d --cafile %s -u admin -P %s"
-            .formatted(
-                address.host(),
-                address.port(),
-                nodes.keyring().authorityFile(),
-                nodes.admin().password());
-    return Ran.program("", (line + access).split(" ", -1)).output().strip();
   }
 }

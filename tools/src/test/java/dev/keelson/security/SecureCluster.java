@@ -183,6 +183,15 @@ public final class SecureCluster implements AutoCloseable {
     return answer.statusCode();
   }
 
+  /** Runs a line such as {@code mosquitto_sub -t scans} as the administrator. */
+  public String mosquitto(LocalNode node, String line) {
+    String access =
+        " -h %s -p %d --cafile %s -u admin -P %s"
+            .formatted(
+                node.mqtt().host(), node.mqtt().port(), keyring.authorityFile(), admin.password());
+    return Ran.program("", (line + access).split(" ", -1)).output().strip();
+  }
+
   /** The messages of a stream that has one partition. */
   public List<String> read(String stream) throws IOException, InterruptedException {
     String page = http(admin, "GET /v1/streams/" + stream + "/messages?from=0").body();

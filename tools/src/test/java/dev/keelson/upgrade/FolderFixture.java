@@ -76,7 +76,7 @@ public final class FolderFixture {
     Files.createDirectories(KEPT);
     Path work = Files.createTempDirectory("keelson-fixture-");
     try {
-      make(work, archive);
+      make(work, archive, args.length == 0);
     } finally {
       Ran.program("", "rm", "-rf", work.toString()).output();
     }
@@ -89,19 +89,19 @@ public final class FolderFixture {
    */
   static SecureCluster open(Path work, SecureCluster.Watcher watcher) throws IOException {
     if (!Files.exists(work.resolve("n2"))) {
-      return start(work, 1, node -> recover(work, node, ""));
+      return start(work, LocalCluster.ofNodes(1), node -> recover(work, node, ""));
     }
     for (String name : FOLDERS) {
       if (Files.exists(work.resolve(name))) {
         passForTheOriginal(work.resolve(name));
       }
     }
-    return start(work, 3, watcher);
+    return start(work, LocalCluster.ofNodes(3).withMqtt(), watcher);
   }
 
-  private static SecureCluster start(Path work, int nodes, SecureCluster.Watcher watcher)
-      throws IOException {
-    return new SecureCluster(work.resolve(SECRETS), LocalCluster.ofNodes(nodes).in(work), watcher);
+  private static SecureCluster start(
+      Path work, LocalCluster.Builder nodes, SecureCluster.Watcher watcher) throws IOException {
+    return new SecureCluster(work.resolve(SECRETS), nodes.in(work), watcher);
   }
 
   /**
@@ -148,8 +148,11 @@ public final class FolderFixture {
     return Ran.keelson((words + " --config " + settings + " --server " + node.http()).split(" +"));
   }
 
-  static void make(Path work, Path archive) throws Exception {
-    try (SecureCluster cluster = start(work, 3, _ -> {})) {
+  /** An earlier build gets only the contents that feature level 4 can hold. */
+  static void make(Path work, Path archive, boolean isThisBuild) throws Exception {
+    LocalCluster.Builder nodes = LocalCluster.ofNodes(3);
+    var packed = new ArrayList<>(List.of(FACTS, PASSWORD_FILE));
+    try (SecureCluster cluster = start(work, isThisBuild ? nodes.withMqtt() : nodes, _ -> {})) {
       boolean isFirstLevel = levelOf(cluster) == Feature.FIRST_LEVEL;
       cluster.keelson("stream create scans --partitions 2 --retention-size 1G");
       cluster.keelson("stream create devices --max-message-size 16K");
@@ -170,6 +173,11 @@ public final class FolderFixture {
         admin.deleteRecords(trim).all().get();
         admin.deleteTopics(List.of("gone")).all().get();
       }
+      if (isThisBuild) {
+        LevelFiveContents.prepare(cluster, work);
+        LevelFiveContents.write(cluster, 0);
+        packed.add(LevelFiveContents.TOKENS);
+      }
 
       // All that goes to segments and the checkpoint. What follows stays in the write-ahead log.
       for (LocalNode node : cluster.nodes().nodes()) {
@@ -183,6 +191,8 @@ public final class FolderFixture {
       publishAsDevice(cluster, 1);
       if (isFirstLevel) {
         strandExpiredMessages(cluster);
+      } else if (isThisBuild) {
+        LevelFiveContents.write(cluster, 1);
       }
       Files.write(work.resolve(FACTS), factsOf(cluster));
       cluster.nodes().nodes().forEach(LocalNode::kill);
@@ -191,7 +201,8 @@ public final class FolderFixture {
       }
     }
     var tar = new ArrayList<>(List.of("tar", "--owner=0", "--group=0", "--sparse", "-cJf"));
-    tar.addAll(List.of(archive.toString(), "-C", work.toString(), FACTS, PASSWORD_FILE));
+    tar.addAll(List.of(archive.toString(), "-C", work.toString()));
+    tar.addAll(packed);
     tar.addAll(FOLDERS);
     Ran.program(new byte[0], tar).output();
   }

@@ -48,7 +48,7 @@ class FolderFixtureIT {
       var reading =
           new FutureTask<Path>(
               () -> {
-                check(archive);
+                check(archive, folder);
                 return archive;
               });
       Thread.ofPlatform().daemon().start(reading);
@@ -66,18 +66,9 @@ class FolderFixtureIT {
     }
   }
 
-  /** So that the next release's fixture can still be made when the time comes. */
-  @Test
-  void aFolderFromThisBuildIsRead() throws Exception {
-    Path archive = folder.resolve("fresh.tar.xz");
-    FolderFixture.make(Files.createDirectory(folder.resolve("making")), archive);
-
-    check(archive);
-  }
-
   @Test
   void folderThatIsLostBeforeTheMigrationIsRebuiltOnAnEmptyNode() throws Exception {
-    Path work = unpack(FolderFixture.KEPT.resolve("level-1.tar.xz"));
+    Path work = unpack(FolderFixture.KEPT.resolve("level-1.tar.xz"), folder);
     Ran.program("", "rm", "-r", work.resolve("n3").toString()).output();
 
     try (SecureCluster cluster = FolderFixture.open(work, _ -> {})) {
@@ -93,7 +84,7 @@ class FolderFixtureIT {
   /** A first start after 0.2.0 counts as a reboot, so the other two elect nobody by themselves. */
   @Test
   void securedClusterMigratesWithoutANodeThatIsGivenUp() throws Exception {
-    Path work = unpack(FolderFixture.KEPT.resolve("level-1.tar.xz"));
+    Path work = unpack(FolderFixture.KEPT.resolve("level-1.tar.xz"), folder);
     Ran.program("", "rm", "-r", work.resolve("n3").toString()).output();
     SecureCluster.Watcher beforeTheThirdStarts =
         node -> {
@@ -126,7 +117,7 @@ class FolderFixtureIT {
     }
   }
 
-  private Path unpack(Path archive) throws IOException {
+  private static Path unpack(Path archive, Path folder) throws IOException {
     Path work = Files.createTempDirectory(folder, "unpacked");
     Ran.program("", "tar", "-xf", archive.toString(), "-C", work.toString()).output();
     return work;
@@ -145,8 +136,8 @@ class FolderFixtureIT {
         .equals(kept.replaceFirst(" to \\d+,", " to the end,"));
   }
 
-  private void check(Path archive) throws Exception {
-    Path work = unpack(archive);
+  static void check(Path archive, Path folder) throws Exception {
+    Path work = unpack(archive, folder);
     List<String> kept = Files.readAllLines(work.resolve(FolderFixture.FACTS));
 
     try (SecureCluster cluster = FolderFixture.open(work, _ -> {})) {
@@ -171,6 +162,9 @@ class FolderFixtureIT {
         for (int sequence = 0; sequence < 2; sequence++) {
           assertThat(FolderFixture.publishAsDevice(cluster, sequence))
               .contains("\"duplicate\":true");
+        }
+        if (Files.exists(work.resolve(LevelFiveContents.TOKENS))) {
+          LevelFiveContents.check(cluster, node, work);
         }
       }
       assertThat(FolderFixture.publishAsDevice(cluster, 2))
