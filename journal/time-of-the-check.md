@@ -1,0 +1,25 @@
+# The time of the whole check
+
+**The problem.** `.ci/run` had grown to 1,350 s on an idle machine of 32 cores, and must take under 900 s.
+Maven ran the modules in turn, with eight test JVMs in each. One run, on a machine that had other work too:
+
+| in turn | took | its classes' times, summed |
+|---|---|---|
+| `core` | 547 s | 3,725 s |
+| `server` | 100 s | 556 s |
+| `tools`, with the tests of real processes | 601 s | 3,816 s |
+
+**The choice.** No seed, limit or test changed.
+
+- The unit tests run beside the tests of real processes, in a second Maven. The first compute and the second mostly wait, so the
+  check takes about as long as the longer of them. The unit tests run under `nice`, because a real node that lacks CPU gives up its partitions.
+- Long unit tests start first. In the file system's order, two classes of about 140 s ended last in one run. The order comes from the tag `long`, so there is no list of times to keep.
+- The linter starts before the build, with the optimizing compiler. Up to about the same place in `server`'s tests, its main thread took 332 s of CPU instead of 431 s, in one run of each on a busy machine.
+
+**Not chosen.**
+
+| option | why not |
+|---|---|
+| More than eight clusters at once | Starved nodes make tests fail now and then. Not tried. |
+| The longest tests of real processes first | Failsafe 3.5.6 names its file of times by a checksum that cannot be set, as Surefire's can. |
+| Turning off a costly check of the linter | There is none. Fourteen samples of its stack fell in ten checks. |
