@@ -123,7 +123,8 @@ final class FuzzedTransactor {
     channel = connect();
     assertThatEveryTransactionCanBeEnded();
     hangUp();
-    cluster.runFor(millis(100));
+    // A request is charged for until its work ends, even after its client has gone.
+    cluster.await("every request to end", () -> listener.stats().decodedBytes() == 0);
     assertThat(listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
   }
 
@@ -173,9 +174,13 @@ final class FuzzedTransactor {
   private void send(RequestHeader header, byte[] frame) {
     EmbeddedChannel used = channel;
     node.loop().execute(() -> used.writeInbound(Unpooled.wrappedBuffer(frame)));
-    long deadlineNanos = cluster.nanos() + millis(100);
+    long deadlineNanos = cluster.nanos() + millis(600);
     cluster.await(
-        "an answer", () -> !used.outboundMessages().isEmpty() || cluster.nanos() >= deadlineNanos);
+        "an answer",
+        () ->
+            !used.isOpen()
+                || !used.outboundMessages().isEmpty()
+                || cluster.nanos() >= deadlineNanos);
     if (used.readOutbound() instanceof ByteBuf answer) {
       learnFrom(
           AbstractResponse.parseResponse(answer.skipBytes(Integer.BYTES).nioBuffer(), header));
