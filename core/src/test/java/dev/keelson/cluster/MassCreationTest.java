@@ -13,6 +13,7 @@ import dev.keelson.sim.checks.PartitionHistory;
 import dev.keelson.store.StoreSettings;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
  * nodes. For the full size: {@code mvn test -Dtest=MassCreationTest -Dnodes=1000 -Dpartitions=16000
  * -Dtest.heap=48g}.
  */
+@Tag("long")
 class MassCreationTest {
   private static final int NODES = Integer.getInteger("nodes", 24);
   private static final int PARTITIONS = Integer.getInteger("partitions", 5_000);

@@ -39,12 +39,14 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that take several {@link Pieces}. */
+@Tag("long")
 class LargeGroupTest {
   private static final int PARTITIONS = Pieces.ITEMS + 100;
   private static final List<String> TOPICS = List.of("east", "west");

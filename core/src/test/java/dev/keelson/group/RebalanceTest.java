@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("long")
 class RebalanceTest {
   private final GroupCluster rig = new GroupCluster();
   private final ScriptedConsumer north = rig.consumer();

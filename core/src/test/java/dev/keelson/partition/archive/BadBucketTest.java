@@ -23,11 +23,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams whose bucket stalls, lies, or is not the same for all. */
+@Tag("long")
 class BadBucketTest {
   private final TieredStream stream = new TieredStream(3).withHistory(300);
   private final Simulation cluster = stream.cluster;

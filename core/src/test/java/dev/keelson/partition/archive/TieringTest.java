@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Streams whose history is in a bucket that works. */
+@Tag("long")
 class TieringTest {
   @Test
   void aReaderCrossesFromTheBucketToTheDisk() {

@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Partitions in trouble, as when two of five disks go bad, must cost the others nothing. */
+@Tag("long")
 class NeighboursTest {
   private static final int STREAMS = 60;
   private static final int STORE_BYTES = 1 << 20;

@@ -32,8 +32,10 @@ import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssi
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("long")
 class GroupRoutesTest {
   private final Simulation cluster = Simulation.ofNodes(3);
   private final SimHttp http = new SimHttp(cluster);

@@ -22,8 +22,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 
 /** Whatever a client sends, the node does not fail, allocates little, and keeps nothing of it. */
+@Tag("long")
 public class MqttFuzzTest extends PortFuzzing {
   // An input's first byte says what precedes the rest.
   private static final byte NOTHING = 0;

@@ -29,11 +29,13 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What an acknowledgment means, and what is stored. */
+@Tag("long")
 class MqttPublishTest {
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private final SimMqtt mqtt =

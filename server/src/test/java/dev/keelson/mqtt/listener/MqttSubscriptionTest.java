@@ -33,9 +33,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a subscriber is sent, and from where. */
+@Tag("long")
 class MqttSubscriptionTest {
   private final Simulation cluster = Simulation.ofNodes(3).withStream("orders");
   private final SimMqtt mqtt =
