@@ -36,6 +36,10 @@ public record Ran(int exitCode, String out, String err) {
 
   /** In this process, which spares a JVM's start. */
   public static Ran keelson(String... words) {
+    // A time limit only interrupts a test, which may be running a command in a loop.
+    if (Thread.currentThread().isInterrupted()) {
+      throw new AssertionError("interrupted before: keelson " + String.join(" ", words));
+    }
     var out = new StringWriter();
     var err = new StringWriter();
     var command = Keelson.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err));
