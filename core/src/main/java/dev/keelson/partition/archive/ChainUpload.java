@@ -109,7 +109,7 @@ public final class ChainUpload {
     String key = folder + name;
     archive.client.call(
         bucket -> {
-          if (chain.endOffset() == 0) {
+          if (chain.copies().isEmpty()) {
             bucket.put(folder + RestorePoint.NONE_YET, List.of());
           }
           var out = new Encoder();

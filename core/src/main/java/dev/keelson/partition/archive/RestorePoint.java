@@ -80,7 +80,8 @@ public record RestorePoint(
     if (names.isEmpty()
         && seedTerm == 0
         && !bucket.list(folder, "").isEmpty()
-        && bucket.first(folder, Stamp.POINT).isEmpty()) {
+        && bucket.first(folder, Stamp.POINT).isEmpty()
+        && (recovery.version() == 0 || bucket.first(folder, SEED).isEmpty())) {
       throw new IOException(
           folder
               + " has messages, but its point-* objects are missing. Put them back, or to do without that partition's messages, create an empty object there named "

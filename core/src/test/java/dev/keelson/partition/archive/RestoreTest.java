@@ -22,6 +22,8 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -236,6 +238,35 @@ class RestoreTest {
 
     assertThat(requireNonNull(restored(stream.cluster).metadata().topic(NAME)).partitions())
         .isEqualTo(3);
+  }
+
+  @Test
+  void aTrimmedPartitionWithACopyAndNoPointYetDoesNotStopTheRestore() {
+    var stream = compacted();
+    stream.cluster.runFor(seconds(3));
+    String folder = "/" + stream.partitionId + "/";
+    refusePuts(stream, folder);
+    IntStream.range(0, 3).forEach(i -> put(stream, "key" + i, "x"));
+    stream.cluster.trimBefore(stream.partitionId, 1);
+    stream.cluster.runFor(seconds(1));
+    stream.leader().crash(); // Its successor begins a chain at the new start.
+    refusePuts(stream, folder + "point-f");
+    stream.cluster.await(
+        "a copy",
+        () ->
+            stream.bucket.objects.keySet().stream()
+                .anyMatch(key -> key.contains(folder + "copy-")));
+
+    assertThat(emptyNodesAfter(stream.cluster).restore()).isInstanceOf(RestoreResult.Done.class);
+  }
+
+  private static void refusePuts(TieredStream stream, String partOfKey) {
+    stream.bucket.beforePut =
+        key -> {
+          if (key.contains(partOfKey)) {
+            throw new UncheckedIOException(new IOException("refused"));
+          }
+        };
   }
 
   @Test
