@@ -223,7 +223,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N70 | [A group that is reset backward stays ahead in the backup](n70-backup-misses-a-reset.md) | fixed by a step in the guides |
 | N71 | [After a restore, a device with several keys is not told of lost messages](n71-keyed-device-is-not-told.md) | **open** |
 | N72 | [A recovery that loses added partitions stalls numbered publishes](n72-lost-partitions-stall-numbers.md) | **open** |
-| N73 | [Publishes wait for earlier ones that crawl to a former leader](n73-former-leader-holds-publishes.md) | **open** |
+| N73 | [Publishes wait for earlier ones that crawl to a former leader](n73-former-leader-holds-publishes.md) | fixed |
 | N74 | [A catch-up takes its own queue for a long round trip](n74-catch-up-learns-its-own-queue.md) | fixed |
 | MQ2 | [A node that was paused stores a message that is not retained](mq2-paused-node-stores-unretained.md) | **in part** |
 | TX4 | [A late batch of the older protocol joins the next transaction](tx4-late-batch-joins-the-next.md) | undecidable in part |

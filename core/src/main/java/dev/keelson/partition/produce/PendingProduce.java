@@ -97,6 +97,10 @@ final class PendingProduce {
     return attempts;
   }
 
+  boolean isForwarded() {
+    return forwarded;
+  }
+
   boolean isAnswered() {
     return done == null;
   }

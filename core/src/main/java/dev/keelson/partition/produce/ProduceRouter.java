@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * node backs off for 100 ms, so the publish is forwarded instead.
  *
  * <p>Order survives a change of leader, or of the path to it, because nothing is sent the new way
- * until everything sent the old way has been answered or sent back.
+ * until everything sent the old way has been answered, sent back, or given up as unknown.
  */
 final class ProduceRouter implements PendingProduce.Owner {
   static final long PATIENCE_FOR_LEADER_NANOS = Nanos.millis(500);
@@ -34,6 +34,11 @@ final class ProduceRouter implements PendingProduce.Owner {
 
   private static final long LEADERLESS_FOR_NANOS = Nanos.seconds(2);
   private static final int PROMPT_ATTEMPTS = 3;
+
+  /** A partition must take writes within 2 s, however slowly a former leader's answers come. */
+  private static final long OVERDUE_NANOS = Nanos.millis(1_500);
+
+  private static final long PATIENCE_FOR_FORMER_LEADER_NANOS = Nanos.millis(150);
 
   private final long partitionId;
   private final Loop loop;
@@ -61,6 +66,8 @@ final class ProduceRouter implements PendingProduce.Owner {
   private int forwarded;
   private PeerRpc.@Nullable Path forwardedBy;
   private int forwardedTo = -1;
+  private long replacedAtNanos = Long.MAX_VALUE;
+  private int timesGivenUp;
   private int hint = -1;
 
   /** The nodes that sent a publish back and could name no leader, the latest last. */
@@ -249,6 +256,7 @@ final class ProduceRouter implements PendingProduce.Owner {
 
   private final class Forwarded implements ProduceForwarder.Callback {
     private final PendingProduce publish;
+    private final int givenUpBefore = timesGivenUp;
 
     Forwarded(PendingProduce publish) {
       this.publish = publish;
@@ -256,10 +264,35 @@ final class ProduceRouter implements PendingProduce.Owner {
 
     @Override
     public void accept(@Nullable Outcome outcome, int nextLeader) {
-      publish.onForwardEnded(outcome, nextLeader);
-      forwarded--;
-      drain();
+      if (givenUpBefore == timesGivenUp) {
+        publish.onForwardEnded(outcome, nextLeader);
+        forwarded--;
+        drain();
+      }
     }
+  }
+
+  /** Ends overdue calls to a node that no longer leads, as the end of its link would. */
+  private void giveUpOnFormerLeader(long nowNanos) {
+    int leader = forwarded > 0 ? leader(replica()) : -1;
+    replacedAtNanos =
+        leader < 0 || leader == forwardedTo ? Long.MAX_VALUE : Math.min(replacedAtNanos, nowNanos);
+    if (replacedAtNanos > nowNanos - PATIENCE_FOR_FORMER_LEADER_NANOS
+        || oldestUnanswered == null
+        || nowNanos - oldestUnanswered.arrivedNanos < OVERDUE_NANOS) {
+      return;
+    }
+    var overdue = new ArrayList<PendingProduce>();
+    for (PendingProduce each = oldestUnanswered; each != null; each = each.newerUnanswered) {
+      if (each.isForwarded()) {
+        overdue.add(each);
+      }
+    }
+    timesGivenUp++;
+    waitsForTick = true; // An answer may bring the next publish, which must not leave yet.
+    overdue.forEach(each -> each.onForwardEnded(new Outcome.Unknown(), leader));
+    forwarded = 0;
+    replacedAtNanos = Long.MAX_VALUE;
   }
 
   private @Nullable Replica replica() {
@@ -370,6 +403,7 @@ final class ProduceRouter implements PendingProduce.Owner {
     }
     if (oldestUnanswered == null && queue.isEmpty() && sentBack.isEmpty()) {
       hint = -1;
+      replacedAtNanos = Long.MAX_VALUE;
       if (!stalled) {
         knewNoLeader.clear();
       }
@@ -380,6 +414,7 @@ final class ProduceRouter implements PendingProduce.Owner {
       oldestUnanswered.giveUp();
     }
     shed();
+    giveUpOnFormerLeader(nowNanos);
     waitsForTick = false;
     drain();
     hint = -1;
