@@ -78,6 +78,10 @@ The aims were four times the first and 1.5 times the second. With one node's fsy
 - A node's call to itself is answered on the calling loop, and the coordinators listen on shards. The simulator hid most of that, since its clients moved on to another node. It showed only as orphans that were never aborted, and on real processes nothing began at all.
 - "A Kafka client never uses a sequence number twice." librdkafka does, after it aborts a transaction with a batch in doubt. The new message was acknowledged as a duplicate, and its transaction committed without it.
   A duplicate must now be of the same transaction as its original, and a transaction's first batch must have the same content, since a late batch may have taken its place. The simulated clients never gave a batch up, so only a recorded run on real processes found this.
+- "Its coordinator has cleared a transaction's offset, so it cannot be late." It can wait for the group's coordinator afterwards, while the client retries elsewhere and commits ten more transactions. One seed in 800 found that (20474).
+  The repeat counted as the latest commit, so its marker dropped the later transactions' offsets. One producer's offsets are now ordered by their transactions.
+  A new coordinator of the group has also forgotten which markers it has had, so a repeated marker could apply such an offset. Storing the writer with every offset would end that, at a cost in memory for five million of them.
+  Instead a transaction's offsets now pass [the rules for late requests](late-requests-dated.md), as every other commit does.
 - A producer whose ID was unknown got a new one. After a restore it then went on from commits that the restore had undone. It is now fenced.
 - "The end of a partition" had one meaning. MQTT's search for a retained message needs the true end, or it would give up on a message that lies behind an open transaction.
 

@@ -90,7 +90,7 @@ final class LateRequests {
 
   /** Null if the request changes nothing that a later one could have changed. */
   private static @Nullable Subject subjectOf(Envelope envelope) {
-    return switch (envelope.request()) {
+    return switch (envelope.change()) {
       case OffsetCommitRequestData commit ->
           subject(commit.groupId(), commit.memberId(), commit.groupInstanceId());
       case JoinGroupRequestData join

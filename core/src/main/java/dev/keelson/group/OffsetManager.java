@@ -88,7 +88,7 @@ final class OffsetManager {
       return false;
     }
     long sinceMillis = state.nowMillis() - Nanos.toMillis(ageNanos) - 1;
-    return movesOf(envelope.request())
+    return movesOf(envelope.change())
         .filter(move -> !envelope.wasFresh() || move.goesBack())
         .anyMatch(
             move ->

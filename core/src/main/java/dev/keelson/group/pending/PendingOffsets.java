@@ -17,7 +17,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Keeps the offsets of open transactions until their markers come. Of two commits of one offset,
- * the one that was made later counts.
+ * the one that was made later counts. One producer's transactions are ordered by their serials,
+ * since a repeat of an earlier one's request can arrive last.
  */
 public final class PendingOffsets {
   private static final int REMEMBERED_ENDS = 1_024;
@@ -82,12 +83,16 @@ public final class PendingOffsets {
                 GroupRecordKey.offset(
                     group, key.name().substring(0, key.name().indexOf('/')), key.partition());
             state.put(place, pending.offset());
-            drop(
-                at(place),
-                other -> other.offset().commitMillis() < pending.offset().commitMillis());
+            drop(at(place), other -> isEarlier(other, pending));
           }
           state.put(key, null);
         });
+  }
+
+  private static boolean isEarlier(Pending one, Pending other) {
+    return one.transaction().producerId() == other.transaction().producerId()
+        ? one.transaction().serial() < other.transaction().serial()
+        : one.offset().commitMillis() < other.offset().commitMillis();
   }
 
   private void drop(SortedMap<GroupRecordKey, Pending> among, Predicate<Pending> goes) {
