@@ -15,3 +15,5 @@ A running node still treats an unreadable segment as damaged. All that follows f
 **Test.** `ReadErrorTest` fails each read of a start in turn.
 
 **Cost.** Availability: a node with a sector of its log or checkpoint that stays unreadable [needs an operator](../../docs/incidents.md#a-dead-node), where it used to catch up by itself. An error late in a start finds done what any start that is cut short has done: it has removed second copies of entries that are in the log.
+
+**Since then** checkpoints have sections. `ReadErrorTest` fails each read of such a start too, and nothing is given up.
