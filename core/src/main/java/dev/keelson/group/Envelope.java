@@ -1,7 +1,6 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Requester;
-import dev.keelson.group.pending.TransactionRequests;
 import dev.keelson.group.state.Caller;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.TopicIds;
@@ -23,7 +22,6 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
-import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -246,13 +244,6 @@ record Envelope(
         after,
         version,
         request);
-  }
-
-  /** The request, as the rules for late ones see it: a transaction's offsets are a commit too. */
-  ApiMessage change() {
-    return request instanceof TxnOffsetCommitRequestData commit
-        ? TransactionRequests.asPlain(commit)
-        : request;
   }
 
   /** A commit travels in a version that has only names, but must not reach a topic's namesake. */

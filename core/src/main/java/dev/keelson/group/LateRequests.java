@@ -11,6 +11,7 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,8 +91,10 @@ final class LateRequests {
 
   /** Null if the request changes nothing that a later one could have changed. */
   private static @Nullable Subject subjectOf(Envelope envelope) {
-    return switch (envelope.change()) {
+    return switch (envelope.request()) {
       case OffsetCommitRequestData commit ->
+          subject(commit.groupId(), commit.memberId(), commit.groupInstanceId());
+      case TxnOffsetCommitRequestData commit ->
           subject(commit.groupId(), commit.memberId(), commit.groupInstanceId());
       case JoinGroupRequestData join
           when !join.memberId().isEmpty() || join.groupInstanceId() != null ->

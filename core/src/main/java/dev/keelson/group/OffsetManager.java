@@ -39,6 +39,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -88,7 +89,7 @@ final class OffsetManager {
       return false;
     }
     long sinceMillis = state.nowMillis() - Nanos.toMillis(ageNanos) - 1;
-    return movesOf(envelope.change())
+    return movesOf(envelope.request())
         .filter(move -> !envelope.wasFresh() || move.goesBack())
         .anyMatch(
             move ->
@@ -116,6 +117,8 @@ final class OffsetManager {
           moves.add(new Move(key.group(), table.offset(key), each.committedOffset()));
         }
       }
+    } else if (request instanceof TxnOffsetCommitRequestData commit) {
+      return movesOf(TransactionRequests.asPlain(commit));
     } else if (request instanceof OffsetDeleteRequestData delete) {
       for (var topic : delete.topics()) {
         for (var each : topic.partitions()) {

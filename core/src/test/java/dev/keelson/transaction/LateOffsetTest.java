@@ -30,6 +30,7 @@ class LateOffsetTest {
   private final Simulation cluster = Simulation.ofNodes(3);
   private final TransactionNodes nodes = new TransactionNodes(cluster, 1 << 20);
   private SimNode via = cluster.withStream("orders").node(1);
+  private long producerId = 7;
 
   @BeforeEach
   void awaitTheGroupsCoordinator() {
@@ -65,6 +66,20 @@ class LateOffsetTest {
     assertThat(committedOffset()).contains(20L);
   }
 
+  @Test
+  void aLateRepeatDropsNoLaterOffsetOfAnotherProducer() {
+    assertThat(offer(1, 10, 2, 0)).isTrue();
+    producerId++;
+    assertThat(offer(1, 20, 3, 0)).isTrue();
+    producerId--;
+    offer(1, 10, 1, seconds(1));
+    mark(1);
+    producerId++;
+    mark(1);
+
+    assertThat(committedOffset()).contains(20L);
+  }
+
   /** Returns whether the coordinator carried the request out. */
   private boolean offer(int epoch, long offset, long connection, long ageNanos) {
     var topic =
@@ -75,7 +90,7 @@ class LateOffsetTest {
     var commit =
         new TxnOffsetCommitRequestData()
             .setGroupId(GROUP)
-            .setTransactionalId(TransactionRequests.nameOf(Transaction.firstOf(7, epoch)))
+            .setTransactionalId(TransactionRequests.nameOf(Transaction.firstOf(producerId, epoch)))
             .setTopics(List.of(topic));
     return answerTo(
         done ->
@@ -92,7 +107,8 @@ class LateOffsetTest {
 
   private void mark(int epoch) {
     while (!answerTo(
-        done -> groups().endTransaction(GROUP, Transaction.firstOf(7, epoch), true, done))) {
+        done ->
+            groups().endTransaction(GROUP, Transaction.firstOf(producerId, epoch), true, done))) {
       cluster.runFor(millis(100));
     }
   }

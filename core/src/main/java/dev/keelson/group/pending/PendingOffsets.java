@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the offsets of open transactions until their markers come. Of two commits of one offset,
@@ -47,11 +48,22 @@ public final class PendingOffsets {
     if (transaction.serial()
         <= ended.getOrDefault(new Writer(place.group(), transaction.producerId()), -1L)) {
       return Errors.INVALID_PRODUCER_EPOCH;
+    } else if (repeats(table.pending().get(key), offset)) {
+      return Errors.NONE;
     } else if (!table.hasRoom(place.group(), table.growthBytes(key, pending))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }
     state.put(key, pending);
     return Errors.NONE;
+  }
+
+  /** A repeat must not make its offset the latest. */
+  private static boolean repeats(@Nullable Pending known, Offset offset) {
+    return known != null
+        && known.offset().partitionId() == offset.partitionId()
+        && known.offset().offset() == offset.offset()
+        && known.offset().leaderEpoch() == offset.leaderEpoch()
+        && known.offset().metadata().equals(offset.metadata());
   }
 
   public boolean hasAnyFor(GroupRecordKey place) {
