@@ -83,7 +83,8 @@ final class ThreadPlan {
     if (isFull && (wanted > threads || !hasThreadOver(FULL, divide(threads)))) {
       use(Math.max(wanted, threads));
     } else if (roomyReviews > REVIEWS_BEFORE_MERGE) {
-      use(wanted);
+      // What is saved by taking away more than half is a guess, and a wrong one means a backlog.
+      use(Math.max(wanted, Math.ceilDiv(threads, 2)));
     }
   }
 

@@ -54,6 +54,23 @@ class ThreadPlanTest {
   }
 
   @Test
+  void backlogDoesNotEndWithFewerThreadsThanThereWereBefore() {
+    double[] loads = new double[6];
+    Arrays.fill(loads, 0.24);
+    carry(loads);
+    int before = plan.threads();
+    plan.onBacklog(0);
+    plan.onBacklog(0);
+
+    for (int review = 0; review < 10; review++) {
+      plan.review(loads);
+      assertThat(plan.threads()).isGreaterThanOrEqualTo(before);
+    }
+
+    assertThat(plan.threads()).isEqualTo(before);
+  }
+
+  @Test
   void loadThatWaversMovesNoShard() {
     carry(0.2, 0.2, 0.2, 0.2, 0.2, 0.2);
     int[] before = plan.threadOfShard();
