@@ -32,7 +32,7 @@ final class ThreadPlan {
   private static final long MAX_SPACING_NANOS = Nanos.millis(1);
 
   /** Without this, a lightly loaded node would have a turn for nearly every packet. */
-  private static final long MIN_SPACING_NANOS = Nanos.micros(200);
+  private static final long MIN_SPACING_NANOS = Nanos.micros(300);
 
   private final int min;
   private final int max;

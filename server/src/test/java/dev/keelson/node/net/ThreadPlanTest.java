@@ -13,7 +13,7 @@ class ThreadPlanTest {
     carry(0.05, 0.05, 0.05, 0.05, 0.05, 0.05);
 
     assertThat(plan.threads()).isOne();
-    assertThat(plan.spacingNanos()).isEqualTo(200_000);
+    assertThat(plan.spacingNanos()).isEqualTo(300_000);
   }
 
   @Test
