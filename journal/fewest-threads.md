@@ -43,7 +43,7 @@ The commit "Use the fewest threads that keep up, and act at once when there is t
 | at once, five | 1,722 | 0.32 | 5.6 | 8.6 | 2,950 |
 
 A millisecond of p99 costs the six nodes about one core between them, whichever way it is bought. **Neither side wins at every load.** A node with most of a core to spare should spend it, and a busy one should gather
-before it takes another thread. So the spacing follows the node's load: 0.2 ms up to two thirds of a core, and 1 ms from a whole one. With no spacing at all a node had 7,400 turns a second, nearly one for each packet, and carried 2,600 to 3,200 messages a CPU-second at a p99 of 6.1 to 6.4. That replaces the spacing by the disk's speed, and its exception for a node that only forwards.
+before it takes another thread. So the spacing follows the node's load: 0.2 ms up to two thirds of a core, and 1 ms from a whole one. With no spacing at all a node had 7,400 turns a second, nearly one for each packet, and carried 2,600 to 3,200 messages a CPU-second at a p99 of 6.1 to 6.4. ([The 0.2 ms went later.](light-load.md)) That replaces the spacing by the disk's speed, and its exception for a node that only forwards.
 
 **Syncs** start every millisecond, up to four at a time. The last row is quicker, but [a volume that allows 3,000 operations a second](store-capped-volumes.md) would stall.
 A disk whose syncs take over 10 ms gets only two at a time.

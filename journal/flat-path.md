@@ -23,9 +23,9 @@ On a quiet machine of 32 cores. Times are in ms, and semicolons separate runs.
 | light, with relayed syncs | p99; a CPU-second | | 6.1; 3,742 | 5.5; 5,500 |
 | light, before they were added, on another host | | | 5.8; 4,209 | |
 
-The worst second is always the one in which the slow node's hand-offs end. Its cause was not traced: fuller threads, a change of plan just then, or a longer collection. With four threads fixed, that second had 15.9.
+The worst second is always the one in which the slow node's hand-offs end. Its cause was [a longer collection](collections-at-the-peak.md).
 
-At light load, CPU and latency still trade against each other. With turns at least 0.5 ms apart instead of 0.2, the last row became 6.7 and 4,958. Latency wins, so 0.2 stays.
+At light load, CPU and latency still trade against each other. With turns at least 0.5 ms apart instead of 0.2, the last row became 6.7 and 4,958. Latency wins, and [turns are no longer spaced there](light-load.md).
 
 ## What each change gains
 
@@ -49,8 +49,8 @@ Together the shards' Java fell by 8% against the sockets' time in the same profi
 |---|---|
 | **No garbage.** The guess was that it evicts the caches. | To add 4.2 KB of small objects to each message cost 1 µs of 127. So the remaining 4.4 KB cost about as much, and to remove them would make every Raft message and entry a reused, mutable view. What garbage does cost is a pause of 5 to 15 ms every 6 s at high load. |
 | **Touching all of a partition's 30 to 50 objects at once,** so that the misses overlap | 10% *more* time in Java. On this virtual machine a load that misses the TLB takes 400 to 600 ns, even in huge pages, and such misses do not seem to overlap. |
-| **Relayed syncs:** a thread that ends a sync goes on with the next, 0.8 ms apart at least. The commit "Relay syncs on their own threads, and plan threads by the cost of turns" has it. | At light load on tmpfs, the log's threads slept 950 times a second instead of 1,850, and took 38 µs a message instead of 52. But on ext4 and a quiet machine it showed no gain: 6.1 ms and 3,742 against 5.8 and 4,209, and at a p99 of 6.7, 4,597 against 4,958. Those were on two hosts, so the loss is not certain. **They stay for now.** The commit "Let only loops start syncs again, and record the figures" removes them, for a comparison on one host. With its timing, seed 960 of `UnfitLeaderTest.newLeaderThatLosesPacketsDoesNotStallAHealthyMajority` saves nothing for over 2 s, which was not traced. |
-| A young generation of 60% instead of 40 | It stays, from 4 GiB of `--memory` on, but was not measured alone. It makes pauses rarer, and longer when much survives. |
+| **Relayed syncs:** a thread that ends a sync goes on with the next, 0.8 ms apart at least. The commit "Relay syncs on their own threads, and plan threads by the cost of turns" has it. | At light load on tmpfs, the log's threads slept 950 times a second instead of 1,850, and took 38 µs a message instead of 52. But on ext4 and a quiet machine it showed no gain: 6.1 ms and 3,742 against 5.8 and 4,209, and at a p99 of 6.7, 4,597 against 4,958. Those were on two hosts, so the loss is not certain. **They stay,** since [on one host they saved 7 µs](light-load.md). The commit "Let only loops start syncs again, and record the figures" removes them, for a comparison on one host. With its timing, seed 960 of `UnfitLeaderTest.newLeaderThatLosesPacketsDoesNotStallAHealthyMajority` saves nothing for over 2 s, which was not traced. |
+| A young generation of 60% instead of 40 | It made pauses rarer but longer, and [was taken back](collections-at-the-peak.md). |
 | Huge pages for all memory, and not only for the heap and the code | no gain in Java. The launcher already has compact headers. |
 | The compiler's usual inlining | 4% less time in Java, and three times the compiler's, 25 s after the start |
 | Turns 1.5 ms apart instead of 1 | high: the same CPU, and a p99 of 17.3 instead of 14.6 |

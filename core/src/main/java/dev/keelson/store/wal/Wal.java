@@ -51,7 +51,7 @@ public final class Wal {
   private static final long MIN_GAP_NANOS = Nanos.millis(1);
 
   /** Gaps may be this short, if each sync can then start just as an earlier one ends. */
-  private static final long MIN_RELAY_GAP_NANOS = Nanos.millis(1);
+  private static final long MIN_RELAY_GAP_NANOS = Nanos.micros(800);
 
   private static final long MAX_GAP_NANOS = Nanos.millis(2);
 

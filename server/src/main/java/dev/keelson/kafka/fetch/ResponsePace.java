@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class ResponsePace {
   /** On a quiet node, and for a consumer that has more waiting. */
-  static final long SHORTEST_NANOS = Nanos.micros(2_200);
+  static final long SHORTEST_NANOS = Nanos.millis(3) / 2;
 
   static final long LONGEST_NANOS = Nanos.millis(10);
 

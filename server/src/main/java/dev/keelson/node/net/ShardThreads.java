@@ -443,8 +443,12 @@ final class ShardThreads implements Loops.Runner {
     }
 
     private void awaitWork() {
-      // A busy thread has input by now, and to set a timer in vain is dear on a virtual machine.
-      if (hasWorked && !hasMore && poller != null && poller.await(nowNanos, 0)) {
+      // Input has gathered by now, and to set a timer in vain is dear on a virtual machine.
+      if (spacingNanos > 0
+          && hasWorked
+          && !hasMore
+          && poller != null
+          && poller.await(nowNanos, 0)) {
         return;
       }
       long dueNanos = hasMore ? 0 : Long.MAX_VALUE;

@@ -26,13 +26,10 @@ final class ThreadPlan {
 
   private static final int REVIEWS_BEFORE_MERGE = 3;
 
-  // Between these loads of the node, the spacing of turns rises from its minimum to its maximum.
+  // Between these loads of the node, the spacing of turns rises from nothing to its maximum.
   private static final double SPACED_FROM = 0.6;
   private static final double SPACED_FULLY = SPACED_FROM + 0.4;
   private static final long MAX_SPACING_NANOS = Nanos.millis(1);
-
-  /** Without this, a lightly loaded node would have a turn for nearly every packet. */
-  private static final long MIN_SPACING_NANOS = Nanos.micros(300);
 
   private final int min;
   private final int max;
@@ -63,12 +60,12 @@ final class ThreadPlan {
   }
 
   /**
-   * How far apart a thread's turns should start. A node with time to spare hardly waits. A busy one
-   * lets work gather, which is cheaper than a further thread.
+   * How far apart a thread's turns should start. A node with time to spare does not wait. A busy
+   * one lets work gather, which is cheaper than a further thread.
    */
   long spacingNanos() {
     double share = (Arrays.stream(loads).sum() - SPACED_FROM) / (SPACED_FULLY - SPACED_FROM);
-    return Math.clamp((long) (MAX_SPACING_NANOS * share), MIN_SPACING_NANOS, MAX_SPACING_NANOS);
+    return Math.clamp((long) (MAX_SPACING_NANOS * share), 0, MAX_SPACING_NANOS);
   }
 
   /** Takes each shard's load in the last period. Time spent waiting for a core is no load. */

@@ -9,11 +9,11 @@ class ThreadPlanTest {
   private final ThreadPlan plan = new ThreadPlan(6, 1, 6);
 
   @Test
-  void lightLoadHasOneThreadThatHardlyWaits() {
+  void lightLoadHasOneThreadThatDoesNotWait() {
     carry(0.05, 0.05, 0.05, 0.05, 0.05, 0.05);
 
     assertThat(plan.threads()).isOne();
-    assertThat(plan.spacingNanos()).isEqualTo(300_000);
+    assertThat(plan.spacingNanos()).isZero();
   }
 
   @Test
