@@ -9,11 +9,11 @@ class ThreadPlanTest {
   private final ThreadPlan plan = new ThreadPlan(6, 1, 6);
 
   @Test
-  void lightLoadHasOneThreadThatHardlyWaits() {
+  void lightLoadHasOneThreadThatDoesNotWait() {
     carry(0.05, 0.05, 0.05, 0.05, 0.05, 0.05);
 
     assertThat(plan.threads()).isOne();
-    assertThat(plan.spacingNanos()).isEqualTo(200_000);
+    assertThat(plan.spacingNanos()).isZero();
   }
 
   @Test
@@ -51,6 +51,23 @@ class ThreadPlanTest {
 
     carry(0.05, 0.05, 0.05, 0.05, 0.05, 0.05);
     assertThat(plan.threads()).isOne();
+  }
+
+  @Test
+  void backlogDoesNotEndWithFewerThreadsThanThereWereBefore() {
+    double[] loads = new double[6];
+    Arrays.fill(loads, 0.24);
+    carry(loads);
+    int before = plan.threads();
+    plan.onBacklog(0);
+    plan.onBacklog(0);
+
+    for (int review = 0; review < 10; review++) {
+      plan.review(loads);
+      assertThat(plan.threads()).isGreaterThanOrEqualTo(before);
+    }
+
+    assertThat(plan.threads()).isEqualTo(before);
   }
 
   @Test
