@@ -6,10 +6,11 @@
 
 **Cause.** To keep publishes in order, `ProduceRouter` sent nothing to a new leader until the former one had answered all that it was sent, or that link had ended. A link that still moves a few bytes does not end.
 
-**Fix.** Once a publish has waited for 1.5 s, and another leader has been known for 150 ms, the calls to the former one end as unknown, just as they do when a link ends. Numbered batches are sent again, and late answers are ignored.
+**Fix.** Once a node has forwarded for 1.5 s with nothing saved, and another leader has been known for 150 ms, the calls to the former one end as unknown, just as they do when a link ends. Numbered batches are sent again, and late answers are ignored.
 To close the link would do the same, but to all the partitions that use it.
 
 **A wrong guess** was that this needs each forwarded publish to name its term. But order is not promised behind an unknown outcome, and numbers keep a late copy out.
+The first fix went by the age of the oldest publish. Seed 6010 still failed, since its links kept ending, and took the old publishes with them.
 
 **Cost.** An unnumbered publish that would have been answered later still is now told that its outcome is unknown.
 

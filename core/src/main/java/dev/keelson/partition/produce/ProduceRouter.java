@@ -67,6 +67,7 @@ final class ProduceRouter implements PendingProduce.Owner {
   private PeerRpc.@Nullable Path forwardedBy;
   private int forwardedTo = -1;
   private long replacedAtNanos = Long.MAX_VALUE;
+  private long forwardingInVainSinceNanos = Long.MAX_VALUE;
   private int timesGivenUp;
   private int hint = -1;
 
@@ -183,6 +184,9 @@ final class ProduceRouter implements PendingProduce.Owner {
   public void onSaved(PendingProduce saved) {
     progressAtNanos = loop.nanos();
     leaderlessUntilNanos = 0;
+    if (!saved.cameFromPeer()) {
+      forwardingInVainSinceNanos = Long.MAX_VALUE;
+    }
     budget.onSaved(saved, progressAtNanos);
     if (Stage.isSampled(saved.arrival)) {
       loop.waitedSince(saved.arrivedNanos, saved.attempts() > 0 ? Stage.FORWARD : Stage.COMMIT);
@@ -274,12 +278,14 @@ final class ProduceRouter implements PendingProduce.Owner {
 
   /** Ends overdue calls to a node that no longer leads, as the end of its link would. */
   private void giveUpOnFormerLeader(long nowNanos) {
+    if (forwarded > 0) {
+      forwardingInVainSinceNanos = Math.min(forwardingInVainSinceNanos, nowNanos);
+    }
     int leader = forwarded > 0 ? leader(replica()) : -1;
     replacedAtNanos =
         leader < 0 || leader == forwardedTo ? Long.MAX_VALUE : Math.min(replacedAtNanos, nowNanos);
     if (replacedAtNanos > nowNanos - PATIENCE_FOR_FORMER_LEADER_NANOS
-        || oldestUnanswered == null
-        || nowNanos - oldestUnanswered.arrivedNanos < OVERDUE_NANOS) {
+        || forwardingInVainSinceNanos > nowNanos - OVERDUE_NANOS) {
       return;
     }
     var overdue = new ArrayList<PendingProduce>();
