@@ -39,6 +39,11 @@ public interface Network {
     /** Bytes that have been read in all, including those of a frame that is not yet whole. */
     long arrivedBytes();
 
+    /** Whether the operating system holds input that has yet to be read. Any loop may ask. */
+    default boolean hasUnreadInput() {
+      return false;
+    }
+
     /** What this end has sent in all. It is none where the operating system does not say. */
     default Packets packets() {
       return Packets.NONE;

@@ -39,6 +39,25 @@ class HealthyMajorityTest {
   }
 
   @Test
+  void inputThatWaitsUnreadEndsNoLinkForAFewSeconds() {
+    writeThrough(cluster.followersOf("scans").getFirst());
+    SimNode leader = cluster.leaderOf("scans");
+    var peers = cluster.followersOf("scans").stream().map(SimNode::processId).toList();
+
+    cluster.nodes().forEach(node -> node.host().hasUnreadInput = true);
+    leader.stallDataConnections();
+
+    assertThat(
+            cluster.runUntil(() -> !peers.stream().allMatch(leader::isLinkedToProcess), seconds(4)))
+        .as("a link has ended")
+        .isFalse();
+    cluster.runFor(seconds(4));
+    var publish = cluster.publish(leader, "scans", "parcel 7 left the depot");
+    cluster.runFor(RESUME_WITHIN_NANOS);
+    assertThat(publish.isSaved()).as("saved, over new links").isTrue();
+  }
+
+  @Test
   void writesResumeWhenEveryOldAndNewDataConnectionOfTheLeaderStalls() {
     SimProducer producer = writeThrough(cluster.followersOf("scans").getFirst());
 

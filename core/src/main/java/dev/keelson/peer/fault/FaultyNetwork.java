@@ -215,6 +215,12 @@ public final class FaultyNetwork implements Network {
     }
 
     @Override
+    public boolean hasUnreadInput() {
+      Connection open = real;
+      return open != null && inbound.isClear() && open.hasUnreadInput();
+    }
+
+    @Override
     public Packets packets() {
       Connection open = real;
       return open == null

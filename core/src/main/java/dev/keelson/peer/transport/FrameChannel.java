@@ -87,6 +87,10 @@ final class FrameChannel implements Network.Handler {
     return connection == null ? 0 : connection.arrivedBytes();
   }
 
+  boolean hasUnreadInput() {
+    return connection != null && connection.hasUnreadInput();
+  }
+
   Packets packets() {
     return connection == null ? Packets.NONE : connection.packets();
   }

@@ -31,6 +31,8 @@ final class Link {
   /** TCP sends a lost packet again after 200 ms, so this is more than one unlucky packet. */
   private static final long STALL_NANOS = Nanos.millis(500);
 
+  private static final long LONGEST_UNREAD_NANOS = Nanos.seconds(5);
+
   /** Data is looked at once a tick, so data that moves can seem to have stood still this long. */
   private static final long TICK_SLACK_NANOS = Nanos.millis(25);
 
@@ -209,8 +211,14 @@ final class Link {
       dataMovedAtNanos = loop.nanos();
     }
     arrivedBytesAtTick = arrivedBytes;
-    return nowNanos - Math.min(dataMovedAtNanos, heartbeatAtNanos + pace.extraSilenceNanos())
-        > STALL_NANOS;
+    return isStall(data.channel(), nowNanos - dataMovedAtNanos)
+        || isStall(control, nowNanos - heartbeatAtNanos - pace.extraSilenceNanos());
+  }
+
+  /** Input that waits in this machine shows that the node is behind, and the network sound. */
+  private static boolean isStall(FrameChannel channel, long stillNanos) {
+    return stillNanos > STALL_NANOS
+        && (stillNanos > LONGEST_UNREAD_NANOS || !channel.hasUnreadInput());
   }
 
   /**

@@ -103,6 +103,10 @@ public final class SimNetwork {
     private boolean powered = true;
     private long lagNanos;
     private double lossShare;
+
+    /** Makes what a stall holds back look as if it waited in this machine's own sockets. */
+    public boolean hasUnreadInput;
+
     private long sentFrames;
     private long sentBytes;
 

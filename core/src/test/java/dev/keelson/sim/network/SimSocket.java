@@ -101,6 +101,11 @@ final class SimSocket implements Network.Connection {
   }
 
   @Override
+  public boolean hasUnreadInput() {
+    return process.host.hasUnreadInput;
+  }
+
+  @Override
   public long arrivedBytes() {
     return readBytes + (other == null ? 0 : other.partlyDeliveredBytes());
   }

@@ -128,6 +128,11 @@ final class PeerSocket implements Network.Connection, LoopSocket.Handler {
   }
 
   @Override
+  public boolean hasUnreadInput() {
+    return TcpInfo.isReadable(channel);
+  }
+
+  @Override
   public Packets packets() {
     return TcpInfo.packetsOf(channel);
   }

@@ -2,6 +2,8 @@ package dev.keelson.node.net;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import dev.keelson.os.Libc;
 import dev.keelson.peer.health.Packets;
@@ -10,10 +12,12 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
-/** Linux's counts of a connection's packets: see tcp(7). Netty reads only the older fields. */
+/** What Linux knows of a connection: see tcp(7). Netty reads only the older fields. */
 final class TcpInfo {
   private static final Libc GETSOCKOPT =
       new Libc("getsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
+  private static final Libc POLL = new Libc("poll", ADDRESS, JAVA_LONG, JAVA_INT);
+  private static final short POLLIN = 1;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
 
@@ -36,6 +40,17 @@ final class TcpInfo {
           socket.fd().intValue(), IPPROTO_TCP, TCP_INFO, info, arena.allocateFrom(JAVA_INT, BYTES));
       return new Packets(
           count(info, DATA_SEGS_OUT), count(info, TOTAL_RETRANS) - count(info, DSACK_DUPS));
+    }
+  }
+
+  static boolean isReadable(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment pollfd = arena.allocateFrom(JAVA_INT, socket.fd().intValue(), 0);
+      pollfd.set(JAVA_SHORT, Integer.BYTES, POLLIN);
+      return POLL.call(pollfd, 1L, 0) > 0;
     }
   }
 

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -130,6 +131,28 @@ class TcpNetworkTest {
     assertThat(callers.usedBytes()).isLessThanOrEqualTo(callers.capacityBytes());
     for (Socket socket : crowd) {
       socket.close();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void inputCountsAsUnreadUntilTheLoopHasReadIt() throws IOException {
+    var accepted = new ArrayList<Network.Connection>();
+    network.listen(
+        connection -> {
+          accepted.add(connection);
+          return called;
+        });
+    try (var socket = new Socket(address.host(), address.port())) {
+      runUntil(() -> !accepted.isEmpty());
+      assertThat(accepted.getFirst().hasUnreadInput()).isFalse();
+
+      socket.getOutputStream().write(ByteBuffer.allocate(5).putInt(1).array());
+      assertThat(LongStream.range(0, 1_000_000).anyMatch(_ -> accepted.getFirst().hasUnreadInput()))
+          .isTrue();
+
+      runUntil(() -> !called.frames.isEmpty());
+      assertThat(accepted.getFirst().hasUnreadInput()).isFalse();
     }
   }
 
