@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
@@ -127,7 +128,17 @@ public final class ArchiveBenchmark {
           bytes += record.serializedValueSize();
         }
       }
-      return bytes / 1e6 / secondsSince(startNanos);
+      double rate = bytes / 1e6 / secondsSince(startNanos);
+      consumer.metrics().values().forEach(ArchiveBenchmark::printIfOfFetches);
+      return rate;
+    }
+  }
+
+  private static void printIfOfFetches(Metric metric) {
+    String name = metric.metricName().name();
+    if (name.matches("fetch-(total|size-avg|latency-avg)")
+        && !metric.metricName().tags().containsKey("topic")) {
+      System.out.printf("%s %.1f%n", name, (Double) metric.metricValue());
     }
   }
 
