@@ -120,6 +120,23 @@ class FetchApiTest {
   }
 
   @Test
+  void everyAnswerToAReplayIsFull() {
+    openSession();
+    for (int i = 0; i < 100; i++) {
+      first.save(batch("x".repeat(50_000)));
+    }
+    first.onDisk = true;
+
+    for (int offset = 0; offset < 100; offset += 20) {
+      consumer.send(12, next(at(0, offset).setPartitionMaxBytes(1 << 20)).setMaxBytes(50 << 20));
+      first.finishDiskReads();
+      assertThat(answeredValues().stream().map(String::length)).hasSize(20);
+      first.finishDiskReads();
+      node.runMillis(2);
+    }
+  }
+
+  @Test
   void whatWasReadAheadIsNotSentToAConsumerThatStaysWhereItWas() {
     replayFirstOfThree();
     consumer.send(12, next());

@@ -325,7 +325,7 @@ final class FetchCursor {
     if (nextOffset >= endOffset && nextOffset <= serving.endOffset()) {
       unservedSinceNanos = SERVED;
       cold = false;
-    } else if (stagedBytes > 0 && stagedBytes >= maxBytes) {
+    } else if (hasStagedEnough()) {
       poll.revisit(this);
     } else {
       int bytes = Math.clamp(maxBytes - (long) stagedBytes, 1, roomBytes);
@@ -337,6 +337,17 @@ final class FetchCursor {
         poll.readOn();
       }
     }
+  }
+
+  /**
+   * An answer does not wait for a read that would only top it up. So the little that such a read
+   * gave would take a whole fetch of its own. See journal/archive-tiering.md.
+   */
+  private boolean hasStagedEnough() {
+    long leftBytes = maxBytes - (long) stagedBytes;
+    return cold && stagedBytes >= LongPoll.MAX_MIN_BYTES
+        ? leftBytes < LongPoll.ANSWER_BYTES
+        : stagedBytes > 0 && leftBytes <= 0;
   }
 
   /** As {@link #confirm}, for a partition that is to be listed even if it gets no visit. */

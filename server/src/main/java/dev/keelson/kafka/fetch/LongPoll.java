@@ -41,8 +41,10 @@ final class LongPoll {
   /** A replay starts no further read while it has this many answers' worth staged. */
   private static final int READ_AHEAD_ANSWERS = 4;
 
+  /** No fetch waits for more than this. */
+  static final int MAX_MIN_BYTES = ANSWER_BYTES / 4;
+
   private static final int SMALL_ANSWER_BYTES = 32 << 10;
-  private static final int MAX_MIN_BYTES = ANSWER_BYTES / 4;
   private static final long MAX_WAIT_NANOS = Nanos.seconds(30);
   private static final long BRIEF_WAIT_NANOS = Nanos.millis(10);
   private static final long BRIEF_FOR_NANOS = Nanos.millis(100);
