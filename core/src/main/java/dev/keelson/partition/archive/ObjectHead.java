@@ -96,11 +96,15 @@ record ObjectHead(
     }
   }
 
-  /** The blocks that are read together with the one that holds an offset of this object. */
+  /**
+   * The blocks that are read together with the one that holds an offset of this object. Only a
+   * single block may exceed {@code rangeBytes}, since a little more would take a fetch of its own.
+   */
   List<Block> rangeAt(long offset, int rangeBytes) {
     int first = 0;
     for (int next = 1; next < blocks.size(); next++) {
-      if (blocks.get(next).position - blocks.get(first).position >= rangeBytes - rangeBytes / 8) {
+      Block block = blocks.get(next);
+      if (block.position + block.bytes - blocks.get(first).position > rangeBytes) {
         if (blocks.get(next - 1).endOffset > offset) {
           return blocks.subList(first, next);
         }
