@@ -119,6 +119,28 @@ To measure latency and CPU with no bucket, a working one and a stalled one, and 
       java -cp "$(bin/build-tests)" dev.keelson.bucket.ArchiveBenchmark /dev/shm $run
     done
 
+## A replay spent half of its fetches on leftovers
+
+At the default memory 24 MiB are read ahead. If a request takes 35 ms, that allows 700 MB/s. So neither the depth nor the share explains 228 and 252, though they were the first suspects.
+
+A stock consumer has one fetch under way, of at most 1 MiB for a partition, and each fetch waits for a ReadIndex round. So 300 MB/s allows 3.5 ms for a fetch, if every answer is full.
+The consumer's own metrics showed 466 KB an answer, which allows 1.55 ms. There were two causes.
+
+- A fetch that found a nearly full answer staged began a read for the rest, and was answered without it. That read kept the real read ahead from starting, and its one batch then took the next fetch.
+  An answer under 512 KiB is also followed by a pause of up to 1.5 ms. A replay's answer is now not topped up. Replays from the disk take the same path.
+- A range ended once it had passed 7/8 MiB, so many were a little over 1 MiB, and their tails took a fetch each. A range now ends before the block that would take it over.
+
+These counts are for 800 MB in the benchmark's messages, which average 50 KB, with no publishes beside them. Each row is one run.
+
+| | fetches | KB an answer | answers of 1 to 10 messages | GETs, with the uploads' checks |
+|---|---|---|---|---|
+| before | 1,704 | 470 | 885 | 1,136 |
+| no topping up | 1,133 | 704 | 327 | 1,131 |
+| and ranges within 1 MiB | 906 | 886 | 54 | 1,153 |
+
+The machine had four times more work than cores, so its 21, 23 and 24 MB/s settle nothing, and the shares of MinIO, the proxy and the checksums were not measured.
+[The timed figure](../docs/performance.md) comes from a machine that runs nothing else. The benchmark now prints the fetches' number, size and latency.
+
 ## The steps, with their periods
 
 1. A partition's leader uploads its committed messages when the oldest has waited 45 s, or they fill an object: 1/80 of `--memory`, up to 32 MiB. A smaller local retention lowers both.
