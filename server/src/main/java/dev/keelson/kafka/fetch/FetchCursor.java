@@ -345,9 +345,10 @@ final class FetchCursor {
    */
   private boolean hasStagedEnough() {
     long leftBytes = maxBytes - (long) stagedBytes;
-    return cold && stagedBytes >= LongPoll.MAX_MIN_BYTES
-        ? leftBytes < LongPoll.ANSWER_BYTES
-        : stagedBytes > 0 && leftBytes <= 0;
+    if (cold && stagedBytes >= LongPoll.MAX_MIN_BYTES) {
+      return leftBytes < LongPoll.ANSWER_BYTES;
+    }
+    return stagedBytes > 0 && leftBytes <= 0;
   }
 
   /** As {@link #confirm}, for a partition that is to be listed even if it gets no visit. */
