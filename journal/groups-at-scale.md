@@ -44,6 +44,21 @@ On twelve nodes with 100,000 partitions of three replicas, a group of each proto
 Fetching the 100,000 offsets took 0.37 s (108). The other steps' times were not kept, and the run was stopped at 200 s, before its five million offsets were in.
 On the busy machine, six nodes with 100,000 partitions lost their links for want of CPU, before and while the group formed.
 
+## A run that failed
+
+A later run at that size, on a quiet machine, failed while an eleventh member joined in the consumer protocol. Commits were refused with `UNKNOWN_MEMBER_ID`, and a client threw "No current assignment". Its stack and the nodes' logs were not kept.
+
+Three more groups then read 100,000 partitions of one replica, on three nodes and five busy cores. None of them threw.
+
+| while the member joined | seconds | members removed |
+|---|---|---|
+| nothing else happened | 10 | none seen |
+| each node in turn was frozen for 1.5 s | 35 | none seen |
+| the clients were frozen for 50 s, which is longer than a session | 159 | at once, as they should be, and again a minute later with no fault |
+
+The Java client adds and removes several metrics for each partition, on the thread that sends its heartbeats. Samples of those threads found many in `JmxReporter`, or waiting for its lock, which all consumers in a process share.
+So the likely cause is that clients missed a whole session. **That is not proven.** The benchmark's consumers no longer report to JMX, and a coordinator now logs each member that it removes, and why.
+
 ## Wrong guesses
 
 - A larger topic was first allowed at any feature level. Release 0.3.0 looks for every group in the first eight partitions, so a group would have had two coordinators. A reader of the code found it.

@@ -59,10 +59,22 @@ These counts are from the model of `SpreadRepairsTest`, with three racks and 150
 | 30 | 51 | 25 | 54 | 9; 8 |
 | 120 | 42 | 15 | 62 | 9; 8 |
 
+## One source for each partition
+
+The plan was to copy a partition from both of its other replicas. It comes from its leader alone, and the aims do not need more. These are single runs of `keelson bench history`, with the data in memory.
+
+| MB/s | aim | from leaders alone | what limits it |
+|---|---|---|---|
+| into one node | 400 | 585; 618 | Both peers send already, since each leads half of the partitions. |
+| one partition across 2 ms | 200 | 441; 526 | not traced |
+| into one node, all disks capped at 1,000 | | 319 | The receiver writes each byte twice, so it could take 500 at most. One node alone read 614. |
+| the same, capped at 125 | | 54 | The receiver could take 62. One node alone read 79. |
+
+On equal disks one reader outruns the one writer, so a second source would add nothing. To reach 400 on a disk of 1,000, the copy would gain more from being written once.
+A second source would help where the leader's disk or link gives under half of what the receiver's disk takes, and yet is not slow enough to lose the leadership. It needs entries from two links to be put in order, outside Raft's appends, and was not built.
+
 ## What is left
 
-- One partition comes from its leader alone. On equal disks the receiver is the limit: at a cap of 125 MB/s one node reads 79 MB/s, and takes in 54 from both peers together.
-  A second source would help only where the leader's disk or link is the slower one. It needs entries from two links to be put in order, outside Raft's appends, and was not built.
 - A compacted partition's retained data follows the same pace, but still comes in pieces of 128 KB, one for each round trip.
 - A node that leads nothing has only its disk and memory to judge by.
 
