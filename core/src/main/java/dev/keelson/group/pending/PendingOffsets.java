@@ -14,10 +14,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the offsets of open transactions until their markers come. Of two commits of one offset,
- * the one that was made later counts.
+ * the one that was made later counts. One producer's transactions are ordered by their serials,
+ * since a repeat of an earlier one's request can arrive last.
  */
 public final class PendingOffsets {
   private static final int REMEMBERED_ENDS = 1_024;
@@ -46,11 +48,22 @@ public final class PendingOffsets {
     if (transaction.serial()
         <= ended.getOrDefault(new Writer(place.group(), transaction.producerId()), -1L)) {
       return Errors.INVALID_PRODUCER_EPOCH;
+    } else if (repeats(table.pending().get(key), offset)) {
+      return Errors.NONE;
     } else if (!table.hasRoom(place.group(), table.growthBytes(key, pending))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }
     state.put(key, pending);
     return Errors.NONE;
+  }
+
+  /** A repeat must not make its offset the latest. */
+  private static boolean repeats(@Nullable Pending known, Offset offset) {
+    return known != null
+        && known.offset().partitionId() == offset.partitionId()
+        && known.offset().offset() == offset.offset()
+        && known.offset().leaderEpoch() == offset.leaderEpoch()
+        && known.offset().metadata().equals(offset.metadata());
   }
 
   public boolean hasAnyFor(GroupRecordKey place) {
@@ -82,12 +95,16 @@ public final class PendingOffsets {
                 GroupRecordKey.offset(
                     group, key.name().substring(0, key.name().indexOf('/')), key.partition());
             state.put(place, pending.offset());
-            drop(
-                at(place),
-                other -> other.offset().commitMillis() < pending.offset().commitMillis());
+            drop(at(place), other -> isEarlier(other, pending));
           }
           state.put(key, null);
         });
+  }
+
+  private static boolean isEarlier(Pending one, Pending other) {
+    return one.transaction().producerId() == other.transaction().producerId()
+        ? one.transaction().serial() < other.transaction().serial()
+        : one.offset().commitMillis() < other.offset().commitMillis();
   }
 
   private void drop(SortedMap<GroupRecordKey, Pending> among, Predicate<Pending> goes) {
