@@ -60,11 +60,57 @@ A wait is the longest that any of 24 other clients met.
 
 The one election is probably the audit stream's, which is created meanwhile. Before, creating and deleting one stream took 280 ms among 20,000 partitions, on a busy machine.
 
-**What is missed.**
+In the 13 streams, the first publishes caused 19,060 elections, and a node closed a client's connection. That run's logs were not kept.
 
-- In the 13 streams, the first publishes caused 19,060 elections, and a node closed a client's connection. The cause was not found. The nodes were still busy after the creation, and the host was short of CPU.
-- The waits of 200 ms and more are probably young collections, as may be the elections in bold. On three nodes these took 100 to 160 ms while replicas were being made, since 60 MB survived each. No cycle took that long.
-- An idle node is not yet free. In a profile half a minute after a creation, the store was still writing and syncing, and its flusher walked every log. The round of cleanup is now a quarter as frequent on a crowded node, and takes 0.017 of a core where it took 0.045.
+## Collections, taken for failures
+
+    keelson bench scale --nodes 3 --partitions 62500 --streams 4 --under /dev/shm
+
+That puts as many replicas on each node, and ran on five cores of which the host took up to 40%. In two runs, nodes gave up ten links as silent, and **each time the peer was in a young collection**, of 205 to 405 ms.
+One of those collections cost 3,624 elections. So it takes both the product's pause and a starved machine: on a quiet one the same collections last 111 ms at most, and no link is lost.
+
+A replica takes about 3.5 KB, and all of it survives. A collection during a creation copies some 60 MB of new replicas, and 50 MB for the second time.
+
+| option | what was seen |
+|---|---|
+| a young generation of 128 MB, in place of 410 | Pauses fell from about 280 ms to 120, and came three times as often. They would come as often under any load, where they set p99. Not kept. |
+| ask for a collection after every few thousand replicas | G1 then marks the whole heap too. Not built. |
+| **5 µs more slack for each replica beyond 10,000** | That is about the time to copy one. Four runs, with pauses of up to 0.7 s, lost no link. Three had no needless election, and the most starved had 39, during the creation. |
+
+The price is that a node with 62,500 replicas finds a silent peer 0.26 s later. A killed process closes its connections, and is missed at once as before.
+The same time is taken off the stalls by which a node judges itself. In `CrowdedNodeTest`, two pauses of 160 ms otherwise make it sick, and it would hand off all that it leads.
+
+## A dead node's 21,000 partitions
+
+On the starved nodes, an election took 100 to 300 ms, and only 256 ran at once. Elections were under half of the shards' work. Ticks were 55%: the lost link wakes every replica, and each waiting publish has a timer.
+Each of an election's steps waits behind those ticks. So a node now has a place for every 60 replicas, from 256 up to 1,024. By itself that took those nodes from 8.0 s to 4.5, in one rough run of each.
+
+On 32 quiet cores, three runs of each build alternated. The later build also has other changes to the publish path.
+
+    keelson bench scale --under /dev/shm --partitions 250000 --streams 13 --steps publish,failover
+
+| | e09c38d2 | 064fa381 |
+|---|---|---|
+| a node is killed: s until its 20,843 partitions have each saved a publish | 1.10; 1.06; 0.86 | **0.60; 0.49; 0.57** |
+| the longest that another client waited meanwhile, ms | 147; 150; 118 | 123; 118; 146 |
+| creation, s | 18.3; 16.6; 16.8 | 17.3; 16.6; 17.6 |
+| the longest wait meanwhile, ms | 173; 153; 192 | 170; 162; 191 |
+| a first publish to each of 100,000, s | 0.90; 0.68; 0.83 | 0.68; 0.68; 0.72 |
+| the longest wait meanwhile, ms | 269; 194; 320 | 287; 245; 265 |
+| needless elections, in all steps | 0; 0; 0 | 0; 0; 0 |
+
+## An idle node
+
+The first figures, of 0.13 and 0.51 of a core, included the compiler's work and the checkpoint of the new replicas. On the starved nodes, four periods of 15 s took 0.48, 0.15, 0.15 and 0.15.
+A quarter of the later periods was the flusher. A log stays awake while its entries are cached or can expire, so every flush walked all 62,500 twice.
+
+The timer for flushes now skips one interval for every 10,000 logs that a flush visits. The periods then took 0.21, 0.13, 0.09 and 0.09, in one run. Nearly half of what is left is the control loop, with heartbeats that any node sends.
+A separate set of the logs that have something to flush would end those walks. It was not built, since a log that was wrongly left out would have its memory released under it.
+
+## What is missed
+
+- Other clients wait up to 0.2 s while 19,000 partitions are created at once, and 0.3 s while 100,000 are first written to.
+- A node that goes silent was not timed at this size. By addition its partitions would have leaders after about a second.
 - A plan for a recovery is made in one cycle, and a recovery of the controller rebuilds the metadata in one.
 
 ## Wrong guesses
