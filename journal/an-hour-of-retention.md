@@ -38,7 +38,8 @@ Eight minutes with the script's full collections had 0.1 to 3.9 s. The run had 3
 
 **One node's heap still crept, from 23 MB to 28.** A dump at minute 44 showed thirteen links on a node with two peers. A partition remembers the path by which it last forwarded a publish, and that held the lost link, with up to half a megabyte of buffers.
 So each lost link could stay for good, up to one for each partition. A path is now the link's number (`LostLinkTest`).
-In four minutes of the same load, with a node frozen for a second fifteen times, the nodes held 8, 9 and 12 links without that change, and two each with it. The hour was not run a third time.
+Under the same load, with a node frozen for a second in every ten, the nodes held 8, 9 and 12 links after fifteen freezes. With the change they held two each, after about nine.
+That run shared its cores with a build: publishes waited up to 33 s, and a consumer fell behind the retention, so 11,017 messages were not checked. The hour was not run a third time.
 
 ## What remains
 
