@@ -59,3 +59,7 @@ These were other machines, and worse: the host took up to half of node 5's time.
 - **20 ms is missed in all three.** The p99 is within twice the bare p99 and 4 ms, but for 0.3 ms in the first run if the earlier round trip counts. The median is 1.4 to 2.8 ms above two round trips beside the load and a sync of 3 ms, where the aim is 1.5.
 - The model is worse than Keelson here, probably because it goes on leading from the starved machine. So it is a floor only where the machines are alike.
 - No node was said to lose packets. Node 5 was found late in every run, rightly, though its log blames distance and not its host. It led nothing when its own disk was slowed, so that run had no hand-off.
+
+## The released publish path
+
+**The question.** A lightly loaded node [no longer gathers work](flat-path.md), which on one machine buys half a millisecond with more packets. Here each packet costs a pass through the tunnel. Is a slow disk's p99 better or worse for it, in three runs of three?
