@@ -39,22 +39,22 @@ class HealthyMajorityTest {
   }
 
   @Test
-  void inputThatWaitsUnreadEndsNoLinkForAFewSeconds() {
-    writeThrough(cluster.followersOf("scans").getFirst());
+  void inputThatWaitsUnreadDoesNotEndTheLastLinkForAFewSeconds() {
     SimNode leader = cluster.leaderOf("scans");
-    var peers = cluster.followersOf("scans").stream().map(SimNode::processId).toList();
+    SimNode starved = cluster.followersOf("scans").getFirst();
+    cluster.followersOf("scans").getLast().crash();
+    writeThrough(leader);
 
-    cluster.nodes().forEach(node -> node.host().hasUnreadInput = true);
-    leader.stallDataConnections();
+    starved.host().hasUnreadInput = true;
+    leader.host().stallDataTo(starved.host());
 
-    assertThat(
-            cluster.runUntil(() -> !peers.stream().allMatch(leader::isLinkedToProcess), seconds(4)))
-        .as("a link has ended")
+    assertThat(cluster.runUntil(() -> !starved.isLinkedToProcess(leader.processId()), seconds(4)))
+        .as("the link has ended")
         .isFalse();
     cluster.runFor(seconds(4));
     var publish = cluster.publish(leader, "scans", "parcel 7 left the depot");
     cluster.runFor(RESUME_WITHIN_NANOS);
-    assertThat(publish.isSaved()).as("saved, over new links").isTrue();
+    assertThat(publish.isSaved()).as("saved, over a new link").isTrue();
   }
 
   @Test
