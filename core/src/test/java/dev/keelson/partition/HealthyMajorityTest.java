@@ -39,6 +39,25 @@ class HealthyMajorityTest {
   }
 
   @Test
+  void inputThatWaitsUnreadDoesNotEndTheLastLinkForAFewSeconds() {
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode starved = cluster.followersOf("scans").getFirst();
+    cluster.followersOf("scans").getLast().crash();
+    writeThrough(leader);
+
+    starved.host().hasUnreadInput = true;
+    leader.host().stallDataTo(starved.host());
+
+    assertThat(cluster.runUntil(() -> !starved.isLinkedToProcess(leader.processId()), seconds(4)))
+        .as("the link has ended")
+        .isFalse();
+    cluster.runFor(seconds(4));
+    var publish = cluster.publish(leader, "scans", "parcel 7 left the depot");
+    cluster.runFor(RESUME_WITHIN_NANOS);
+    assertThat(publish.isSaved()).as("saved, over a new link").isTrue();
+  }
+
+  @Test
   void writesResumeWhenEveryOldAndNewDataConnectionOfTheLeaderStalls() {
     SimProducer producer = writeThrough(cluster.followersOf("scans").getFirst());
 
