@@ -28,7 +28,9 @@ By itself, halving the young generation takes about 7 ms off a pause, and promot
 A pause does not go much below 5 ms, of which scanning 19,000 dirty cards is 2. So a smaller generation only has more pauses, and they then reach the p99 of the whole run.
 
 **The choice.** The young generation is 40% of the heap, but no more than about 1.2 GiB. From 4 GiB of `--memory` on, survivors are promoted at once, and with 32 cores the collector has 16 threads.
-The old generation then grows by 3 MB a second at this load, instead of 1.3. No run here was long enough to fill it.
+The old generation then grows by 3 MB a second at this load, instead of 1.3.
+It was seen to fill once, on three overloaded nodes with `--memory 4g` that shared eight cores. Marking began at 940 MB, and six to nine mixed collections brought that down to 530 to 600, with no full collection and 2.9 GB resident at most.
+Mixed pauses took 58 to 224 ms there, and young ones 59 to 230. What they take on a quiet machine is not known.
 
 **The worst second is still over 20 ms.** With no pauses at all it is 21, while 10,000 producers connect anew and the load generator is itself 3 ms late. ZGC buys those 4 ms with a fifth of the messages for each CPU-second.
 
