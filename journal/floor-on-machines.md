@@ -63,3 +63,23 @@ These were other machines, and worse: the host took up to half of node 5's time.
 ## The released publish path
 
 **The question.** A lightly loaded node [no longer gathers work](flat-path.md), which on one machine buys half a millisecond with more packets. Here each packet costs a pass through the tunnel. Is a slow disk's p99 better or worse for it, in three runs of three?
+
+These were yet other machines, with the same settings and c86bc614. The host took up to half a core from some. All three passed their check.
+
+| the slow node | 12 | 5 | 8 |
+|---|---|---|---|
+| a bare round trip, just before | 2.4; 8.7 | 3.0; 8.9 | 3.1; 9.9 |
+| the same beside the load, in the fault | 3.0; 10.3 | 2.8; 10.8 | 2.6; 13.7 |
+| its p99.9 | 16 | 36 | 76 |
+| its streams, before the fault | 8.5; 18.1 | 9.2; 18.1 | 9.2; 18.5 |
+| **its streams, in the fault** | **10.1; 22.5** | **9.5; 27.3** | **9.9; 29.2** |
+| p99 to their consumers | 30.4 | 38.6 | 40.3 |
+| all streams | 9.7; 20.2 | 9.7; 20.6 | 8.9; 21.5 |
+
+One run of the model followed. It gave 8.2; 18.8 with two followers, and 8.7; 19.8 with one. Three of its load machines saw a p99 of about 16, and the fourth 31.
+
+- **20 ms is met before the fault in all three, and missed in it in all three.**
+- The median is 1.1, 1.0 and 1.6 ms above two round trips beside the load and a sync of 3 ms, where the aim is 1.5. It was 1.4 to 2.8. The machines differ, so that gain is likely and not proved.
+- By the round trip before the run, the p99 is over twice the bare p99 and 4 ms in all three. By the one beside the load, it is over only in the second.
+- The worst seconds of the last two runs came 16 and 22 s into the fault, on all streams at once, and the bare round trips of those runs have the same long tail. So they are probably stalls of machines. The first run's worst second was the hand-off's.
+- A node used 0.7 of a core, and its machine 1.9, for 17,000 packets a second. That is as many packets as at [three times the load](harder-load-on-machines.md), where it gathers.
