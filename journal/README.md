@@ -38,20 +38,20 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Bugs** | [those that an outside audit found, and what the fixes cost](bugs/README.md) · [its other suspicions](leads.md) · [each promise, checked from outside](promises.md) · [the tests of each](tests-of-promises.md) · [what confirms each answer](confirmed-answers.md) · [tests that failed now and then](tests-that-failed-now-and-then.md) |
 | **Nothing dropped in silence** | [a number that is used again](bugs/g1-reused-number.md) · [idle producers](producers-in-the-log.md) · [returned streams](returned-streams.md) · [a first node that strays](bugs/l2-first-node.md) · [one rule for a merge](one-rule-for-a-merge.md) · [late requests](late-requests-dated.md) · [readers' positions](reader-positions.md) · [deleting unasked](bugs/g2-script-deletes-unasked.md) · [idle offsets](bugs/g3-idle-offsets-expire.md) · [what a leader makes a replica discard](discarded-messages.md) |
 | **Ordinary use** | [fetches](fetch-confirmed-or-nothing.md) · [the status](status-from-waits.md) · [settings, IPv6 and rollouts](settings-read-once.md) · [drained nodes](bugs/g7-drained-nodes-hold-a-restart.md) · [retention after a move](bugs/g8-move-restarts-retention.md) · [proxies](http-behind-a-proxy.md) |
-| **Speed** | [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one bad second](node-bad-second.md) · [a rolling restart](node-rolling-restart.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [lanes that run freely](lanes-free-running.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [catch-up on a real network](fleet-catch-up.md) · [epoll or io_uring](sockets-epoll-or-io-uring.md) · [the load generator](bench-generator.md) · [lost, or only unread](bench-lost-or-unread.md) · [the publish path against its floor](publish-path.md) · [the fewest threads, and gathering](fewest-threads.md) · [confirmation by link](confirmation-by-link.md) · [HTTP](http-speed.md) · [a crowd of readers](many-readers.md) · [a flatter publish path](flat-path.md) · [the other doors](other-doors.md) |
+| **Speed** | [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one bad second](node-bad-second.md) · [a rolling restart](node-rolling-restart.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [lanes that run freely](lanes-free-running.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [catch-up on a real network](fleet-catch-up.md) · [epoll or io_uring](sockets-epoll-or-io-uring.md) · [the load generator](bench-generator.md) · [lost, or only unread](bench-lost-or-unread.md) · [the publish path against its floor](publish-path.md) · [the fewest threads, and gathering](fewest-threads.md) · [confirmation by link](confirmation-by-link.md) · [HTTP](http-speed.md) · [a crowd of readers](many-readers.md) · [a flatter publish path](flat-path.md) · [the other doors](other-doors.md) · [what light load costs](light-load.md) · [collections at the peak](collections-at-the-peak.md) |
 | **Slow disks** | [what each mechanism is worth](stream-what-each-mechanism-is-worth.md) · [syncing segments gently](store-gentle-syncs.md) · [the detector](peer-slow-disk-detector.md) · [sick nodes, and quicker failover](peer-sick-nodes.md) · [one rule for sick nodes](peer-one-rule.md) · [failover within 300 ms](failover.md) · [two round trips, not three](moving-producers.md) · [links that stall](peer-link-progress.md) · [no file on the loop](node-no-file-on-the-loop.md) · [starting sooner](node-quick-start.md) · [no heartbeats, no stored votes](raft-no-heartbeats.md) |
 | **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the first long search on shards](search-on-shards.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [an absent witness](peer-absent-witness.md) · [trusted or new](peer-restart-rule.md) · [recovering a lost majority](recover.md) · [the last copy, after a recovery](recover-last-copy.md) · [nothing goes early](store-nothing-goes-early.md) · [damage or a tear, and copied folders](store-damage-or-tear.md) · [two processes with one id](peer-duplicate-ids.md) · [fuzzing the peer port](peer-fuzzing.md) · [bad input or a bug](peer-bad-input-or-bug.md) · [progress during faults](simulator-liveness.md) · [faults of a sick machine](sick-machine-faults.md) · [witnesses for a reboot](witnesses.md) · [clones](clones.md) · [one term twice](one-term-twice.md) |
 | **Limits** | [overload](stream-overload.md) · [quotas](quotas.md) · [floods](floods.md) · [room for administrators](cluster-room.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [fifty thousand partitions](stream-many-partitions.md) · [what clients can cost](kafka-bounds.md) · [what a request may cost](request-cost.md) · [one bounded decoder](batch-decoder.md) · [Kafka clients and memory](kafka-memory.md) · [what a connection can hold](node-connection-memory.md) · [all budgets at once](node-heap-account.md) · [large metadata](large-metadata.md) · [millions of offsets](groups-at-scale.md) |
 | **Upgrades** | [formats that can change](formats-and-levels.md) · [shedding the old releases](shedding-old-releases.md) |
 | **Kafka's features** | [topic settings](kafka-topic-settings.md) · [replicas placed by hand, and the other admin calls](kafka-admin-calls.md) · [reads from followers](follower-reads.md) · [transactions](transactions.md) |
-| **Cores** | [shards and a control loop](shards.md) · [what a turn costs](turns.md) · [an hour on noisy machines](an-hour-on-noisy-machines.md) · [lanes in rounds](lanes.md) · [TLS in lanes](tls-in-lanes.md) · [the peak on three nodes](peak-bottlenecks.md) · [runs before lanes](earlier-runs.md) |
+| **Cores** | [shards and a control loop](shards.md) · [what a turn costs](turns.md) · [an hour on noisy machines](an-hour-on-noisy-machines.md) · [lanes in rounds](lanes.md) · [TLS in lanes](tls-in-lanes.md) · [the peak on three nodes](peak-bottlenecks.md) · [runs before lanes](earlier-runs.md) · [runs with shards](runs-with-shards.md) |
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) · [the store at full speed](store-throughput.md) · [what flushing costs](store-flush-cost.md) · [large batches, once or twice](store-once-or-twice.md) · [volumes with caps](store-capped-volumes.md) · [compaction](store-compaction.md) · [deleting through the log](cleanup-through-the-log.md) · [repairs paced by publishes](store-paced-by-publishes.md) · [the log as the store](store-log-as-the-store.md) · [history in a bucket](archive-tiering.md) · [backup and restore](backup-and-restore.md) · [checkpoints of changes](store-checkpoints-of-changes.md) · [near the cap](store-near-the-cap.md) · [an hour of retention](an-hour-of-retention.md) |
 | **Cluster** | [the controller](cluster-controller.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) · [two replicas](cluster-two-replicas.md) · [balancing by traffic](cluster-balance.md) · [many failures at once](cluster-storms.md) · [three symptoms](three-symptoms.md) · [the drill for a zone](zone-drill.md) |
-| **Real machines** | [why the first runs missed](fleet-first-runs.md) · [chosen machines, power cuts and a thousand nodes](fleet-chosen-machines.md) · [machines as they come](fleet-as-they-come.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) · [where a publish waits](stages-on-machines.md) · [the floor](floor-on-machines.md) · [8,300 a second for each node](harder-load-on-machines.md) |
+| **Real machines** | [why the first runs missed](fleet-first-runs.md) · [chosen machines, power cuts and a thousand nodes](fleet-chosen-machines.md) · [machines as they come](fleet-as-they-come.md) · [at full load](fleet-at-full-load.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) · [where a publish waits](stages-on-machines.md) · [the floor](floor-on-machines.md) · [8,300 a second for each node](harder-load-on-machines.md) |
 | **Listeners** | [errors](kafka-errors.md) · [a false gap](kafka-false-gap.md) · [fetches](kafka-fetch.md) · [what a fetch costs](speed-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [the consumer protocol](groups-consumer-protocol.md) · [lag and resets](groups-for-operators.md) · [HTTP](http-door.md) · [HTTP on the shards](http-on-shards.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |
 | **Devices** | [identity](device-identity.md) · [a crowd over TLS](tls-crowd.md) · [keys and numbers](keyed-numbering.md) · [publishing over MQTT](mqtt-publishing.md) · [commands back to devices](mqtt-subscriptions.md) · [retained messages](mqtt-retained.md) · [30,000 over TLS](devices-speed.md) · [links that only forward](forwarding-links.md) · [other brokers' MQTT](mqtt-peers.md) |
 | **Operating** | [the console](console.md) · [the audit log](ops-audit-log.md) · [reloading certificates](ops-certificates.md) · [the container image](ops-containers.md) · [following the guides](guides-trial.md) |
-| **The code** | [the restructure](restructure.md) · [one front door](one-front-door.md) · [stale metadata](one-rule-for-stale-metadata.md) · [direct memory](one-account-for-direct-memory.md) · [a reader of partitions](partition-reader.md) · [a replica's standing](replica-standing.md) · [what the seams and fixes cost](cost-of-the-seams.md) |
+| **The code** | [the restructure](restructure.md) · [one front door](one-front-door.md) · [stale metadata](one-rule-for-stale-metadata.md) · [direct memory](one-account-for-direct-memory.md) · [a reader of partitions](partition-reader.md) · [a replica's standing](replica-standing.md) · [what the seams and fixes cost](cost-of-the-seams.md) · [the time of the whole check](time-of-the-check.md) |
 
 ## Old and new names
 
