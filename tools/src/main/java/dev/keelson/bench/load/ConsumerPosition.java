@@ -82,8 +82,10 @@ final class ConsumerPosition {
     Slice slice = measurements.slice(exposure, dueNanos);
     slice.deliveries().record(measurements.nowNanos() - dueNanos);
     if (countsLeaderChanges && batchEpoch >= 0 && epoch > batchEpoch) {
-      slice.countLeaderChanges(epoch - batchEpoch);
-      leaderChanges += measurements.isMeasured(dueNanos) ? epoch - batchEpoch : 0;
+      // Behind a backlog, the message was due long before the change, perhaps in the warm-up.
+      long seenNanos = measurements.nowNanos();
+      measurements.slice(exposure, seenNanos).countLeaderChanges(epoch - batchEpoch);
+      leaderChanges += measurements.isMeasured(seenNanos) ? epoch - batchEpoch : 0;
     }
   }
 
