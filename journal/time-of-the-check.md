@@ -17,6 +17,8 @@ Maven ran the modules in turn, with eight test JVMs in each. One run, on a machi
 - Long unit tests start first. In the file system's order, two classes of about 140 s ended last in one run. The order comes from the tag `long`, so there is no list of times to keep.
 - The linter starts before the build, with the optimizing compiler. Up to about the same place in `server`'s tests, its main thread took 332 s of CPU instead of 431 s, in one run of each on a busy machine.
 
+**The result.** `bin/check` took 712 s on 32 cores, in one run, beside a search of seeds at idle priority. On a machine with five times more work than cores, three tests of real processes ran out of time.
+
 **Not chosen.**
 
 | option | why not |
