@@ -12,7 +12,7 @@ Maven ran the modules in turn, with eight test JVMs in each. One run, on a machi
 **The choice.** No test lost a seed, or got a looser limit.
 
 - The unit tests run beside the tests of real processes, in a second Maven. Neither kind fills 32 cores.
-  The unit tests run under `nice -n 5`, because a real node that lacks CPU gives up its partitions. At `nice -n 10` they all but stopped on a busy machine: a class of 36 s took 415 s.
+  The unit tests run under `nice -n 10`, because a real node that lacks CPU gives up its partitions. At 5, one test's nodes acknowledged only 136 messages a second. The price is that unit tests all but stop on a machine that has other work: a class of 36 s took 415 s.
   The time after which a test JVM is taken to hang went from 30 minutes to 60 for the same reason.
 - Long unit tests start first. In the file system's order, two classes of about 140 s ended last in one run. The order comes from the tag `long`, so there is no list of times to keep.
 - The linter starts before the build, with the optimizing compiler. Up to about the same place in `server`'s tests, its main thread took 332 s of CPU instead of 431 s, in one run of each on a busy machine.
