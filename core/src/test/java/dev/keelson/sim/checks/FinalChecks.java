@@ -112,6 +112,13 @@ public final class FinalChecks {
     simulation.trace.add("", () -> "=== a node dies, and another reboots");
     var nodes = new ArrayList<>(simulation.nodes());
     nodes.removeIf(administrator::mayBeRemoved);
+    if (nodes.size() < 2) {
+      // Removals that were refused count too, so their nodes must make up the number.
+      simulation.nodes().stream()
+          .filter(administrator::mayBeRemoved)
+          .filter(node -> simulation.metadata().node(node.id()) != null)
+          .forEach(nodes::add);
+    }
     SimNode dead = nodes.remove(dice.below(nodes.size()));
     SimNode rebooted = dice.pick(nodes);
     boolean isOrderly = dice.chance(0.4);
