@@ -282,6 +282,25 @@ class WitnessTest extends OnePartition {
     assertWritesWithin(seconds(5));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicasThatLostPowerWhileANodeWasOutNeedTheControllerThoughItReturns(boolean diesAgain) {
+    formAwayFromTheController();
+    cluster.nodes().forEach(SimNode::cutPower);
+    List.of(leader, suspect, stale).forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+    if (diesAgain) {
+      stale.cutPower();
+    }
+    cluster.runFor(seconds(5));
+    assertThat(leaderNow()).isNull();
+    assertThat(suspect.replicas().waiting().awaitedNodes()).containsExactly(1, 2, 3);
+
+    controllers().forEach(SimNode::start);
+
+    assertWritesWithin(seconds(5));
+  }
+
   @Test
   void operatorEndsTheWaitOfOneStartThroughAnyNodeAndOffsetsDoNotJump() {
     saveParcelVia(leader);
