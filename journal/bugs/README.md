@@ -226,5 +226,6 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N73 | [Publishes wait for earlier ones that crawl to a former leader](n73-former-leader-holds-publishes.md) | fixed |
 | N74 | [A catch-up takes its own queue for a long round trip](n74-catch-up-learns-its-own-queue.md) | fixed |
 | N75 | [A starved node takes its own unread input for a stalled link](n75-unread-input-ends-a-link.md) | fixed |
+| N76 | [A node that starts cut off from its neighbours looks for no relay](n76-lone-start-finds-no-relay.md) | fixed |
 | MQ2 | [A node that was paused stores a message that is not retained](mq2-paused-node-stores-unretained.md) | **in part** |
 | TX4 | [A late batch of the older protocol joins the next transaction](tx4-late-batch-joins-the-next.md) | undecidable in part |

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.gossip.Rings;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -277,6 +278,24 @@ class HealthyMajorityTest {
 
     cutOff.forEach(outsider::cutFrom);
     cluster.runFor(seconds(1));
+
+    assertThatWritesGoOn(writeThrough(outsider));
+  }
+
+  @Test
+  void nodeThatStartsCutOffFromItsNeighboursFindsARelayAmongTheOtherNodes() {
+    cluster = Simulation.ofNodes(16).withStream("scans");
+    SimNode outsider = cluster.node(16);
+    var cutOff = new ArrayList<>(cluster.replicasOf("scans"));
+    assertThat(cutOff).doesNotContain(outsider);
+    Rings.neighbours(outsider.id(), cluster.metadata().nodes(), _ -> false)
+        .forEach(id -> cutOff.add(cluster.node(id)));
+    cluster.runFor(seconds(15));
+    outsider.crash();
+    cutOff.forEach(outsider::cutFrom);
+    cluster.runFor(seconds(15));
+
+    outsider.start();
 
     assertThatWritesGoOn(writeThrough(outsider));
   }

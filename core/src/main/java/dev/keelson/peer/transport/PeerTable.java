@@ -66,7 +66,8 @@ public final class PeerTable {
 
   /** Whether some service wants a permanent link to the node. */
   public boolean isKept(int node) {
-    return peer(node).isKept();
+    Peer peer = peers.get(node);
+    return peer != null && peer.isKept();
   }
 
   /** Whether the kept links that are down are at least as many as this node and its live links. */

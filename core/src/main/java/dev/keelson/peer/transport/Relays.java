@@ -45,6 +45,12 @@ final class Relays {
   /** Shorter than a node stays wanted once it has been dialled, so that some always are. */
   private static final long DIAL_GAP_WHILE_ALONE_NANOS = Nanos.seconds(5);
 
+  /**
+   * A node that has had no link may just have started first, and would burden those that follow. So
+   * it searches for this long before it dials others.
+   */
+  private static final long FIRST_DIAL_WHILE_ALONE_NANOS = Nanos.seconds(1);
+
   private static final long NO_LINK = 0;
 
   /**
@@ -94,9 +100,6 @@ final class Relays {
   private final PeerRpc rpc;
   private final Map<Integer, Search> searches = new HashMap<>();
 
-  /**
-   * A node that has had no link may just have started first, and would burden those that follow.
-   */
   private long dialWhileAloneAtNanos = Long.MAX_VALUE;
 
   Relays(Loop loop, PeerTable table, Dialer dialer, PeerRpc rpc) {
@@ -115,6 +118,9 @@ final class Relays {
       search = new Search();
       search.askAtNanos = loop.nanos() + SEARCH_AFTER_NANOS;
       searches.put(target, search);
+    }
+    if (dialWhileAloneAtNanos == Long.MAX_VALUE) {
+      dialWhileAloneAtNanos = loop.nanos() + FIRST_DIAL_WHILE_ALONE_NANOS;
     }
     if (search.route != null && !table.isUp(search.route.via)) {
       search.route = null;
@@ -170,8 +176,9 @@ final class Relays {
 
   private void ask(int target, Search search) {
     if (shouldDialOthers(search)) {
-      someOf(table.known().stream().filter(node -> !table.isUp(node)).toList())
-          .forEach(dialer::reach);
+      var others = new ArrayList<>(table.known());
+      others.removeIf(node -> table.isUp(node) || table.isKept(node));
+      someOf(others).forEach(dialer::reach);
     }
     for (int via : someOf(table.up())) {
       rpc.call(
