@@ -143,3 +143,9 @@ By reading only:
 - If a fast clock has put the audit log's ids ahead before a recovery, both sides use the same ids, and a merge drops the returning side's records that have them.
 - A fetch whose partition has lost its leader sends what it had read ahead without a look at the start offset.
 - The console's "Show older" may read a whole partition again at each step after a jump of offsets.
+
+## A wait that the check of progress does not know
+
+Seed 100656 fails `PROGRESS` at 3041405b on a wait that [the restart rule](witnesses.md#the-whole-rule) intends. A node was recorded as out, and then all lost power. It returned, reported its log and died again.
+The partition's other two replicas need the controller, which is down, and their status names its node. The check excuses that only while the node that was out is up, or is the one named.
+The check is unchanged, so other seeds can fail in this way. `WitnessTest.replicasThatLostPowerWhileANodeWasOutNeedTheControllerThoughItReturns` shows the wait and its end.
