@@ -227,5 +227,6 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N74 | [A catch-up takes its own queue for a long round trip](n74-catch-up-learns-its-own-queue.md) | fixed |
 | N75 | [A starved node takes its own unread input for a stalled link](n75-unread-input-ends-a-link.md) | fixed |
 | N76 | [A node that starts cut off from its neighbours looks for no relay](n76-lone-start-finds-no-relay.md) | fixed |
+| N77 | [Recent noise hides a leader that loses many packets](n77-noise-hides-a-lossy-leader.md) | **open** |
 | MQ2 | [A node that was paused stores a message that is not retained](mq2-paused-node-stores-unretained.md) | **in part** |
 | TX4 | [A late batch of the older protocol joins the next transaction](tx4-late-batch-joins-the-next.md) | undecidable in part |

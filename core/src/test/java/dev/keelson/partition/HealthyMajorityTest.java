@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.gossip.Rings;
@@ -397,6 +398,23 @@ class HealthyMajorityTest {
     followers.forEach(node -> node.disk().thaw());
 
     assertThatWritesGoOn(writeThrough(followers.getFirst()));
+  }
+
+  @Test
+  @KnownBug(id = "N77", failsWith = "the longest wait")
+  void writesGoOnWhenTheLeaderLosesManyPacketsSoonAfterAllNodesLostSome() {
+    cluster.runFor(seconds(15));
+    SimProducer earlier = writeThrough(cluster.followersOf("scans").getFirst());
+    cluster.nodes().forEach(node -> node.host().setLossShare(0.1));
+    cluster.runFor(seconds(5));
+    cluster.nodes().forEach(node -> node.host().setLossShare(0));
+    earlier.stop();
+    cluster.runFor(seconds(2));
+    SimProducer producer = writeThrough(cluster.followersOf("scans").getFirst());
+
+    cluster.leaderOf("scans").host().setLossShare(0.3);
+
+    assertThatWritesGoOn(producer);
   }
 
   /** The followers' small memories let so little be in flight that no hand-off ends in time. */

@@ -1,0 +1,13 @@
+# N77: Recent noise hides a leader that loses many packets
+
+**Found by** a search of seeds: 100503, just after the fix of [N76](n76-lone-start-finds-no-relay.md).
+
+**How it shows.** Every node loses packets for a while. Soon afterwards the leader alone loses 30%, and publishes wait for over 2 s, though the other replicas are a healthy majority.
+
+**Cause.** A node is sick only if it is [far worse than its peers have lately been](../three-symptoms.md). They remembered a loss of 5%, at which nobody is sick. The leader still committed now and then, so it did not step down either.
+
+**How long.** On six seeds of the test, the longest wait was 2.0 to 4.3 s, and the verdict came after 1.6 to 56 s. With no earlier loss it came within 1.8 s, and no wait reached 2 s.
+
+**Why it is open.** The memory of noise keeps leaders from going round and round on a network that is bad everywhere. A shorter one was not tried.
+
+**Test.** `HealthyMajorityTest.writesGoOnWhenTheLeaderLosesManyPacketsSoonAfterAllNodesLostSome` is expected to fail.
