@@ -159,6 +159,8 @@ final class ChaosCluster implements AutoCloseable {
     stop(node);
     members.remove(node);
     order("DELETE", "/v1/nodes/" + node.id(), "");
+    // It was stopped before it could hear of its removal, so deletions would wait for it.
+    order("PUT", "/v1/nodes/" + node.id() + "/dead", "");
     node.wipe();
   }
 
