@@ -72,6 +72,7 @@ Each pair of rows alternated, for 30 s after 20 s of warm-up. A reader found eve
 | Keelson, da882feb | 1,560; 1,618; 1,417 | 12.9; 12.0; 16.1 |
 
 The aims were four times the first and 1.5 times the second. With one node's fsync at 2 s from the start of the warm-up, so with the hand-off untimed, one run had 1,605 a second and a p99 of 12.3 ms.
+At 3041405b, with the fault 5 s into the timed part, one had 1,653 a second, a p99 of 12.7 ms and a longest wait of 343 ms.
 
 ## Wrong guesses
 
