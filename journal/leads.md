@@ -144,9 +144,9 @@ By reading only:
 - A fetch whose partition has lost its leader sends what it had read ahead without a look at the start offset.
 - The console's "Show older" may read a whole partition again at each step after a jump of offsets.
 
-## A wait that the check of progress does not know
+## A wait that the check of progress did not know
 
 Seed 100656 fails `PROGRESS` at 3041405b on a wait that [the restart rule](witnesses.md#the-whole-rule) intends. A node was recorded as out, and then all lost power. It returned, reported its log and died again.
-The partition's other two replicas need the controller, which is down, and their status names its node. The check excuses that only while the node that was out is healthy, or is the one named.
+The partition's other two replicas need the controller, which is down, and their status names its node. The check excused that only while the node that was out was healthy, or was the one named.
 After the fix of N76, seed 102705 did the same. So did 101780, with one rebooted replica, and a frozen disk on the node that was out.
-The check is unchanged, so other seeds can fail in this way. `WitnessTest.replicasThatLostPowerWhileANodeWasOutNeedTheControllerThoughItReturns` shows the wait and its end.
+`HealthyMajority.awaitsRecordOfStart` now states that wait. `WitnessTest.replicasThatLostPowerWhileANodeWasOutNeedTheControllerThoughItReturns` shows the wait and its end.

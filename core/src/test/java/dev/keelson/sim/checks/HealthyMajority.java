@@ -121,6 +121,35 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
     return false;
   }
 
+  /**
+   * Whether one of these nodes has rebooted with no witness and is out of the controller's reach,
+   * while another still shuts out a third replica. That other's report counts only once the
+   * controller has recorded the start. The node must also say that it waits, and name a node of the
+   * controller that it really cannot hear.
+   */
+  boolean awaitsRecordOfStart(FaultsInForce faults) {
+    return isStream()
+        && nodes.stream()
+            .filter(node -> faults.hasRebootedUnwitnessed(node) && !faults.reachesController(node))
+            .filter(node -> hasPeerThatShutsOutAThird(node, faults))
+            .filter(node -> node.core().isWaitingAfterRestart(placement.partitionId()))
+            .anyMatch(node -> namesAbsentControllerNode(node, faults));
+  }
+
+  private boolean hasPeerThatShutsOutAThird(SimNode node, FaultsInForce faults) {
+    List<SimNode> others = replicasKnownTo(node).filter(any -> !any.equals(node)).toList();
+    return others.stream()
+        .filter(nodes::contains)
+        .anyMatch(peer -> others.stream().anyMatch(out -> faults.mayShutOut(peer, out)));
+  }
+
+  private boolean namesAbsentControllerNode(SimNode node, FaultsInForce faults) {
+    List<Integer> awaited = node.replicas().awaitedBy(placement.partitionId());
+    return simulation.votersOf(Cluster.CONTROLLER_PARTITION).stream()
+        .flatMap(List::stream)
+        .anyMatch(id -> awaited.contains(id) && !faults.canHear(node, simulation.node(id)));
+  }
+
   private boolean isStream() {
     return placement.partitionId() != Cluster.CONTROLLER_PARTITION;
   }

@@ -207,6 +207,10 @@ public final class Liveness {
     }
     setDeadline(probe, majorities);
     if (nowNanos > probe.deadlineNanos) {
+      if (settings.restartWaitNanos() == RestartWait.NO_LIMIT
+          && majorities.stream().allMatch(any -> any.awaitsRecordOfStart(faults))) {
+        return true;
+      }
       NodeDump.trace(simulation);
       throw PROGRESS.broken(
           "s%d has saved nothing%s through %s for %.2f s, though %s is a healthy majority; faults: %s"

@@ -198,8 +198,11 @@ public final class FaultsInForce {
    * reach, and two are not.
    */
   public boolean mayAwaitAbsentNodes(SimNode node) {
-    return (of(node).unclean && !of(node).hasWitness && !witnesses.reachesItsMark(node))
-        || mayBeUninformed(node);
+    return hasRebootedUnwitnessed(node) || mayBeUninformed(node);
+  }
+
+  public boolean hasRebootedUnwitnessed(SimNode node) {
+    return of(node).unclean && !of(node).hasWitness && !witnesses.reachesItsMark(node);
   }
 
   public boolean mayBeUninformed(SimNode node) {
@@ -248,7 +251,7 @@ public final class FaultsInForce {
         && !reachesController(node);
   }
 
-  private boolean reachesController(SimNode node) {
+  public boolean reachesController(SimNode node) {
     return isControllersMajority(any -> canHear(node, any) && !mayAwaitAbsentNodes(any));
   }
 
