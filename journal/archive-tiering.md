@@ -112,6 +112,7 @@ At e09c38d2, which also writes restore points, three clusters ran side by side f
 | 20 GB | 2.6 | **252** | 7.6 | 255 |
 
 The last figure shows a limit. The 20 GB came in 100 s and took 355 s to leave, so with 30 ms a request, one partition uploads about 56 MB/s.
+At 0d34b177, where a replay needs half as many fetches, one run with 2 GB replayed at 370 MB/s, with a publish p99 of 8.7 ms.
 
 To measure latency and CPU with no bucket, a working one and a stalled one, and then a replay and a rebuild:
 

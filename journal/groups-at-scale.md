@@ -69,3 +69,8 @@ So the likely cause is that clients missed a whole session. **That is not proven
 - The 3 s after a kill did not grow with the offsets, so they are not the loading. They were not traced.
 - A member's record is saved whole at each change, and a description is one answer, so a group's members are still limited to 8 MiB. That bounds the topics that classic members can list.
 - `/metrics` still leaves out groups beyond 30,000 series on a node.
+
+## Twelve nodes on a quiet machine
+
+One run of 0d34b177 had 100,000 partitions. A classic group was assigned them in 2.2 s, and took another member in 5.6 s. With the consumer protocol, those took 5.0 s and **94 s**, and one client logged two errors in committing.
+That has not been traced. Both groups' offsets passed their check. The run was stopped at 170 s, before its five million offsets were in.

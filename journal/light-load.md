@@ -53,6 +53,19 @@ Both designs are committed. Their figures here are reckoned from the table; [the
 
 At light load latency wins: the node is under one core either way. Spacing still begins at 0.6 of a core, and from 0.68 on it is just as it was.
 
+## Beside the bare model
+
+Just after each of three runs of c86bc614, [the C model](publish-path.md#the-floor) took the same rate on six nodes for 5 s, with its own clients and a sleep of 2 ms before each sync.
+
+| | p99, ms | µs a message |
+|---|---|---|
+| Keelson; the host was short of CPU in the last two | 5.3; 12.8; 9.4 | 255; 269; 268 |
+| the model, sending at once with eight syncs | 2.9; 3.6; 3.1 | 186; 192; 196 |
+| the model, gathering for 0.57 ms with two syncs, once | 4.5 | 66 |
+
+0.3.0's runs between these missed the shortage, so whether unspaced turns suffer more from it is not known.
+At 60,000 a second with a fan-out of 30, the one quiet run since has a p99 of 24.8 ms, where [the one before](runs-with-shards.md) had 13.5. That has not been traced.
+
 ## What failed
 
 The optimizing compiler is still at work a minute after the start, on code that runs at each tick.
