@@ -3,7 +3,7 @@
 A model that wrote none of Keelson made and ran this check, on 2027-01-08. It recorded what clients sent and got back while real nodes failed, and held the record against [the promises](../docs/guarantees.md).
 Its scripts are not in this repository. [An earlier check](promises.md) covers what is older than this release.
 
-**No saved message was lost, moved or doubled, and no aborted or partial transaction was read.** Promise 20's 5 s held under a light load, and was missed on saturated cores. One run failed, with [an outage of 20 s](#what-it-found).
+**No saved message was lost, moved or doubled, and no aborted transaction was read.** One transaction was partial, because [its client committed early](#the-repeat-after-the-last-fix). Promise 20's 5 s held under a light load, and was missed on saturated cores. One run failed, with [an outage of 20 s](#what-it-found).
 
 ## The method
 
@@ -61,7 +61,7 @@ This is **3041405b**, with 35 faults and 8 revocations. It took 13 minutes on ei
 
 ## What it found
 
-Eight earlier runs of one such cluster were on e09c38d2, fa1a346f and 694529d0, on cores that were shared, at loads of 50 to 250. None showed a loss or a wrong message.
+Nine earlier runs of one such cluster were on e09c38d2, fa1a346f and 694529d0, on cores that were shared, at loads of 50 to 250. None showed a loss or a wrong message.
 A mistake in the check left one of them without transactions, and unjudged. Another had no proxy, and one ran out of time during its restore.
 
 - **A sound link was taken for a stalled one (promises 10 and 20),** at 694529d0. A node rebooted beside a dead one, and its witness worked. But its only link was then dropped again and again, and almost no write got through for 20 s.
@@ -69,6 +69,14 @@ A mistake in the check left one of them without transactions, and unjudged. Anot
   The cores were not shared that time, so that run alone does not prove the fix.
 - **librdkafka can call a restore's jump "too large".** A consumer that sought into the jump many times got `MSG_SIZE_TOO_LARGE`, and then the right message. That failed a run as an unexpected error.
   It is not fixed, and is among [the leads](leads.md). The check now allows it there if the reader goes on, and another model read that change.
+
+## The repeat after the last fix
+
+16f97d98 has the release's code. With a new seed, the run had 44 faults, two restores, 11 revocations and 27,297 commits. Five reboots wrote again 2.2 to 4.7 s after the node first answered. **Of the 44 checks, 43 held.**
+
+One commit of the Java client 4.4 lacked at least two messages, which had never been acknowledged. They were sent just after a `flush()` had ended, and the commit returned 18 ms later.
+That client's sender asks whether batches are unfinished before it takes the lock under which it picks the next request. With its thread held at that line, the stock jar sent the commit first, and the message with the next transaction.
+That the same happened in the run is inferred from the times: 92,045 commits with no such help did not show it. A node cannot know of batches that it was never sent.
 
 ## Not covered
 
