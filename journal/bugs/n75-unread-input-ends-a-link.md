@@ -11,4 +11,4 @@ A second run had one such verdict in its first half minute, and the kernel then 
 
 **Cost.** One system call each tick for a connection that has stood still for 500 ms.
 
-**Tests.** `HealthyMajorityTest.inputThatWaitsUnreadEndsNoLinkForAFewSeconds`, `TcpNetworkTest.inputCountsAsUnreadUntilTheLoopHasReadIt`.
+**Tests.** `HealthyMajorityTest.inputThatWaitsUnreadDoesNotEndTheLastLinkForAFewSeconds`, `TcpNetworkTest.inputCountsAsUnreadUntilTheLoopHasReadIt`.
