@@ -20,7 +20,8 @@ public enum Feature {
   CHECKPOINT_SECTIONS(5, "a checkpoint writes only what has changed"),
   READ_POSITIONS(5, "an HTTP reader's position names its stream and its history"),
   RETURNED_STREAMS(5, "messages that a recovery gave up come back with their disks"),
-  ARCHIVED_OBJECTS(5, "partitions keep their history in the bucket that --archive names");
+  ARCHIVED_OBJECTS(5, "partitions keep their history in the bucket that --archive names"),
+  CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password");
 
   /** The level of the oldest data folders. */
   public static final int FIRST_LEVEL = 1;

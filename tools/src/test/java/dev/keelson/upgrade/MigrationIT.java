@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(600)
 class MigrationIT {
   private final Path previous =
-      Path.of(Ran.program("", "bin/previous-release").output().strip(), "bin/keelson");
+      Path.of(Ran.program("", "bin/previous-release", "0.3.0").output().strip(), "bin/keelson");
   private final LocalCluster cluster = LocalCluster.ofNodes(3).build();
 
   @AfterEach
