@@ -82,12 +82,6 @@ public final class PausedCleanup {
     }
   }
 
-  /** While cleanup is paused, a merge may yet bring back a partition that the recovery lacks. */
-  public static boolean isGoneForGood(long partitionId, Metadata metadata) {
-    Long firstNewId = PAUSE.get(metadata, ONLY);
-    return metadata.isDeleted(partitionId) && (firstNewId == null || partitionId >= firstNewId);
-  }
-
   /** The changes that pause every stream whose first partition has a lower id than this. */
   public static List<Change> below(long partitionId, Metadata metadata) {
     var changes = new ArrayList<Change>();

@@ -3,7 +3,6 @@ package dev.keelson.cluster.archive;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.History;
-import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Partitions;
@@ -74,7 +73,7 @@ public final class DeletedPartitions {
   /** A partition that this history has never known may be a rival's, or come back with a node. */
   private boolean isDeleted(long partitionId) {
     Metadata metadata = cluster.metadata();
-    return PausedCleanup.isGoneForGood(partitionId, metadata)
+    return metadata.isGone(partitionId)
         && (partitionId >= History.idOf(metadata)
             || History.lineageOf(metadata).stream()
                 .map(history -> History.forkFrom(history, metadata))

@@ -336,7 +336,33 @@ public final class Metadata implements ValueFamily.Values {
     return nextPartitionId;
   }
 
-  /** False for a partition so new that this copy has not heard of it. */
+  /** The one answer to what has become of a stream's partition. Any loop may ask. */
+  public PartitionFate fateOf(long partitionId) {
+    Topic topic = topicOf(partitionId);
+    Placement placement = placement(partitionId);
+    if (topic != null && placement != null) {
+      return new PartitionFate.Live(topic, placement.recovery());
+    }
+    return isGone(partitionId) ? PartitionFate.Absent.GONE : PartitionFate.Absent.MAY_RETURN;
+  }
+
+  /**
+   * Whether the partition's {@linkplain #fateOf fate} is {@code GONE}, so that what is remembered
+   * about it may be dropped. While cleanup is paused, a merge may yet bring back a partition that a
+   * recovery of the controller lacks.
+   */
+  public boolean isGone(long partitionId) {
+    if (!isDeleted(partitionId) || ValueFamily.RESTORING.has(this, ValueFamily.ONLY)) {
+      return false;
+    }
+    Long firstNewId = ValueFamily.PAUSE.get(this, ValueFamily.ONLY);
+    return firstNewId == null || partitionId >= firstNewId;
+  }
+
+  /**
+   * Whether no node is to have a replica. False for a partition so new that this copy has not heard
+   * of it. The partition may still return: only {@link #isGone} lets state be dropped.
+   */
   public boolean isDeleted(long partitionId) {
     return partitionId < nextPartitionId && !placements.contains(partitionId);
   }

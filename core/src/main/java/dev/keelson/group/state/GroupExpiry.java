@@ -1,7 +1,6 @@
 package dev.keelson.group.state;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Phase;
@@ -106,8 +105,7 @@ public record GroupExpiry(
         yield alone && emptyMillis(key.group()) > GroupLimits.EMPTY_GROUP_MILLIS;
       }
       case Offset offset ->
-          PausedCleanup.isGoneForGood(offset.partitionId(), cluster.metadata())
-              || hasExpired(key.group(), offset, walk);
+          cluster.metadata().isGone(offset.partitionId()) || hasExpired(key.group(), offset, walk);
     };
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.History;
-import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -88,7 +87,7 @@ public final class MergedOffsets {
     Offset before = state.table().offset(key);
     if (before != null
         && before.partitionId() != partitionId
-        && !PausedCleanup.isGoneForGood(before.partitionId(), metadata)) {
+        && !metadata.isGone(before.partitionId())) {
       state.put(spareKey(key.group(), before.partitionId()), before);
     }
   }

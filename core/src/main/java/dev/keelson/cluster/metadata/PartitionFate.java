@@ -1,0 +1,37 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.partition.RecoveryPoint;
+
+/**
+ * What has become of a partition, as {@link Metadata#fateOf} tells it. Whoever remembers something
+ * about a partition keeps its id and its {@linkplain Live#history history}, and asks for the rest.
+ */
+public sealed interface PartitionFate {
+  /** The partition exists, in this topic. A merge or a restore may have changed the name. */
+  record Live(Topic topic, RecoveryPoint recovery) implements PartitionFate {
+    /**
+     * Changes with each recovery or restore of the partition, which may have given up messages. A
+     * fact about the partition's content holds for one history only.
+     */
+    public long history() {
+      return recovery.term();
+    }
+
+    /** The messages that were saved in the present history have offsets from here on. */
+    public long firstOffsetOfHistory() {
+      return recovery.resumeOffset();
+    }
+  }
+
+  /** The metadata lacks the partition. */
+  enum Absent implements PartitionFate {
+    /**
+     * It is newer than this copy of the metadata, or a merge or the restore that is under way may
+     * yet bring it back. Whatever is remembered about it or owed to it must be kept.
+     */
+    MAY_RETURN,
+
+    /** It was deleted. To undo the deletion begins a new history. */
+    GONE
+  }
+}
