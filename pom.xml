@@ -35,6 +35,7 @@
     <test.heap>2g</test.heap>
     <test.jvm.options>
       -Xmx${test.heap} -XX:ParallelGCThreads=2 --add-opens java.base/jdk.internal.misc=ALL-UNNAMED
+      --add-opens java.base/sun.security.ssl=ALL-UNNAMED
       --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
     </test.jvm.options>
   </properties>

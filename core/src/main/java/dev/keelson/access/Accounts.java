@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.schema.Feature;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
 
@@ -128,11 +128,10 @@ public final class Accounts {
     String fleet = AccountKeys.fleetOf(claim.user());
     boolean isUpheld =
         fleet == null
-            ? account.credentials().stream().anyMatch(each -> each.anchor() == claim.anchor())
+            ? account.credentials().stream().anyMatch(claim::restsOn)
             : trusted(decoded(), fleet).anchors().contains(claim.anchor())
                 && (claim.publishedKey() == 0 || published.keys().contains(claim.publishedKey()))
-                && !Revocation.anyCovers(claim, claim.user(), cluster.metadata())
-                && !Revocation.anyCovers(claim, AccountKeys.anyDevice(fleet), cluster.metadata());
+                && !Revocation.anyCovers(claim, fleet, cluster.metadata());
     return isUpheld ? account : null;
   }
 
@@ -146,8 +145,13 @@ public final class Accounts {
     Account account = account(user);
     return name ->
         isAdministrator(user)
-            || account.allows(
-                AclOperation.DESCRIBE, ResourceType.TOPIC, nameForRules(name), Rules.Keys.ALL);
+            || account.allowsStream(
+                AclOperation.DESCRIBE, name, nameForRules(name), Rules.Keys.ALL);
+  }
+
+  /** Below that level, some node may know a password only by {@link Credential#anchor}. */
+  boolean knowsPasswordsBySalt() {
+    return cluster.metadata().isOn(Feature.CLAIMS_BY_SALT);
   }
 
   String nameForRules(String topic) {

@@ -2,14 +2,17 @@ package dev.keelson.access;
 
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.math.BigInteger;
+import java.util.stream.Stream;
 
 /**
- * What a client has proved by a password, a certificate or a token. It holds no secret, so it can
- * be stored, and any node can judge it again with {@link Accounts#identify}.
+ * What a client has proved by a password, a certificate or a token. {@link Identity#claim} gives
+ * one that can be stored, and any node can judge it again with {@link Accounts#identify}.
  *
  * @param user a user's name, or {@code FLEET:DEVICE}
  * @param anchor stands for the password, the authority or the key that the proof rests on
- * @param publishedKey stands for the key, if the anchor is only the address of a set; otherwise 0
+ * @param publishedKey stands for the key, if the anchor is only the address of a set, or for the
+ *     salt, if it is a password; otherwise 0
  * @param id {@link #SERIAL} and a certificate's serial number, {@link #TOKEN_ID} and a token's
  *     {@code jti}, or empty
  * @param issuedMillis 0 if it is not known
@@ -20,8 +23,41 @@ public record Claim(
   public static final String SERIAL = "serial/";
   public static final String TOKEN_ID = "jti/";
 
+  /** By so much an issuer's clock may be ahead of this node's. Nothing is added to an expiry. */
+  public static final long SKEW_MILLIS = 300_000;
+
   public static Claim ofPassword(String user, Credential password) {
-    return new Claim(user, password.anchor(), 0, "", 0, NEVER);
+    return new Claim(user, password.anchor(), password.saltAnchor(), "", 0, NEVER);
+  }
+
+  /** A password's claim, with nothing by which a guess at the password could be checked. */
+  Claim bySalt() {
+    return publishedKey == 0
+        ? this
+        : new Claim(user, publishedKey, 0, id, issuedMillis, expiresMillis);
+  }
+
+  boolean restsOn(Credential password) {
+    return anchor == password.anchor() || anchor == password.saltAnchor();
+  }
+
+  /** Tools print a negative serial number with its sign, without it, or as its bytes. */
+  Stream<String> spellingsOfId() {
+    if (!id.startsWith(SERIAL + "-")) {
+      return Stream.of(id);
+    }
+    var serial = new BigInteger(id.substring(SERIAL.length()), 16);
+    return Stream.of(serial, serial.abs(), new BigInteger(1, serial.toByteArray()))
+        .map(Claim::idOf);
+  }
+
+  public static String idOf(BigInteger serial) {
+    return SERIAL + serial.toString(16);
+  }
+
+  /** A token may have been made earlier than it says, by as much as its issuer's clock is ahead. */
+  boolean mayPrecede(long millis) {
+    return issuedMillis - (id.startsWith(TOKEN_ID) ? SKEW_MILLIS : 0) < millis;
   }
 
   public void write(Encoder out) {

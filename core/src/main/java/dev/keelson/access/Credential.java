@@ -95,6 +95,11 @@ public final class Credential {
     return ByteBuffer.wrap(Digests.sha256().digest(keys.storedKey())).getLong();
   }
 
+  /** The same, from the salt alone, which is drawn anew for each password and is no secret. */
+  long saltAnchor() {
+    return ByteBuffer.wrap(Digests.sha256().digest(keys.salt())).getLong();
+  }
+
   ByteBuffer encode() {
     return ByteBuffer.allocate(5 + keys.salt().length + 2 * keys.storedKey().length)
         .putInt(iterations())

@@ -8,7 +8,6 @@ import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
-import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -81,13 +80,12 @@ public record Fleet(List<String> authorities, NameField nameField, @Nullable Tok
     return Stream.concat(authorities.stream().map(this::anchorOf), ofTokens).toList();
   }
 
-  /** Whether one certificate or token could be of both fleets. */
-  public boolean overlaps(Fleet other) {
-    return !Collections.disjoint(authorities, other.authorities)
-        || (tokens != null
-            && other.tokens != null
-            && tokens.issuer.equals(other.tokens.issuer)
-            && tokens.audience.equals(other.tokens.audience));
+  /** Whether one token could be of both fleets. */
+  public boolean sharesTokensWith(Fleet other) {
+    return tokens != null
+        && other.tokens != null
+        && tokens.issuer.equals(other.tokens.issuer)
+        && tokens.audience.equals(other.tokens.audience);
   }
 
   public Command put(String name) {

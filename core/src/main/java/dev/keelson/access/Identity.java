@@ -27,8 +27,9 @@ public final class Identity implements Rights {
     isAdministrator = accounts.isAdministrator(claim.user());
   }
 
+  /** The claim, in the form in which it may be stored. */
   public Claim claim() {
-    return claim;
+    return stamp == null && accounts.knowsPasswordsBySalt() ? claim.bySalt() : claim;
   }
 
   /** A user's name, or {@code FLEET:DEVICE}. */
@@ -83,8 +84,10 @@ public final class Identity implements Rights {
     if (isAdministrator) {
       return type == ResourceType.CLUSTER || accounts.areConfirmed();
     }
-    String judged = type == ResourceType.TOPIC ? accounts.nameForRules(name) : name;
-    return accounts.areConfirmed() && account.allows(operation, type, judged, keys);
+    return accounts.areConfirmed()
+        && (type == ResourceType.TOPIC
+            ? account.allowsStream(operation, name, accounts.nameForRules(name), keys)
+            : account.allows(operation, type, name, keys));
   }
 
   private @Nullable Account account() {

@@ -41,11 +41,18 @@ public record Revocation(String holder, @Nullable String id, @Nullable Long issu
         : "issued before " + Instant.ofEpochMilli(issuedBeforeMillis);
   }
 
-  static boolean anyCovers(Claim claim, String holder, Metadata metadata) {
+  /** Logs and consumers show a device as FLEET:DEVICE, so that counts as its name too. */
+  static boolean anyCovers(Claim claim, String fleet, Metadata metadata) {
+    return anyOf(claim.user(), claim, metadata)
+        || anyOf(AccountKeys.device(fleet, claim.user()), claim, metadata)
+        || anyOf(AccountKeys.anyDevice(fleet), claim, metadata);
+  }
+
+  private static boolean anyOf(String holder, Claim claim, Metadata metadata) {
     return STORED.has(metadata, holder + ALL)
-        || STORED.has(metadata, holder + ID + claim.id())
+        || claim.spellingsOfId().anyMatch(id -> STORED.has(metadata, holder + ID + id))
         || metadata.values(STORED.key(holder + BEFORE)).keySet().stream()
-            .anyMatch(key -> claim.issuedMillis() < requireNonNull(at(key).issuedBeforeMillis));
+            .anyMatch(key -> claim.mayPrecede(requireNonNull(at(key).issuedBeforeMillis)));
   }
 
   public static Revocation at(String key) {

@@ -62,7 +62,14 @@ public final class ClientAuthorizer implements HttpAuthorizer {
   private void decide(
       SignIn.@Nullable Finding finding, Permission needed, Consumer<Decision> done) {
     switch (finding) {
-      case null -> done.accept(new Unidentified());
+      // A browser must be asked for the administrator's password even while nothing is confirmed.
+      case null -> {
+        if (needed instanceof Permission.OnCluster) {
+          done.accept(new Unidentified());
+        } else {
+          signIn.isStranger(channel, is -> done.accept(is ? new Unidentified() : new Busy(true)));
+        }
+      }
       case SignIn.Admitted(var identity) when holds(identity, needed) -> {
         watch(identity);
         done.accept(

@@ -227,6 +227,10 @@ final class Listeners {
                     Notice.of(settings.id(), store.uncompactableLogs(), groups.fullness()),
                     Notice.ofUnloadedGroups(settings.id(), groups.waitsForMemory()),
                     Notice.of(settings.id(), archive),
+                    Stream.ofNullable(signIn)
+                        .flatMap(each -> each.faults().stream())
+                        .map(text -> new Notice(true, text))
+                        .toList(),
                     limits.warnings(settings.id()).stream()
                         .map(text -> new Notice(false, text))
                         .toList(),

@@ -4,9 +4,12 @@ import dev.keelson.access.Fleet;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
-import javax.naming.InvalidNameException;
+import javax.naming.NamingException;
+import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a device's name from its certificate. */
@@ -37,19 +40,20 @@ final class DeviceNames {
             case EMAIL -> CertificateChecks.namesOfKind(certificate, EMAIL);
           };
       return !names.isEmpty() && Fleet.isDeviceName(names.getFirst()) ? names.getFirst() : null;
-    } catch (CertificateException | InvalidNameException _) {
+    } catch (CertificateException | NamingException _) {
       return null;
     }
   }
 
   /** None if there are several, since an authority may have checked only one of them. */
-  private static List<String> commonNames(X509Certificate certificate) throws InvalidNameException {
-    List<String> names =
-        new LdapName(certificate.getSubjectX500Principal().getName())
-            .getRdns().stream()
-                .filter(part -> part.getType().equalsIgnoreCase("CN"))
-                .map(part -> part.getValue() instanceof String text ? text : "")
-                .toList();
+  private static List<String> commonNames(X509Certificate certificate) throws NamingException {
+    var names = new ArrayList<String>();
+    for (Rdn part : new LdapName(certificate.getSubjectX500Principal().getName()).getRdns()) {
+      Attribute values = part.toAttributes().get("CN");
+      for (int i = 0; values != null && i < values.size(); i++) {
+        names.add(values.get(i) instanceof String text ? text : "");
+      }
+    }
     return names.size() == 1 ? names : List.of();
   }
 }

@@ -19,8 +19,10 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSession;
@@ -36,9 +38,10 @@ import org.jspecify.annotations.Nullable;
  * own, and all but the signatures is checked again after every handshake.
  */
 public final class DeviceTrust implements X509TrustManager {
-  /** By so much an issuer's clock may be ahead of this node's. Nothing is added to an expiry. */
-  static final long SKEW_MILLIS = 300_000;
+  /** A handshake names no authority if their names take more. Java's clients take 32 KiB. */
+  private static final int MAX_NAMES_BYTES = 16 << 10;
 
+  private static final AttributeKey<DeviceTrust> TRUST = AttributeKey.valueOf("trust");
   private static final AttributeKey<Identity> DEVICE = AttributeKey.valueOf("device");
   private static final String SUBJECT_KEY_ID = "2.5.29.14";
   private static final String AUTHORITY_KEY_ID = "2.5.29.35";
@@ -47,17 +50,7 @@ public final class DeviceTrust implements X509TrustManager {
   private static final int KEY_ID_OFFSET = 4;
 
   private record Authority(
-      String fleet, Fleet.NameField nameField, long anchor, X509Certificate certificate) {
-    boolean isNamedBy(X509Certificate issued) {
-      byte[] own = certificate.getExtensionValue(SUBJECT_KEY_ID);
-      byte[] named = issued.getExtensionValue(AUTHORITY_KEY_ID);
-      return certificate.getSubjectX500Principal().equals(issued.getIssuerX500Principal())
-          && (own == null
-              || named == null
-              || new String(named, ISO_8859_1)
-                  .contains(new String(own, ISO_8859_1).substring(KEY_ID_OFFSET)));
-    }
-  }
+      String fleet, Fleet.NameField nameField, long anchor, X509Certificate certificate) {}
 
   /** A client's certificates, up to the one that the authority is said to have signed. */
   private record Chain(List<X509Certificate> certificates, Authority authority) {}
@@ -83,6 +76,11 @@ public final class DeviceTrust implements X509TrustManager {
                         name, fleet.nameField(), fleet.anchorOf(pem), Issuers.certificateIn(pem)));
               }
             });
+    // A renewed authority vouches for all that its key has signed, and for longer.
+    authorities.sort(
+        Comparator.comparing(Authority::fleet)
+            .thenComparing(
+                each -> each.certificate().getNotAfter().toInstant(), Comparator.reverseOrder()));
   }
 
   /** This one, unless the authorities have changed. */
@@ -107,7 +105,14 @@ public final class DeviceTrust implements X509TrustManager {
     Chain chain = isEmpty() ? null : chainOf(PeerCertificates.takeFrom(session));
     if (chain != null) {
       channel.attr(DEVICE).set(deviceOf(chain));
+    } else {
+      channel.attr(TRUST).set(this);
     }
+  }
+
+  /** Whether the channel's handshake found no device, but went by other authorities than these. */
+  boolean hasOutdated(Channel channel) {
+    return channel.hasAttr(TRUST) && !equals(channel.attr(TRUST).get());
   }
 
   /** Null unless the channel's client has shown a genuine certificate. It may since have lapsed. */
@@ -143,23 +148,64 @@ public final class DeviceTrust implements X509TrustManager {
 
   @Override
   public X509Certificate[] getAcceptedIssuers() {
-    return authorities.stream().map(Authority::certificate).toArray(X509Certificate[]::new);
+    var all = authorities.stream().map(Authority::certificate).toArray(X509Certificate[]::new);
+    int bytes =
+        Stream.of(all).mapToInt(each -> each.getSubjectX500Principal().getEncoded().length).sum();
+    return bytes <= MAX_NAMES_BYTES ? all : new X509Certificate[0];
   }
 
   /**
    * It depends on nothing but its argument, so a resumed session gets the chain that was verified.
    */
   private @Nullable Chain chainOf(Certificate[] shown) {
+    var rest = new ArrayList<>(Stream.of(shown).map(X509Certificate.class::cast).toList());
     var certificates = new ArrayList<X509Certificate>();
-    for (Certificate each : shown) {
-      certificates.add((X509Certificate) each);
-      for (Authority authority : authorities) {
-        if (authority.isNamedBy(certificates.getLast())) {
-          return new Chain(certificates, authority);
-        }
+    Optional<X509Certificate> next = rest.stream().findFirst();
+    while (next.isPresent()) {
+      X509Certificate issued = next.get();
+      certificates.add(issued);
+      rest.removeIf(issued::equals);
+      Authority authority = authorityOf(issued);
+      if (authority != null) {
+        return new Chain(certificates, authority);
       }
+      next = rest.stream().filter(each -> names(issued, each)).findFirst();
     }
     return null;
+  }
+
+  /** A signature is dear, so it is checked here only where names leave several keys. */
+  private @Nullable Authority authorityOf(X509Certificate issued) {
+    List<Authority> named =
+        authorities.stream().filter(each -> names(issued, each.certificate())).toList();
+    if (named.isEmpty()) {
+      return null;
+    }
+    Authority first = named.getFirst();
+    return named.stream().allMatch(each -> Issuers.areOne(each.certificate(), first.certificate()))
+        ? first
+        : named.stream().filter(each -> isSigned(issued, each)).findFirst().orElse(first);
+  }
+
+  private static boolean names(X509Certificate issued, X509Certificate issuer) {
+    if (!issuer.getSubjectX500Principal().equals(issued.getIssuerX500Principal())) {
+      return false;
+    }
+    byte[] own = issuer.getExtensionValue(SUBJECT_KEY_ID);
+    byte[] named = issued.getExtensionValue(AUTHORITY_KEY_ID);
+    return own == null
+        || named == null
+        || new String(named, ISO_8859_1)
+            .contains(new String(own, ISO_8859_1).substring(KEY_ID_OFFSET));
+  }
+
+  private static boolean isSigned(X509Certificate issued, Authority by) {
+    try {
+      issued.verify(by.certificate().getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   private void verify(Chain chain) throws GeneralSecurityException {
@@ -170,7 +216,8 @@ public final class DeviceTrust implements X509TrustManager {
     parameters.setRevocationEnabled(false);
     parameters.setDate(
         Date.from(
-            Instant.ofEpochMilli(Math.clamp(issuedMillis, nowMillis, nowMillis + SKEW_MILLIS))));
+            Instant.ofEpochMilli(
+                Math.clamp(issuedMillis, nowMillis, nowMillis + Claim.SKEW_MILLIS))));
     var path = CertificateFactory.getInstance("X.509").generateCertPath(chain.certificates());
     CertPathValidator.getInstance("PKIX").validate(path, parameters);
   }
@@ -193,7 +240,7 @@ public final class DeviceTrust implements X509TrustManager {
             AccountKeys.device(authority.fleet(), name),
             authority.anchor(),
             0,
-            Claim.SERIAL + own.getSerialNumber().toString(16),
+            Claim.idOf(own.getSerialNumber()),
             own.getNotBefore().toInstant().toEpochMilli(),
             expiresMillis);
     return accounts.identify(claim);

@@ -3,9 +3,9 @@ package dev.keelson.security;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.util.JSONObjectUtils;
+import dev.keelson.access.Fleet;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.security.GeneralSecurityException;
@@ -58,6 +58,21 @@ public final class Issuers {
     }
   }
 
+  /** Whether each vouches for whatever the other has signed, as after a renewal. */
+  static boolean areOne(X509Certificate one, X509Certificate other) {
+    return one.getSubjectX500Principal().equals(other.getSubjectX500Principal())
+        && one.getPublicKey().equals(other.getPublicKey());
+  }
+
+  /** Whether one certificate or token could be of both fleets. */
+  public static boolean overlap(Fleet one, Fleet other) {
+    var theirs = other.authorities().stream().map(Issuers::certificateIn).toList();
+    return one.sharesTokensWith(other)
+        || one.authorities().stream()
+            .map(Issuers::certificateIn)
+            .anyMatch(own -> theirs.stream().anyMatch(their -> areOne(own, their)));
+  }
+
   /** From an address, a JSON Web Key or a set of them, or PEM's public keys. */
   public static List<String> keysIn(String given) throws GeneralSecurityException {
     String text = given.replace("\ufeff", "").strip();
@@ -107,7 +122,7 @@ public final class Issuers {
   private static List<JWK> webKeysIn(String text) throws KeyException {
     try {
       Map<String, Object> json = JSONObjectUtils.parse(text);
-      return json.containsKey("keys") ? JWKSet.parse(json).getKeys() : List.of(JWK.parse(json));
+      return json.containsKey("keys") ? PublishedKeys.readableIn(json) : List.of(JWK.parse(json));
     } catch (ParseException | RuntimeException _) {
       throw new KeyException("The keys are not a JSON Web Key, or a set of them.");
     }

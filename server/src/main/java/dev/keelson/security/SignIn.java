@@ -97,6 +97,28 @@ public final class SignIn {
     return finding instanceof Refused && !accounts.areConfirmed() ? new NotNow() : count(finding);
   }
 
+  /**
+   * For a client that has shown nothing: tells whether it can be refused for good. It may have a
+   * good certificate, if this node did not know its fleet at the handshake. It must then connect
+   * again.
+   */
+  public void isStranger(Channel channel, Consumer<Boolean> done) {
+    Consumer<Boolean> reply = control.loops().replyHere(done);
+    control.execute(
+        () ->
+            confirmations.ofRefusal(
+                () -> accounts.areConfirmed() && !deviceTrust().hasOutdated(channel), reply));
+  }
+
+  /** What the status must say of fleets' issuers. */
+  public List<String> faults() {
+    return publishedKeys.failingAddresses().stream()
+        .map(
+            address ->
+                "the keys at " + address + " cannot be fetched, so a withdrawn one may still work")
+        .toList();
+  }
+
   /** {@code secret} is a password, or a token, which says for itself whose it is. */
   public void bySecret(String name, String secret, Consumer<Finding> done) {
     if (TokenCheck.looksLikeToken(secret)) {

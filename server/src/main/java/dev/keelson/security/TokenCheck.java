@@ -8,6 +8,7 @@ import com.nimbusds.jose.crypto.ECDSAVerifier;
 import com.nimbusds.jose.crypto.RSASSAVerifier;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.keelson.access.Accounts;
@@ -34,7 +35,13 @@ final class TokenCheck {
 
   /** Three parts, of which the first is a JSON object in Base64. */
   static boolean looksLikeToken(String secret) {
-    return secret.startsWith("eyJ") && secret.split("\\.", 4).length == 3;
+    String[] parts = secret.split("\\.", 4);
+    return parts.length == 3 && (secret.startsWith("eyJ") || isHeader(parts[0]));
+  }
+
+  private static boolean isHeader(String part) {
+    String text = new Base64URL(part).decodeToString().strip();
+    return text.startsWith("{") && text.endsWith("}") && text.contains("\"alg\"");
   }
 
   SignIn.Finding of(String text) {
@@ -76,8 +83,7 @@ final class TokenCheck {
       JWTClaimsSet claims, String fleet, Fleet.Tokens trusted, String source, JWK key) {
     if (claims.getExpirationTime() == null) {
       return new SignIn.Refused("A token must say when it expires (exp).");
-    } else if (millisOf(claims.getNotBeforeTime())
-        > accounts.wallMillis() + DeviceTrust.SKEW_MILLIS) {
+    } else if (millisOf(claims.getNotBeforeTime()) > accounts.wallMillis() + Claim.SKEW_MILLIS) {
       return new SignIn.Refused("The token is not valid yet (nbf).");
     }
     if (!(claims.getClaim(trusted.nameClaim()) instanceof String name)

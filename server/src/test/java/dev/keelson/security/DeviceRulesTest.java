@@ -6,19 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.access.Accounts;
 import dev.keelson.access.Claim;
+import dev.keelson.access.Credential;
 import dev.keelson.access.Identity;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.network.Json;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the rules that are made over HTTP let a fleet's devices do. */
@@ -111,6 +115,74 @@ class DeviceRulesTest {
   }
 
   @Test
+  void ruleForEveryStreamOpensNoInternalOneAndNoneThatADeniedStreamHasBecome() {
+    for (String rule :
+        List.of("'permission':'allow','name':'*'", "'permission':'deny','name':'payroll'")) {
+      String body = "{'add':[{'user':'trucks:*','operation':'read',%s}]}".formatted(rule);
+      assertThat(send("PATCH", "/v1/rules", body.replace('\'', '"'))).isEqualTo(204);
+    }
+
+    assertThat(
+            List.of(
+                "__mqtt",
+                "__mqtt.displaced",
+                "__consumer_offsets.displaced-2",
+                "__transaction_state",
+                "__keelson_audit.displaced",
+                "payroll",
+                "payroll.displaced",
+                "payroll.displaced-2.displaced",
+                "payrolls",
+                "scans.displaced",
+                "__mqtt-bridge"))
+        .filteredOn(name -> device("t").allow(AclOperation.READ, ResourceType.TOPIC, name))
+        .containsExactly("payrolls", "scans.displaced", "__mqtt-bridge");
+  }
+
+  @Test
+  void claimThatIsStoredHasNothingThatDerivesFromThePassword() {
+    var claims = new ArrayList<Claim>();
+    for (String password : List.of("spring", "summer")) {
+      var credential =
+          Credential.ofSalted(
+              ScramMechanism.SCRAM_SHA_256, new byte[16], password.getBytes(UTF_8), 4_096);
+      claims.add(accounts.identify(Claim.ofPassword("hr", credential)).claim());
+    }
+    Claim stored =
+        accounts
+            .identify(Claim.ofPassword("admin", accounts.credentials("admin").getFirst()))
+            .claim();
+
+    assertThat(claims.getFirst()).isEqualTo(claims.getLast());
+    assertThat(stored)
+        .isNotEqualTo(Claim.ofPassword("admin", accounts.credentials("admin").getFirst()));
+    assertThat(accounts.identify(stored).isCurrent()).isTrue();
+    assertThat(send("PUT", "/v1/users/admin", "{\"password\":\"another long password\"}"))
+        .isLessThan(300);
+    assertThat(accounts.identify(stored).isCurrent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, a", "trucks:a, a trucks:a", "trucks:trucks:a, trucks:a"})
+  void revocationTakesANameAsItIsAndAsLogsShowIt(String given, String revoked) {
+    assertThat(revoke("device", given)).isEqualTo(204);
+
+    assertThat(List.of("a", "trucks:a", "b", "trucks:b"))
+        .filteredOn(name -> device(name).isRevoked())
+        .containsExactly(revoked.split(" "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-65CE3B", "65:ce:3b", "9A31C5"})
+  void negativeSerialNumberIsRevokedAsAnyToolPrintsIt(String given) {
+    assertThat(revoke("serial", given)).isEqualTo(204);
+
+    assertThat(List.of("-65ce3b", "-65ce3c", "9a31c4"))
+        .filteredOn(serial -> device("t", Claim.SERIAL + serial).isRevoked())
+        .containsExactly("-65ce3b");
+  }
+
+  @Test
   void revocationIsPendingWhileANodeMayLackIt() {
     String body = "{\"add\":[{\"fleet\":\"trucks\",\"device\":\"stolen\"}]}";
     cluster.cutOff(List.of(cluster.node(3)));
@@ -125,7 +197,6 @@ class DeviceRulesTest {
         "null",
         "{'fleet':'trucks'}",
         "{'fleet':'truks','device':'a'}",
-        "{'fleet':'trucks','device':'trucks:a'}",
         "{'fleet':'trucks','device':'*'}",
         "{'fleet':'trucks','serial':'xyz'}",
         "{'fleet':'trucks','serial':'1','tokenId':'2'}",
@@ -137,11 +208,20 @@ class DeviceRulesTest {
         .isEqualTo(400);
   }
 
+  private int revoke(String field, String value) {
+    var body = Map.of("add", List.of(Map.of("fleet", "trucks", field, value)));
+    return send("PATCH", "/v1/revocations", new String(Json.write(body), UTF_8));
+  }
+
   private Identity device(String name) {
+    return device(name, "");
+  }
+
+  private Identity device(String name, String id) {
     var tokens = requireNonNull(requireNonNull(accounts.fleets().get("trucks")).tokens());
     return accounts.identify(
         new Claim(
-            "trucks:" + name, tokens.anchorOf(tokens.keys().getFirst()), 0, "", 0, Claim.NEVER));
+            "trucks:" + name, tokens.anchorOf(tokens.keys().getFirst()), 0, id, 0, Claim.NEVER));
   }
 
   private int putFleet(String name) {

@@ -14,6 +14,7 @@ import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
@@ -146,6 +147,7 @@ class TokenSignInTest {
         .containsExactly(seventy, spare);
 
     change(new Revocation("trucks:truck-8", null, nowMillis()).put());
+    cluster.runFor(seconds(300));
     Identity renewed = admitted(ISSUER.sign(claims("truck-8")));
     change(new Revocation("trucks:truck-7", null, null).delete());
     assertThat(List.of(seven, seventy, spare, renewed))
@@ -199,6 +201,35 @@ class TokenSignInTest {
   }
 
   @Test
+  void revocationByTimeCoversATokenWhoseIssuersClockIsAhead() {
+    String token = ISSUER.sign(TokenIssuer.claims("truck-7", nowMillis() + 290_000, 3_600));
+    Identity device = admitted(token);
+
+    change(new Revocation("trucks:truck-7", null, nowMillis()).put());
+
+    assertThat(device.isRevoked()).isTrue();
+    assertThat(findingFor(token)).isInstanceOf(SignIn.Refused.class);
+  }
+
+  @Test
+  void keyThatCannotBeReadDoesNotSpoilItsSet() throws Exception {
+    trust(
+        ISSUER
+            .publicKeys()
+            .replace("[", "[{\"kty\":\"EC\",\"crv\":\"BP-256\",\"x\":\"AQ\",\"y\":\"AQ\"},7,"));
+
+    assertThat(admitted(ISSUER.sign(claims("truck-7"))).user()).isEqualTo("trucks:truck-7");
+  }
+
+  @Test
+  void tokenIsToldFromAPasswordWhateverWhiteSpaceItsHeaderHas() {
+    assertThat(List.of("{\"alg\":\"ES256\"}", "{ \"alg\":\"ES256\"}", " {\r\n\"alg\":\"ES256\"}"))
+        .allMatch(header -> TokenCheck.looksLikeToken(Base64URL.encode(header) + ".e30.c2ln"));
+    assertThat(List.of("correct.horse.battery", "ewe.and.ram", "e30.e30.e30", ".."))
+        .noneMatch(TokenCheck::looksLikeToken);
+  }
+
+  @Test
   void publishedKeysAreFetchedAgainForAnUnknownKeyButSeldomAndOutliveTheirIssuer()
       throws Exception {
     var published = new AtomicReference<>(ISSUER.publicKeys());
@@ -221,7 +252,7 @@ class TokenSignInTest {
       trust("http://localhost:" + server.getAddress().getPort() + "/keys");
       assertThat(check.of(rotated)).isEqualTo(new SignIn.NotNow());
       for (int i = 0; i < 5; i++) {
-        keys.poll();
+        keys.poll(Runnable::run);
         assertThat(check.of(rotated)).isInstanceOf(SignIn.Refused.class);
       }
       assertThat(fetches).hasValue(1);
@@ -229,18 +260,56 @@ class TokenSignInTest {
       Identity old = ((SignIn.Admitted) check.of(ISSUER.sign(claims("truck-7")))).identity();
       published.set(next.publicKeys());
       cluster.runFor(seconds(11));
-      keys.poll();
+      keys.poll(Runnable::run);
       assertThat(old.isRevoked()).as("a session whose key was withdrawn is revoked").isTrue();
       assertThat(check.of(rotated)).isInstanceOf(SignIn.Admitted.class);
 
       published.set("<html>Back soon</html>");
       cluster.runFor(seconds(301));
-      keys.poll();
+      keys.poll(Runnable::run);
       assertThat(fetches).hasValue(3);
       assertThat(check.of(rotated)).isInstanceOf(SignIn.Admitted.class);
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void issuerThatNeverEndsItsAnswerHoldsUpNoOtherAndIsReported() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/slow", exchange -> exchange.sendResponseHeaders(200, 0));
+    server.createContext(
+        "/quick",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(ISSUER.publicKeys().getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    String site = "http://localhost:" + server.getAddress().getPort();
+    var keys = new PublishedKeys(signIn.accounts());
+    var fetches = new ArrayList<Runnable>();
+    try {
+      var slow = new Fleet.Tokens("other", "other", "sub", List.of(site + "/slow"));
+      change(new Fleet(List.of(), Fleet.NameField.CN, slow).put("barges"));
+      trust(site + "/quick");
+      keys.poll(fetches::add);
+      keys.poll(fetches::add);
+      assertThat(fetches).hasSize(2);
+
+      fetches.getLast().run();
+      keys.poll(fetches::add);
+      assertThat(new TokenCheck(signIn.accounts(), keys).of(ISSUER.sign(claims("truck-7"))))
+          .isInstanceOf(SignIn.Admitted.class);
+      fetches.getFirst().run();
+      keys.poll(fetches::add);
+    } finally {
+      server.stop(0);
+    }
+    cluster.runFor(seconds(11));
+    keys.poll(Runnable::run);
+
+    assertThat(keys.failingAddresses()).containsExactly(site + "/slow");
   }
 
   private void trust(String keys) throws GeneralSecurityException {

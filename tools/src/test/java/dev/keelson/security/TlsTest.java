@@ -148,7 +148,7 @@ class TlsTest {
     return handshake.handshakeFuture().isSuccess();
   }
 
-  private static boolean carry(EmbeddedChannel from, EmbeddedChannel to) {
+  static boolean carry(EmbeddedChannel from, EmbeddedChannel to) {
     Object bytes = from.readOutbound();
     if (bytes != null) {
       to.writeInbound(bytes);

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public record Topic(
 
   /** Follows the name of a stream that has had to leave its name to another in a merge. */
   private static final String DISPLACED = ".displaced";
+
+  private static final Pattern DISPLACEMENTS =
+      Pattern.compile("(?:" + Pattern.quote(DISPLACED) + "(?:-\\d{1,9})?){1,24}$");
 
   /** Leaves room for {@link #DISPLACED} and a number. */
   private static final int MAX_STEM_CHARS = 230;
@@ -70,6 +74,11 @@ public record Topic(
   public String displacedName(int number) {
     String first = name.substring(0, Math.min(name.length(), MAX_STEM_CHARS)) + DISPLACED;
     return number == 1 ? first : first + "-" + number;
+  }
+
+  /** The reverse of {@link #displacedName}. Any other name is returned as it is. */
+  public static String nameBeforeDisplacement(String name) {
+    return name.contains(DISPLACED) ? DISPLACEMENTS.matcher(name).replaceFirst("") : name;
   }
 
   public int partitions() {

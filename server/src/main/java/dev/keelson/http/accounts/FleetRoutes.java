@@ -19,6 +19,7 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Route;
 import dev.keelson.schema.Feature;
+import dev.keelson.security.Issuers;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -74,7 +75,7 @@ public final class FleetRoutes {
       throw new Problem(Problem.Kind.CONFLICT, Verdict.FEATURE_OFF.explanation());
     }
     for (var other : changes.accounts().fleets().entrySet()) {
-      if (!other.getKey().equals(name) && other.getValue().overlaps(fleet)) {
+      if (!other.getKey().equals(name) && Issuers.overlap(other.getValue(), fleet)) {
         throw new Problem(
             Problem.Kind.CONFLICT,
             "The fleet %s has that authority, or that issuer and audience. A device has one fleet."

@@ -43,10 +43,6 @@ record RevocationForm(
       throw Problem.badRequest(Fleet.NAME_RULE);
     }
     require(device == null || Fleet.isDeviceName(device), Fleet.DEVICE_NAME_RULE);
-    // Logs and consumers show FLEET:DEVICE, and a revocation of that as a name would miss.
-    require(
-        device == null || !device.startsWith(AccountKeys.device(fleet, "")),
-        "Give the device's name without its fleet's.");
     long limits = Stream.of(serial, tokenId, issuedBefore).filter(Objects::nonNull).count();
     require(limits <= 1, "Give only one of a serial number, a token's id and a time.");
     require(
@@ -60,9 +56,9 @@ record RevocationForm(
   /** Tools print a serial number in either case, with or without colons and leading zeros. */
   private @Nullable String id() {
     if (serial != null) {
-      String digits = serial.replaceAll("^0x|[: ]", "");
-      require(digits.matches("\\p{XDigit}{1,64}"), "A serial number is in hexadecimal digits.");
-      return Claim.SERIAL + new BigInteger(digits, 16).toString(16);
+      String digits = serial.replaceAll("(?<=^-?)0x|[: ]", "");
+      require(digits.matches("-?\\p{XDigit}{1,64}"), "A serial number is in hexadecimal digits.");
+      return Claim.idOf(new BigInteger(digits, 16));
     } else if (tokenId != null) {
       require(
           !tokenId.isEmpty() && tokenId.length() <= MAX_ID_CHARS,

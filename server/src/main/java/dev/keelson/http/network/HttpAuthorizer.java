@@ -51,8 +51,16 @@ public interface HttpAuthorizer {
 
   record Forbidden(String user) implements Decision {}
 
-  /** The authorizer cannot decide now, as when too many clients are signing in. */
-  record Busy() implements Decision {}
+  /**
+   * The authorizer cannot decide now, as when too many clients are signing in.
+   *
+   * @param closes whether only a new connection can succeed
+   */
+  record Busy(boolean closes) implements Decision {
+    public Busy() {
+      this(false);
+    }
+  }
 
   /**
    * Decides on one request. Each connection may have an authorizer of its own, which can remember

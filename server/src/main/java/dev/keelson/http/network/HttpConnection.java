@@ -420,7 +420,10 @@ public final class HttpConnection implements LoopSocket.Handler {
                         });
               }
             }
-            case HttpAuthorizer.Busy() -> refused.accept(Problem.cannotSignIn());
+            case HttpAuthorizer.Busy(boolean closes) -> {
+              keepAlive &= !closes;
+              refused.accept(Problem.cannotSignIn());
+            }
           }
         };
     authorizer.admit(

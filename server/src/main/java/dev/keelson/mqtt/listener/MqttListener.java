@@ -230,7 +230,8 @@ public final class MqttListener {
     }
     SignIn.Finding finding = signIn.byCertificate(channel);
     if (finding == null) {
-      refuse.accept(ReasonCode.NOT_AUTHORIZED.because(ReasonCode.BAD_AUTHENTICATION_METHOD.text()));
+      var unknown = ReasonCode.NOT_AUTHORIZED.because(ReasonCode.BAD_AUTHENTICATION_METHOD.text());
+      signIn.isStranger(channel, is -> refuse.accept(is ? unknown : ReasonCode.UNAVAILABLE));
     } else {
       done.accept(finding);
     }

@@ -1,0 +1,15 @@
+# GU11: A revocation by time missed a token from a fast clock
+
+**Found by** a tester, a model, on 0.4.0.
+
+**How it showed.** A token made before `--issued-before now`, with `iat` two minutes ahead, went on working.
+
+**Cause.** Sign-in allows an issuer five minutes of skew, and the revocation allowed none.
+
+**Fix.** For tokens a revocation covers the same five minutes. Refusing only tokens whose `iat` is still in the future was considered: such a token would work again two minutes later.
+
+**Cost.** Tokens issued in the five minutes after a revocation are refused too. `revocationCoversOnlyWhatItNames` now waits that long before it renews.
+
+**What is left.** A certificate goes by its own start, since the guide promises that one made a second later works. One that its authority dated ahead must be revoked by its serial number.
+
+**Test.** `TokenSignInTest.revocationByTimeCoversATokenWhoseIssuersClockIsAhead`.
