@@ -108,6 +108,9 @@ public interface Store {
    */
   long roomBytes();
 
+  /** What has waited so long for a commit that it was moved to the heap. */
+  long waitingBytes();
+
   /** How long the oldest write that is not yet durable has waited; 0 if there is none. */
   long oldestPendingWriteNanos();
 
@@ -134,6 +137,9 @@ public interface Store {
    * deletion can commit until they have, so they need leave only the room to start.
    */
   long bytesForLastMessages();
+
+  /** The same for MQTT's and transactions' state, which must leave the room to compact it. */
+  long bytesForState();
 
   /** True while space is so short that no new messages should be stored. */
   boolean isFull();

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.sim.SimNode;
@@ -20,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that fill. The store's reserve here is a little over 2 MiB. */
@@ -205,6 +209,29 @@ class FullDiskTest {
     cluster.trimBefore(cluster.partitionOf("bulk"), cluster.readAll("bulk").size());
 
     cluster.await("room", () -> !full.store().isFull());
+  }
+
+  /** MQTT's and transactions' state is compacted, and the groups' is not. */
+  @ParameterizedTest
+  @CsvSource({"compact, 1048576", "delete, 1"})
+  void stateThatKeepsGrowingLeavesRoomToDeleteAndToCompact(String policy, long leftBytes) {
+    var settings =
+        new TopicSettings(-1, -1, 1 << 20, true)
+            .with(List.of(SettingEdit.set(TopicSetting.CLEANUP_POLICY, policy)));
+    cluster.withTopics(List.of(new Command.NewTopic("state", 1, 3, settings)));
+    fillUp();
+
+    int saved = 0;
+    while (publish("state").isSaved()) {
+      saved++;
+    }
+    cluster.runFor(seconds(5));
+
+    assertThat(saved).isPositive();
+    assertThat(cluster.nodes()).allMatch(node -> node.disk().freeBytes() >= leftBytes);
+    var bulk = requireNonNull(cluster.metadata().topic("bulk"));
+    assertThat(cluster.submit(new Command.DeleteTopics(List.of(bulk.id()))))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.DONE)));
   }
 
   @Test

@@ -39,6 +39,18 @@ class ReleaseIT {
   }
 
   @Test
+  void trainingUnderAPathWithASpaceTouchesNoOtherFile(@TempDir Path parent) throws Exception {
+    Path other = Files.writeString(parent.resolve("my"), "notes");
+    Path home = parent.resolve("my programs");
+    Ran.program("", "cp", "-a", folder.toString(), home.toString()).output();
+
+    Ran.program("", "env", "-u", "KEELSON_LIB", home + "/bin/keelson", "train").output();
+
+    assertThat(home.resolve("lib/node.aot")).isNotEmptyFile();
+    assertThat(other).hasContent("notes");
+  }
+
+  @Test
   void theArchiveRunsAClusterWithOnlyAJavaRuntime() throws Exception {
     // As if the archive had been unpacked over an installation that had a cache.
     Path staleCache = Files.createFile(folder.resolve("lib/node.aot"));

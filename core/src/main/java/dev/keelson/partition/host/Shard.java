@@ -842,6 +842,16 @@ final class Shard {
     }
 
     @Override
+    public boolean mayCommitSoon() {
+      return quorum.mayCommitSoon(replica);
+    }
+
+    @Override
+    public long pendingWriteNanos() {
+      return links.health().report().pendingNanos();
+    }
+
+    @Override
     public void onAppending(int payloadBytes) {
       busyTicksLeft = TICKS_PER_BUSY_REVIEW;
       publishedBytes.setRelease(publishedBytes.getPlain() + payloadBytes);

@@ -53,6 +53,11 @@ public final class LeaderAppender {
     /** Whether publishes must be refused, for lack of a majority whose disks have room. */
     boolean isOutOfSpace();
 
+    boolean mayCommitSoon();
+
+    /** The age of this node's oldest write that is not durable. */
+    long pendingWriteNanos();
+
     void onAppending(int payloadBytes);
 
     /** Publishes that wait in the {@link ProduceRouter} may be able to move. */
@@ -134,8 +139,9 @@ public final class LeaderAppender {
   /**
    * Whether an entry may be appended now. One partition must not fill the store with entries that
    * it cannot commit. Nor may many partitions together, as they would if each publish that timed
-   * out made room for another, so a leader that is stuck takes no more. Nor does a new leader that
-   * has yet to forget producers whom its predecessor may have told to start again.
+   * out made room for another, so a leader that is stuck takes no more, and while much waits in the
+   * store, nor does one that would get stuck. Nor does a new leader that has yet to forget
+   * producers whom its predecessor may have told to start again.
    */
   boolean canTake() {
     return replica.raft().isAccepting()
@@ -143,7 +149,15 @@ public final class LeaderAppender {
         && (!replica.state().isForgetting() || replica.raft().isEstablished())
         && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
         && store.roomBytes() > 0
-        && replica.state().uncommittedBytes() < store.capacityBytes() / 8;
+        && replica.state().uncommittedBytes() < store.capacityBytes() / 8
+        && (!isMuchWaiting() || listener.mayCommitSoon());
+  }
+
+  private boolean isMuchWaiting() {
+    long shareBytes = store.capacityBytes() / 8;
+    return store.waitingBytes() >= shareBytes
+        || (store.appendedPosition() - store.durablePosition() >= shareBytes
+            && listener.pendingWriteNanos() >= TAKE_WHILE_STUCK_NANOS);
   }
 
   /**

@@ -58,12 +58,26 @@ public final class QuorumHealth {
 
   private boolean isReady(Replica replica, long voter) {
     DiskReport disk = links.diskOf(nodeOf(voter));
-    return disk != null
-        && isWell(disk)
-        && replica
-            .raft()
-            .isSelfOrFollower(
-                voter, f -> f.isStreaming() && f.nextIndex() > replica.log().commitIndex());
+    return disk != null && isWell(disk) && isCaughtUp(replica, voter);
+  }
+
+  /** Whether a majority have disks that work, and all that this leader has committed. */
+  public boolean mayCommitSoon(Replica replica) {
+    return replica
+        .raft()
+        .membership()
+        .isMajority(
+            voter -> {
+              DiskReport disk = links.diskOf(nodeOf(voter));
+              return disk != null && !hasStalled(disk) && isCaughtUp(replica, voter);
+            });
+  }
+
+  private static boolean isCaughtUp(Replica replica, long voter) {
+    return replica
+        .raft()
+        .isSelfOrFollower(
+            voter, f -> f.isStreaming() && f.nextIndex() > replica.log().commitIndex());
   }
 
   public boolean isAnyDiskFull() {
@@ -84,13 +98,24 @@ public final class QuorumHealth {
     return replica.isController() || (assignment != null && assignment.policy().usesReserve());
   }
 
-  /** Whether publishes must be refused, as every majority within reach includes a full disk. */
+  /** Whether publishes must be refused, as every majority within reach has a disk with no room. */
   public boolean isOutOfSpace(Replica replica) {
     LongPredicate hasSpace =
         member ->
-            !isFull(nodeOf(member))
+            hasRoomFor(replica, nodeOf(member))
                 && (member == replica.raft().self() || replica.isReachable(member));
-    return !usesReserve(replica) && !replica.raft().membership().isMajority(hasSpace);
+    return !replica.isController() && !replica.raft().membership().isMajority(hasSpace);
+  }
+
+  /** Those that use the reserve stop short of what it takes to delete, and to compact them. */
+  private boolean hasRoomFor(Replica replica, int node) {
+    DiskReport disk = links.diskOf(node);
+    Assignment assignment = replica.assignment();
+    if (disk == null || assignment == null || !usesReserve(replica)) {
+      return !isFull(node);
+    }
+    return (assignment.policy().compacts() ? disk.bytesForState() : disk.bytesForLastMessages())
+        > 0;
   }
 
   private boolean isFull(int node) {

@@ -13,6 +13,9 @@ public final class DiskHealth {
   private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
   private static final long AVERAGING_NANOS = Nanos.seconds(1);
 
+  /** A longer wait says no more of a disk, and one of minutes would overflow the average. */
+  private static final long MAX_AVERAGED_NANOS = Nanos.seconds(60);
+
   /** When the latency falls by this factor, the average adapts this many times faster. */
   private static final int RECOVERY_FACTOR = 8;
 
@@ -64,7 +67,8 @@ public final class DiskHealth {
         store.oldestPendingWriteNanos(),
         fitness(),
         isFull ? store.bytesForMessages() : DiskReport.NO_LIMIT,
-        isFull ? store.bytesForLastMessages() : DiskReport.NO_LIMIT);
+        isFull ? store.bytesForLastMessages() : DiskReport.NO_LIMIT,
+        isFull ? store.bytesForState() : DiskReport.NO_LIMIT);
   }
 
   /** The whole node's: the worse of what its disk shows and what {@link SickNodeDetector} finds. */
@@ -98,7 +102,8 @@ public final class DiskHealth {
         latencyNanos < typicalNanos / RECOVERY_FACTOR
             ? AVERAGING_NANOS / RECOVERY_FACTOR
             : AVERAGING_NANOS;
-    typicalNanos += (latencyNanos - typicalNanos) * tickNanos / averagingNanos;
+    typicalNanos +=
+        (Math.min(latencyNanos, MAX_AVERAGED_NANOS) - typicalNanos) * tickNanos / averagingNanos;
     long[] theirs = peers.stream().mapToLong(DiskReport::latencyNanos).sorted().toArray();
     peersNanos = theirs.length == 0 ? latencyNanos : theirs[theirs.length / 2];
     secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];

@@ -12,13 +12,15 @@ import dev.keelson.schema.Encoder;
  * @param bytesForMessages how much more a full disk can take; {@link #NO_LIMIT} if it is not full,
  *     or its release does not say
  * @param bytesForLastMessages the same, for the last messages of a partition that refuses more
+ * @param bytesForState the same, for MQTT's and transactions' state
  */
 public record DiskReport(
     long typicalSyncNanos,
     long pendingNanos,
     Fitness fitness,
     long bytesForMessages,
-    long bytesForLastMessages) {
+    long bytesForLastMessages,
+    long bytesForState) {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** The ordinal is sent. */
@@ -46,7 +48,8 @@ public record DiskReport(
   public void write(Encoder out) {
     out.bits(typicalSyncNanos).bits(pendingNanos).constant(fitness);
     out.ignorable(1, bytesForMessages, NO_LIMIT, out::number);
-    out.ignorable(2, bytesForLastMessages, NO_LIMIT, out::number).end();
+    out.ignorable(2, bytesForLastMessages, NO_LIMIT, out::number);
+    out.ignorable(3, bytesForState, NO_LIMIT, out::number).end();
   }
 
   public static DiskReport read(Decoder in) {
@@ -56,7 +59,8 @@ public record DiskReport(
             in.bits(),
             in.constant(FITNESSES),
             in.tagged(1, in::number, NO_LIMIT),
-            in.tagged(2, in::number, NO_LIMIT)));
+            in.tagged(2, in::number, NO_LIMIT),
+            in.tagged(3, in::number, NO_LIMIT)));
   }
 
   /** A node that is leaving says so in its fitness, full or not. */

@@ -8,6 +8,7 @@ import dev.keelson.store.log.AgeNotes;
 import dev.keelson.store.log.LogChanges;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Retained;
+import dev.keelson.store.log.Tail;
 import dev.keelson.store.log.Terms;
 import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.Segment;
@@ -85,19 +86,26 @@ public final class CheckpointCodec {
     var scratch = new ByteArrayOutputStream();
     for (LogChanges.Change log : checkpoint.logs()) {
       out.writeLong(log.image().id());
-      Patch.write(headOf(log.previous(), scratch), headOf(log.image(), scratch), out);
+      if (log.image().snapshot().state().length > LogChanges.MAX_COMPARED_BYTES) {
+        Patch.writeWhole(to -> writeHead(to, log.image()), out);
+      } else {
+        Patch.write(headOf(log.previous(), scratch), headOf(log.image(), scratch), out);
+      }
       write(out, log.image().tail());
     }
   }
 
   /** All of a log but its tail. */
+  private static void writeHead(DataOutputStream out, LogState.Image log) throws IOException {
+    write(out, AgeNotes.of(log));
+    write(out, log);
+  }
+
   private static byte[] headOf(LogState.@Nullable Image log, ByteArrayOutputStream scratch)
       throws IOException {
     scratch.reset();
     if (log != null) {
-      var out = new DataOutputStream(scratch);
-      write(out, AgeNotes.of(log));
-      write(out, log);
+      writeHead(new DataOutputStream(scratch), log);
     }
     return scratch.toByteArray();
   }
@@ -193,7 +201,7 @@ public final class CheckpointCodec {
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Encoded(byte[] head, Queue<byte[]> tail) {}
+  private record Encoded(byte[] head, Queue<ByteBuffer> tail) {}
 
   /** Applies sections in turn. Their checksums have been checked, and there is one at least. */
   static Loaded readSections(DataInputStream in, int count) throws IOException {
@@ -261,13 +269,13 @@ public final class CheckpointCodec {
   }
 
   private interface TailSource {
-    Queue<byte[]> read() throws IOException;
+    Queue<ByteBuffer> read() throws IOException;
   }
 
-  private static Queue<byte[]> readTail(DataInputStream in) throws IOException {
-    Queue<byte[]> bodies = new ArrayDeque<>(0);
+  private static Queue<ByteBuffer> readTail(DataInputStream in) throws IOException {
+    Queue<ByteBuffer> bodies = new ArrayDeque<>(0);
     for (int left = in.readInt(); left > 0; left--) {
-      bodies.add(readBytes(in));
+      bodies.add(Tail.offHeap(ByteBuffer.wrap(readBytes(in))));
     }
     return bodies;
   }
@@ -295,8 +303,8 @@ public final class CheckpointCodec {
     List<Segment> segments = readSegments(in, id, base.index() + 1, base.offset(), false);
     LogState log = new LogState(id, generation, base, snapshot, new Terms(runs), segments);
     log.setRetained(retained);
-    for (Queue<byte[]> bodies = tail.read(); !bodies.isEmpty(); ) {
-      require(log.appendRecovered(ByteBuffer.wrap(bodies.remove())));
+    for (Queue<ByteBuffer> bodies = tail.read(); !bodies.isEmpty(); ) {
+      require(log.appendRecovered(bodies.remove()));
     }
     require(commitIndex <= log.lastIndex());
     log.commit(commitIndex);

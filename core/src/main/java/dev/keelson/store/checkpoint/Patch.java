@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -18,7 +19,21 @@ final class Patch {
 
   private static final long MIXER = 0x9E3779B97F4A7C15L;
 
+  /** Writes the same bytes each time. */
+  interface Source {
+    void writeTo(DataOutputStream out) throws IOException;
+  }
+
   private Patch() {}
+
+  /** A patch of one step, which needs no earlier bytes, and holds none of the new in memory. */
+  static void writeWhole(Source source, DataOutputStream out) throws IOException {
+    var counter = new DataOutputStream(OutputStream.nullOutputStream());
+    source.writeTo(counter);
+    out.writeInt(counter.size());
+    source.writeTo(out);
+    out.writeInt(0);
+  }
 
   static void write(byte[] from, byte[] to, DataOutputStream out) throws IOException {
     var source = ByteBuffer.wrap(from);

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
  *
  * <ul>
  *   <li>Its first quarter takes messages that a commit is waiting for, and copies of retained data.
- *   <li>Its second quarter takes what compaction writes before it can free anything.
+ *   <li>The next eighth takes MQTT's and transactions' state.
+ *   <li>The next eighth takes what compaction writes before it can free anything.
  *   <li>The rest is for checkpoints, the controller, consumer groups and the next start.
  * </ul>
  */
@@ -49,6 +50,11 @@ public final class FreeSpace {
   /** What messages may yet take, the reserve's first quarter included. It can be negative. */
   public long bytesForMessages() {
     return freeFiles.get() <= KEPT_FILES ? 0 : freeBytes() - reserveBytes * 3 / 4;
+  }
+
+  /** What compacted state may yet take. It can be negative. */
+  public long bytesForState() {
+    return freeBytes() - reserveBytes * 5 / 8;
   }
 
   /** Claims inodes for segments and their indexes, if there seem to be enough. */

@@ -383,6 +383,16 @@ public final class DiskStore implements Store {
   }
 
   @Override
+  public long waitingBytes() {
+    return flusher.heapBytes();
+  }
+
+  @Override
+  public long bytesForState() {
+    return flusher.bytesForState();
+  }
+
+  @Override
   public long bytesForLastMessages() {
     return flusher.bytesForLastMessages();
   }

@@ -136,6 +136,10 @@ final class SegmentFlusher implements ShardFlusher.Pace {
     return Math.max(bytesForMessages(), spareBytes / COPIES_UNTIL_COMMITTED);
   }
 
+  long bytesForState() {
+    return Math.max(0, space.bytesForState() - checkpointer.bytesToReplay());
+  }
+
   long heapBytes() {
     return heapBytes;
   }

@@ -327,7 +327,9 @@ final class StoreRecovery {
     return switch (record) {
       case WalRecord.Append(long id, long commitIndex, ByteBuffer body) -> {
         LogState log = logs.get(id);
-        if (log == null || commitIndex > log.lastIndex() || !log.appendRecovered(body)) {
+        if (log == null
+            || commitIndex > log.lastIndex()
+            || !log.appendRecovered(ByteBuffer.wrap(WalRecord.copy(body)))) {
           yield false;
         }
         log.commit(commitIndex);
@@ -407,6 +409,7 @@ final class StoreRecovery {
       log.tail().dropThrough(log.commitIndex());
       unsynced.add(segment.fileName());
     }
+    logs.values().forEach(log -> log.tail().moveOffHeap());
   }
 
   /**

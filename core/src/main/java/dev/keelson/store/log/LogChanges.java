@@ -39,6 +39,9 @@ public final class LogChanges<L extends LogChanges.Log<L>> {
    */
   private static final int LARGE_IMAGE_BYTES = 512;
 
+  /** A larger image is written whole too, since a comparison takes six times its size of heap. */
+  public static final int MAX_COMPARED_BYTES = 400 << 10;
+
   /** {@code previous} is what the last checkpoint to record the log had, if that has been kept. */
   public record Change(LogState.Image image, LogState.@Nullable Image previous) {}
 
@@ -150,7 +153,10 @@ public final class LogChanges<L extends LogChanges.Log<L>> {
           && !log.isDeleted()) {
         LogState.Image image = log.image();
         underWay.changed.add(new Change(image, capturesAll ? null : previous));
-        previous = ownImageBytes >= LARGE_IMAGE_BYTES ? image.withoutTail() : null;
+        previous =
+            ownImageBytes >= LARGE_IMAGE_BYTES && ownImageBytes <= MAX_COMPARED_BYTES
+                ? image.withoutTail()
+                : null;
       }
       capturedAtCut = cuts;
     }

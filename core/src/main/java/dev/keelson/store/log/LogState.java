@@ -11,7 +11,6 @@ import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.Segment.Point;
 import dev.keelson.store.wal.WalMemory;
-import dev.keelson.store.wal.WalRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -466,7 +465,7 @@ public final class LogState {
   }
 
   /** Adds an entry whose body is at {@code position} in memory, or else in {@code copy}. */
-  void append(long term, int records, long position, int bodyBytes, byte @Nullable [] copy) {
+  void append(long term, int records, long position, int bodyBytes, @Nullable ByteBuffer copy) {
     beforeChange();
     tail.add(position, endOffset, bodyBytes, copy);
     terms.append(lastIndex(), term);
@@ -475,13 +474,16 @@ public final class LogState {
     unflushedBytes += Segment.RECORD_HEADER_BYTES + bodyBytes;
   }
 
-  /** Adds an entry that was read from a file. False if it does not belong here. */
+  /**
+   * Adds an entry that was read from a file, and keeps its buffer. False if it does not belong
+   * here.
+   */
   public boolean appendRecovered(ByteBuffer body) {
     if (!EntryBody.fits(body, lastIndex() + 1, endOffset)) {
       return false;
     }
     Entry entry = EntryBody.decode(body);
-    append(entry.term(), entry.records(), -1, body.limit(), WalRecord.copy(body));
+    append(entry.term(), entry.records(), -1, body.limit(), body);
     return true;
   }
 

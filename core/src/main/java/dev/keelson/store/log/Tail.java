@@ -6,6 +6,7 @@ import dev.keelson.store.disk.BinarySearch;
 import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.wal.WalMemory;
+import dev.keelson.store.wal.WalRecord;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ public final class Tail {
   /** Small, because most of the logs on a crowded node are idle. */
   private static final int MIN_CAPACITY = 2;
 
+  private static final int MIN_OFF_HEAP_BYTES = 2 << 10;
+
   // An entry's fields lie side by side, so that using one entry costs one cache miss.
   private static final int POSITION = 0;
   private static final int OFFSET = 1;
@@ -44,8 +47,11 @@ public final class Tail {
   private long[] slots = new long[FIELDS * MIN_CAPACITY];
   private volatile @Nullable Shared shared;
 
-  /** The bodies of the oldest entries, which are on the heap. Most tails have none. */
-  private @Nullable List<byte[]> copies;
+  /**
+   * The bodies of the oldest entries, which are on the heap unless a start found them. Most tails
+   * have none.
+   */
+  private @Nullable List<ByteBuffer> copies;
 
   private int mask = MIN_CAPACITY - 1;
   private int count;
@@ -79,17 +85,18 @@ public final class Tail {
 
   /** The entry, whose payload is valid only until memory is next released. */
   Entry entry(long index, WalMemory.View view) {
-    byte[] copy = onHeap(index);
-    return copy != null
-        ? EntryBody.decode(ByteBuffer.wrap(copy))
-        : view.entry(position(index), length(index));
+    ByteBuffer copy = onHeap(index);
+    return copy != null ? EntryBody.decode(copy) : view.entry(position(index), length(index));
   }
 
   /** The entry, in bytes of its own. */
   Entry entryToKeep(long index, WalMemory.View view) {
-    byte[] copy = onHeap(index);
+    ByteBuffer copy = onHeap(index);
     return EntryBody.decode(
-        ByteBuffer.wrap(copy != null ? copy.clone() : view.bytes(position(index), length(index))));
+        ByteBuffer.wrap(
+            copy != null
+                ? WalRecord.copy(copy.duplicate())
+                : view.bytes(position(index), length(index))));
   }
 
   /** The last entry whose records start at {@code offset} or before, or -1. */
@@ -114,7 +121,7 @@ public final class Tail {
       lengths[i] = length(fromIndex + i);
     }
     int skipped = (int) (fromIndex - firstIndex);
-    List<byte[]> onHeap =
+    List<ByteBuffer> onHeap =
         copies == null || copies.size() <= skipped
             ? List.of()
             : List.copyOf(copies.subList(skipped, Math.min(copies.size(), skipped + wanted)));
@@ -132,7 +139,7 @@ public final class Tail {
       @Override
       public void copy(int i, ByteBuffer into) {
         if (i < onHeap.size()) {
-          into.put(onHeap.get(i));
+          into.put(onHeap.get(i).duplicate());
         } else {
           Objects.requireNonNull(view).copy(positions[i], length(i), into);
         }
@@ -141,7 +148,7 @@ public final class Tail {
   }
 
   /** Only recovery gives a {@code copy}, and it gives one for every entry. */
-  void add(long position, long offset, int length, byte @Nullable [] copy) {
+  void add(long position, long offset, int length, @Nullable ByteBuffer copy) {
     if (count > mask) {
       resize();
     }
@@ -151,6 +158,23 @@ public final class Tail {
     slots[at + LENGTH] = length;
     if (copy != null) {
       putOnHeap(copy);
+    }
+  }
+
+  /**
+   * A start cannot refuse what it finds, and a folder may have more entries that await a commit
+   * than the heap can hold. So it keeps them in direct memory, which is idle until they have gone.
+   */
+  public static ByteBuffer offHeap(ByteBuffer body) {
+    return body.isDirect() || body.limit() < MIN_OFF_HEAP_BYTES
+        ? body
+        : ByteBuffer.allocateDirect(body.limit()).put(body.duplicate()).flip();
+  }
+
+  /** Only for a start: see {@link #offHeap}. */
+  public void moveOffHeap() {
+    if (copies != null) {
+      copies.replaceAll(Tail::offHeap);
     }
   }
 
@@ -191,21 +215,21 @@ public final class Tail {
     long heapBytes = 0;
     for (long index = firstIndex; index <= lastAffected; index++) {
       if (onHeap(index) == null) {
-        putOnHeap(view.bytes(position(index), length(index)));
+        putOnHeap(ByteBuffer.wrap(view.bytes(position(index), length(index))));
       }
       heapBytes += length(index);
     }
     return heapBytes;
   }
 
-  private byte @Nullable [] onHeap(long index) {
+  private @Nullable ByteBuffer onHeap(long index) {
     return copies != null && index - firstIndex < copies.size()
         ? copies.get((int) (index - firstIndex))
         : null;
   }
 
   /** Takes the body of the oldest entry that is not on the heap yet. */
-  private void putOnHeap(byte[] body) {
+  private void putOnHeap(ByteBuffer body) {
     if (copies == null) {
       copies = new ArrayList<>();
     }

@@ -251,6 +251,16 @@ public final class WatchedStore implements Store {
   }
 
   @Override
+  public long waitingBytes() {
+    return store.waitingBytes();
+  }
+
+  @Override
+  public long bytesForState() {
+    return store.bytesForState();
+  }
+
+  @Override
   public long bytesForLastMessages() {
     return store.bytesForLastMessages();
   }

@@ -21,7 +21,9 @@ import picocli.CommandLine.Command;
     name = "train",
     description = "Make nodes start sooner, with a cache for this installation and this Java.")
 public final class TrainCommand implements Callable<Integer> {
-  private static final String JAVA_OPTIONS = "KEELSON_JAVA_OPTS";
+  /** Options for Java, one on each line, since they name paths, which may have spaces. */
+  private static final String JAVA_OPTIONS = "KEELSON_TRAINING_OPTS";
+
   private static final int NODES = 3;
 
   @Override
@@ -50,7 +52,7 @@ public final class TrainCommand implements Callable<Integer> {
       LocalNode node = cluster.node(1);
       node.setVariable(
           JAVA_OPTIONS,
-          "-Dkeelson.training=true -XX:AOTMode=record -XX:AOTConfiguration=" + recording);
+          "-Dkeelson.training=true\n-XX:AOTMode=record\n-XX:AOTConfiguration=" + recording);
       cluster.startAll();
       try (var topics = new Topics(node.kafka().toString(), null, "training", NODES)) {
         topics.create(NODES, Map.of());
@@ -68,7 +70,7 @@ public final class TrainCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     var command = new ProcessBuilder(LocalCluster.launcher().toString(), "server");
     String options =
-        "-XX:AOTMode=create -XX:AOTConfiguration=%s -XX:AOTCache=%s".formatted(recording, cache);
+        "-XX:AOTMode=create\n-XX:AOTConfiguration=" + recording + "\n-XX:AOTCache=" + cache;
     command.environment().put(JAVA_OPTIONS, options);
     Process process = command.redirectErrorStream(true).start();
     String said = process.inputReader().readAllAsString();
