@@ -4,6 +4,7 @@ import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Fleet;
 import dev.keelson.access.StoredAccounts;
@@ -132,6 +133,28 @@ class MqttRightsTest {
 
     assertThat(first.received()).hasSizeLessThan(sent.size());
     assertThat(mqtt.connect(2, withToken(issuer, 600).build()).acknowledgeAll()).isEqualTo(sent);
+  }
+
+  @Test
+  @KnownBug(id = "OP1", failsWith = "after the removal")
+  void noMessageIsPassedOverBecauseTheSessionsNodeHasBeenRemoved() {
+    int leaving = cluster.addNode().id();
+    cluster.runFor(Nanos.seconds(5));
+    SimMqttClient first = mqtt.connect(leaving, as("seven").build()).subscribe(1, "orders/7");
+    change(new Command.DrainNode(leaving));
+    cluster.await("the drain", () -> cluster.metadata().partitionsOn(leaving) == 0);
+    change(new Command.RemoveNode(leaving));
+    assertThat(cluster.metadata().node(leaving)).isNull();
+
+    mqtt.connect(1, as("admin").build())
+        .send(Packets.publish("orders/7", "after the removal", 1, 1))
+        .soon();
+    boolean wasSentAway = !first.isOpen();
+    first.leave();
+
+    assertThat(mqtt.connect(2, as("seven").build()).soon())
+        .containsExactly("PUBLISH orders/7 after the removal");
+    assertThat(wasSentAway).isTrue();
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -106,6 +107,19 @@ final class SimMqtt {
   void publish(String topic, String text) {
     publisher = publisher == null || !publisher.isOpen() ? connect(1) : publisher;
     assertThat(publisher.send(Packets.publish(topic, text, 1, 1)).next()).isEqualTo("PUBACK 1");
+  }
+
+  /** Resumes a lasting session, or begins one. */
+  SimMqttClient resume(int node, String clientId, int window) {
+    MqttProperties asked = Packets.number(MqttProperties.SESSION_EXPIRY_INTERVAL, 3_600);
+    asked.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, window));
+    return connect(node, Packets.resume(MqttVersion.MQTT_5, clientId).properties(asked).build());
+  }
+
+  /** Publishes a retained message at QoS 2, and runs until that is saved. */
+  void retainAtQos2(String topic, String text) {
+    assertThat(connect(1).send(Packets.message(topic, text, 2, 1).retained(true).build()).next())
+        .isEqualTo("PUBREC 1");
   }
 
   /** Stores a compressed batch, as a Kafka producer would. */

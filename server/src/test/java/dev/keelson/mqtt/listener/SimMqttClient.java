@@ -18,11 +18,15 @@ import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a simulated node's MQTT listener. */
@@ -106,6 +110,41 @@ final class SimMqttClient {
       }
     }
     return all;
+  }
+
+  /**
+   * Completes each exchange at any QoS, until it has taken {@code most} messages or nothing has
+   * come for two seconds. {@code heldIds} are the session's packet ids that await their PUBREL.
+   */
+  List<String> take(int most, Set<Integer> heldIds) {
+    var taken = new ArrayList<String>();
+    while (taken.size() < most
+        && cluster.runUntil(() -> !codec.inboundMessages().isEmpty(), Nanos.seconds(2))) {
+      MqttMessage packet = packet();
+      if (packet instanceof MqttPublishMessage publish) {
+        int packetId = publish.variableHeader().packetId();
+        boolean isOnce = publish.fixedHeader().qosLevel() == MqttQoS.EXACTLY_ONCE;
+        if (!isOnce || heldIds.add(packetId)) {
+          taken.add(Packets.describe(packet));
+        }
+        send(Packets.reply(isOnce ? MqttMessageType.PUBREC : MqttMessageType.PUBACK, packetId));
+      } else {
+        assertThat(Packets.describe(packet)).startsWith("PUBREL");
+        int packetId = ((MqttMessageIdVariableHeader) packet.variableHeader()).messageId();
+        heldIds.remove(packetId);
+        send(Packets.reply(MqttMessageType.PUBCOMP, packetId));
+      }
+    }
+    return taken;
+  }
+
+  List<String> takeAll() {
+    return take(Integer.MAX_VALUE, new HashSet<>());
+  }
+
+  /** Sends DISCONNECT, and runs until the session has been saved. */
+  void leave() {
+    send(MqttMessage.DISCONNECT).soon();
   }
 
   /** All that comes until the node closes the connection. */

@@ -1,0 +1,201 @@
+package dev.keelson.mqtt.listener;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.mqtt.listener.Packets.reply;
+import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_3_1_1;
+import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.sim.Simulation;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session gets all that it is owed, once, in order and in time. */
+@Tag("long")
+class MqttDeliveryTest {
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("orders");
+  private final SimMqtt mqtt = new SimMqtt(cluster);
+
+  private SimMqttClient truck(int node) {
+    return mqtt.resume(node, "truck", 5);
+  }
+
+  @Test
+  @KnownBug(id = "DE4", failsWith = "the time to catch up")
+  void aBacklogInManyPartitionsComesAsFastAsItIsAcknowledged() {
+    cluster.withTopics(List.of(new Command.NewTopic("depots", 200, 3, TopicSettings.DEFAULT)));
+    truck(1).subscribe(1, "depots/#").leave();
+    IntStream.range(0, 400).forEach(key -> mqtt.publish("depots/" + key, "x".repeat(8_000)));
+
+    long startNanos = cluster.nanos();
+    assertThat(truck(2).take(400, new HashSet<>())).hasSize(400).doesNotHaveDuplicates();
+
+    assertThat(cluster.nanos() - startNanos).as("the time to catch up").isLessThan(seconds(2));
+  }
+
+  @Test
+  @KnownBug(id = "LE9", failsWith = "orders plain")
+  void aRecordWithTooManyHeadersHidesNoOtherOfItsBatch() {
+    SimMqttClient client = truck(2).subscribe(1, "orders");
+    var headers = new Header[10_001];
+    Arrays.fill(headers, new RecordHeader("h", new byte[0]));
+
+    mqtt.produce(
+        "orders",
+        new SimpleRecord(0, null, "odd".getBytes(UTF_8), headers),
+        new SimpleRecord(0, null, "plain".getBytes(UTF_8)));
+
+    assertThat(client.soon()).containsExactly("PUBLISH orders plain");
+    assertThat(mqtt.listenerOf(cluster.node(2)).broker.sources().feeds().skippedOffsets()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @KnownBug(id = "DE14", failsWith = "for 5")
+  void anUnacknowledgedMessageComesAgainOnlyWithTheTimeThatItHasLeft(int qos) {
+    SimMqttClient silent = truck(1).subscribe(qos, "orders/7");
+    for (int seconds : new int[] {5, 600}) {
+      MqttProperties expiry = Packets.number(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, seconds);
+      mqtt.connect(1)
+          .send(Packets.message("orders/7", "for " + seconds, qos, 1).properties(expiry).build())
+          .next();
+    }
+    cluster.runFor(seconds(10));
+    assertThat(silent.received()).hasSize(2);
+
+    var again = (MqttPublishMessage) truck(1).packet();
+
+    assertThat(Packets.describe(again)).isEqualTo("PUBLISH orders/7 for 600");
+    MqttProperties properties = again.variableHeader().properties();
+    assertThat((int) properties.getProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL).value())
+        .isBetween(585, 590);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  @KnownBug(id = "DE9", failsWith = "the settings")
+  void subscribingAgainBringsRetainedMessagesThatTheirStreamHasLost(int topics) {
+    cluster.withStream("config");
+    truck(1).subscribe(1, "orders/7", "config/#").leave();
+    IntStream.range(0, topics).forEach(key -> mqtt.retainAtQos2("config/" + key, "limit 60"));
+    IntStream.range(0, 20).forEach(_ -> mqtt.publish("orders/7", "go"));
+    SimMqttClient client = truck(2);
+    List<String> first = client.soon();
+    cluster.trimBefore(cluster.partitionOf("config"), topics);
+    cluster.runFor(seconds(1));
+    mqtt.retainAtQos2("config/last", "limit 60");
+    cluster.runFor(seconds(1));
+    cluster.trimBefore(cluster.partitionOf("config"), topics + 1L);
+    cluster.runFor(seconds(1));
+
+    client.subscribe(1, "config/#");
+    IntStream.rangeClosed(1, first.size())
+        .forEach(id -> client.send(reply(MqttMessageType.PUBACK, id)));
+
+    assertThat(client.takeAll())
+        .filteredOn(each -> each.endsWith("limit 60"))
+        .as("the settings")
+        .hasSize(topics + 1)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownBug(id = "DE15", failsWith = "duplicate")
+  void retainedMessagesAtQos2ComeOnceThoughTheConnectionBreaks() {
+    IntStream.range(0, 60).forEach(key -> mqtt.retainAtQos2("orders/" + key, "m"));
+    var heldIds = new HashSet<Integer>();
+    SimMqttClient first = truck(1).subscribe(2, "orders/#");
+    var taken = new ArrayList<>(first.take(22, heldIds));
+    first.soon();
+    first.hangUp();
+
+    taken.addAll(truck(2).take(Integer.MAX_VALUE, heldIds));
+
+    assertThat(taken).doesNotHaveDuplicates().hasSize(60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4", "2, 6", "2, 3"})
+  @KnownBug(id = "DE12", failsWith = "the commands of")
+  void aTopicKeepsItsOrderWhenPartitionsAreAdded(int before, int after) {
+    cluster.withTopics(List.of(new Command.NewTopic("doors", before, 3, TopicSettings.DEFAULT)));
+    truck(1).subscribe(1, "doors/#").leave();
+    String unlock = "unlock" + " ".repeat(8_000);
+    IntStream.range(0, 60).forEach(key -> mqtt.publish("doors/" + key, unlock));
+    cluster.submit(
+        new Command.AddPartitions(requireNonNull(cluster.metadata().topic("doors")).id(), after));
+    cluster.runFor(seconds(3));
+    IntStream.range(0, 60).forEach(key -> mqtt.publish("doors/" + key, "lock"));
+
+    SimMqttClient brief = truck(2);
+    brief.soon();
+    brief.leave();
+    List<String> taken = truck(3).takeAll().stream().map(String::strip).toList();
+
+    for (int key = 0; key < 60; key++) {
+      String start = "PUBLISH doors/" + key + " ";
+      assertThat(taken.stream().filter(each -> each.startsWith(start)))
+          .as("the commands of %d", key)
+          .containsExactly(start + "unlock", start + "lock");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "LE21", failsWith = "begun")
+  void aDeliveryThatHadBegunBeforeAnUnsubscribeIsCompleted() {
+    SimMqttClient first = truck(1).subscribe(2, "orders");
+    cluster.publish("orders", "begun");
+    first.next();
+    first.send(MqttMessageBuilders.unsubscribe().messageId(2).addTopicFilter("orders").build());
+    assertThat(first.next()).isEqualTo("UNSUBACK");
+    cluster.publish("orders", "later");
+    first.leave();
+
+    assertThat(truck(2).takeAll()).containsExactly("PUBLISH orders begun");
+    assertThat(mqtt.listenerOf(cluster.node(2)).broker.sources().memory().usedBytes()).isZero();
+  }
+
+  @Test
+  @KnownBug(id = "PU9", failsWith = "Expected size: 20")
+  void aClientThatCannotStateItsWindowHasTwentyMessagesAtQos2UnderWay() {
+    SimMqttClient bridge =
+        mqtt.connect(2, Packets.connect(MQTT_3_1_1, "bridge").build()).subscribe(2, "orders");
+
+    IntStream.range(0, 50).forEach(_ -> cluster.publish("orders", "m"));
+
+    assertThat(bridge.soon()).hasSize(20);
+  }
+
+  @Test
+  @KnownBug(id = "DE20", failsWith = "stale")
+  void aCleanStartEndsTheSessionsPartInItsSharedSubscriptions() {
+    truck(1).subscribe(1, "$share/workers/orders/#").leave();
+    mqtt.connect(2, Packets.connect(MQTT_5, "truck").build()).leave();
+    mqtt.publish("orders/7", "stale");
+
+    SimMqttClient other = mqtt.connect(3).subscribe(1, "$share/workers/orders/#");
+    mqtt.publish("orders/7", "new");
+
+    assertThat(other.takeAll()).containsExactly("PUBLISH orders/7 new");
+  }
+}

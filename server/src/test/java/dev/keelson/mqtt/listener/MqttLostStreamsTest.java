@@ -1,0 +1,204 @@
+package dev.keelson.mqtt.listener;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.mqtt.listener.Packets.reply;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sessions keep track of partitions that are down, or that go and come back. */
+@Tag("long")
+class MqttLostStreamsTest {
+  private static SimMqttClient truck(SimMqtt mqtt, int node) {
+    return mqtt.resume(node, "truck", 20);
+  }
+
+  private static SimMqtt withBackup() {
+    return new SimMqtt(
+        Simulation.setup(3)
+            .archive(bucket -> bucket.graceNanos = seconds(600))
+            .archive(true)
+            .start()
+            .withStream("orders"));
+  }
+
+  private static void deleteOrders(Simulation cluster) {
+    cluster.runFor(seconds(20));
+    Topic orders = requireNonNull(cluster.metadata().topic("orders"));
+    cluster.submit(new Command.DeleteTopics(List.of(orders.id())));
+    cluster.runFor(seconds(3));
+  }
+
+  private static void restoreOrders(Simulation cluster, String newName) {
+    assertThat(
+            cluster.restore(
+                (restores, reply) ->
+                    restores.restoreDeleted(Actor.KEELSON, "orders", newName, reply)))
+        .isInstanceOf(RestoreResult.Done.class);
+    cluster.runFor(seconds(3));
+  }
+
+  /** Moves the partitions of MQTT's state, each to the nodes for its number. */
+  private static void placeState(Simulation cluster, IntFunction<List<Integer>> nodes) {
+    Topic state = requireNonNull(cluster.metadata().topic(Topic.MQTT));
+    cluster.submit(
+        new Command.Reassign(
+            IntStream.range(0, state.partitions())
+                .mapToObj(i -> new Command.Reassignment(state.partitionId(i), nodes.apply(i)))
+                .toList()));
+    cluster.runFor(seconds(30));
+  }
+
+  @Test
+  @KnownBug(id = "BU13", failsWith = "after the restore")
+  void aSessionThatSawAStreamDeletedGetsWhatFollowsItsRestore() {
+    SimMqtt mqtt = withBackup();
+    SimMqttClient first = truck(mqtt, 1).subscribe(1, "orders/7");
+    mqtt.publish("orders/7", "first");
+    assertThat(first.takeAll()).hasSize(1);
+    deleteOrders(mqtt.cluster);
+    first.leave();
+
+    restoreOrders(mqtt.cluster, "orders");
+    mqtt.publish("orders/7", "after the restore");
+
+    assertThat(truck(mqtt, 2).takeAll()).containsExactly("PUBLISH orders/7 after the restore");
+  }
+
+  @Test
+  @KnownBug(id = "DS1", failsWith = "for old")
+  void aStreamThatComesBackUnderAnotherNameHasTheTopicsOfThatName() {
+    SimMqtt mqtt = withBackup();
+    mqtt.publish("orders/7", "first");
+    truck(mqtt, 1).subscribe(1, "orders/#").leave();
+    deleteOrders(mqtt.cluster);
+    restoreOrders(mqtt.cluster, "old");
+    SimMqttClient truck = truck(mqtt, 2);
+    truck.soon();
+    SimMqttClient auditor = mqtt.connect(2).subscribe(1, "old/#");
+
+    mqtt.publish("old/7", "for old");
+
+    assertThat(truck.takeAll()).isEmpty();
+    assertThat(auditor.takeAll()).containsExactly("PUBLISH old/7 for old");
+  }
+
+  @Test
+  @KnownBug(id = "OP11", failsWith = "after the merge")
+  void aSessionThatConnectedWhileTheControllerLackedAStreamGetsItAfterTheMerge() {
+    Simulation cluster = Simulation.setup(6).start().awaitReady();
+    var mqtt = new SimMqtt(cluster);
+    var operator = new Operator(cluster);
+    List<SimNode> voters = cluster.nodes().subList(0, 3);
+    List<SimNode> others = cluster.nodes().subList(3, 6);
+    cluster.runFor(seconds(5));
+    truck(mqtt, 4).subscribe(1, "orders/#").leave();
+    placeState(cluster, _ -> List.of(4, 5, 6));
+    others.forEach(SimNode::crash);
+    var onVoters =
+        new Command.NewTopic("orders", 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 2, 3)));
+    cluster.submit(new Command.CreateTopics(List.of(onVoters)));
+    mqtt.publish("orders/7", "before the recovery");
+    cluster.runFor(seconds(2));
+    voters.forEach(SimNode::crash);
+    others.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    operator.recoverWithoutResuming(cluster.node(4), Scope.ALL);
+    cluster.runFor(seconds(10));
+    truck(mqtt, 4).leave();
+
+    voters.forEach(SimNode::start);
+    cluster.await("the merge", () -> cluster.node(4).metadata().topic("orders") != null);
+    operator.awaitWhole();
+    operator.resumeCleanup(cluster.node(4));
+    mqtt.publish("orders/7", "after the merge");
+
+    assertThat(truck(mqtt, 4).takeAll())
+        .containsExactly(
+            "PUBLISH orders/7 before the recovery", "PUBLISH orders/7 after the merge");
+  }
+
+  @Test
+  @KnownBug(id = "RE4", failsWith = "orders new")
+  void aRestoredSessionGivesNoNewMessageAPacketIdThatItsClientHolds() {
+    SimMqtt old = withBackup();
+    SimMqttClient first = truck(old, 1).subscribe(2, "orders");
+    old.cluster.runFor(seconds(70));
+    old.cluster.publish("orders", "lost");
+    var heldIds = new HashSet<Integer>();
+    assertThat(first.take(1, heldIds)).hasSize(1);
+
+    Simulation cluster = Simulation.setup(3).startInPlaceOf(old.cluster);
+    var mqtt = new SimMqtt(cluster);
+    assertThat(cluster.restore()).isInstanceOf(RestoreResult.Done.class);
+    cluster.runFor(seconds(5));
+    SimMqttClient second = truck(mqtt, 1);
+    mqtt.connect(1).send(Packets.publish("orders", "new", 2, 1)).next();
+
+    assertThat(second.take(Integer.MAX_VALUE, heldIds)).containsExactly("PUBLISH orders new");
+    assertThat(heldIds).isEmpty();
+  }
+
+  private static SimMqtt withOnePartitionOnEachSide() {
+    List<List<Integer>> sides = List.of(List.of(1, 2, 3), List.of(3, 4, 5));
+    return new SimMqtt(
+        Simulation.ofNodes(5)
+            .withTopics(List.of(new Command.NewTopic("jobs", 2, 3, TopicSettings.DEFAULT, sides))));
+  }
+
+  private static void loseOneSide(Simulation cluster) {
+    cluster.node(4).crash();
+    cluster.node(5).crash();
+    cluster.runFor(seconds(3));
+  }
+
+  @Test
+  @KnownBug(id = "DE19", failsWith = "jobs healthy")
+  void aSharedSubscriptionGoesOnBesideAPartitionThatIsDown() {
+    SimMqtt mqtt = withOnePartitionOnEachSide();
+    truck(mqtt, 1).subscribe(1, "$share/workers/jobs/#").leave();
+    placeState(mqtt.cluster, _ -> List.of(1, 2, 3));
+    loseOneSide(mqtt.cluster);
+    mqtt.publish("jobs", "healthy");
+
+    SimMqttClient worker = truck(mqtt, 1);
+
+    assertThat(worker.takeAll()).containsExactly("PUBLISH jobs healthy");
+    mqtt.cluster.runFor(seconds(15));
+    assertThat(worker.isOpen()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jobs/#", "other/#"})
+  @KnownBug(id = "LE17", failsWith = "jobs healthy")
+  void retainedMessagesThatAreOutOfReachHoldNoOtherMessageBack(String filter) {
+    SimMqtt mqtt = withOnePartitionOnEachSide();
+    SimMqttClient client = mqtt.connect(1).subscribe(1, "jobs/#");
+    placeState(mqtt.cluster, number -> number == 5 ? List.of(3, 4, 5) : List.of(1, 2, 3));
+    loseOneSide(mqtt.cluster);
+
+    client.subscribe(1, filter);
+    mqtt.publish("jobs", "healthy");
+
+    mqtt.cluster.runFor(seconds(15));
+    assertThat(client.received()).containsExactly("PUBLISH jobs healthy");
+  }
+}
