@@ -3,6 +3,7 @@ package dev.keelson.mqtt;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.keelson.access.Accounts;
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
@@ -130,10 +131,17 @@ public final class Conversation {
   public void tick() {
     if (!user.isCurrent()) {
       close(ReasonCode.NOT_AUTHORIZED.because("The credential has expired, or has been revoked."));
+    } else if (subscriber != null && !mayActForUsers()) {
+      close(Subscriber.RIGHTS_UNKNOWN);
     } else if (subscriber != null) {
       subscriber.tick();
       peer.resume();
     }
+  }
+
+  private boolean mayActForUsers() {
+    Accounts accounts = broker.parts().accounts();
+    return accounts == null || accounts.areConfirmed();
   }
 
   // Connecting.
@@ -558,8 +566,8 @@ public final class Conversation {
     }
 
     @Override
-    public boolean isCredentialCurrent() {
-      return user.isCurrent();
+    public boolean areRightsKnown() {
+      return user.isCurrent() && mayActForUsers();
     }
 
     @Override

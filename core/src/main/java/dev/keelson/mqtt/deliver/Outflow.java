@@ -42,7 +42,10 @@ final class Outflow {
   private final Rights rights;
   private final String ownMark;
   private final SequencedSet<Reading.Cursor> stopped = new LinkedHashSet<>();
+
+  /** Those that have been opened again, and have yet to bring anything. */
   private final Set<Reading.Cursor> reopening = new HashSet<>();
+
   private long awaitingSaveBytes;
   // So many of the inbox's items, and of the retained messages, came before a confirmation.
   private long confirmedItems;
@@ -87,8 +90,9 @@ final class Outflow {
         && inbox.peek() == null
         && hasRoomFor(0)) {
       Reading.Cursor cursor = stopped.removeFirst();
-      reopening.add(cursor);
-      cursor.open();
+      if (cursor.open()) {
+        reopening.add(cursor);
+      }
     }
   }
 
@@ -136,19 +140,27 @@ final class Outflow {
     }
     Unacknowledged.Sent left = isNew ? null : unacknowledged.leftAt(cursor, stored.offset());
     cursor.moveTo(stored.offset() + 1);
+    reopening.remove(cursor);
     inbox.remove();
     if (isNew && mayRead) {
       offer(stored, cursor, cursor.interestsIn(stored));
     } else if (left != null && mayRead) {
-      unacknowledged.markSent(left);
-      List<Interest> interests = cursor.interestsIn(stored);
-      send(
-          left.packetId,
-          stored.message().as(left.qos, keepsFlag(stored, interests)),
-          true,
-          interests);
+      repeat(left, stored, cursor.interestsIn(stored));
     }
     return true;
+  }
+
+  /** If the message has expired, a later tick ends its exchange. */
+  private void repeat(Unacknowledged.Sent left, StoredMessage stored, List<Interest> interests) {
+    ApplicationMessage message = unlessExpired(stored);
+    if (message != null) {
+      unacknowledged.markSent(left);
+      send(left.packetId, message.as(left.qos, keepsFlag(stored, interests)), true, interests);
+    }
+  }
+
+  private @Nullable ApplicationMessage unlessExpired(StoredMessage stored) {
+    return stored.unlessExpired(sources.loops().control().wallMillis());
   }
 
   private boolean mayRead(StoredMessage stored) {
@@ -157,9 +169,8 @@ final class Outflow {
   }
 
   /**
-   * A message that is passed over is lost to the session. So that needs a credential that still
-   * holds, and metadata that was confirmed after the message was read. Until then the message
-   * waits.
+   * A message that is passed over is lost to the session. So that needs rights that are known, and
+   * metadata that was confirmed after the message was read. Until then the message waits.
    */
   private boolean isRefusalFinal(boolean isConfirmed) {
     if (!isConfirmed && !isConfirming) {
@@ -179,7 +190,7 @@ final class Outflow {
             }
           });
     }
-    return isConfirmed && client.isCredentialCurrent();
+    return isConfirmed && client.areRightsKnown();
   }
 
   private static boolean keepsFlag(StoredMessage stored, List<Interest> interests) {
@@ -192,7 +203,7 @@ final class Outflow {
     boolean isOwn = ownMark.equals(stored.message().text(ApplicationMessage.SESSION));
     List<Interest> interests =
         isOwn ? matching.stream().filter(each -> !each.skipsOwn()).toList() : matching;
-    ApplicationMessage message = stored.unlessExpired(sources.loops().control().wallMillis());
+    ApplicationMessage message = unlessExpired(stored);
     if (message == null || interests.isEmpty()) {
       return;
     }
@@ -271,10 +282,12 @@ final class Outflow {
       cursor.close();
       cursor.moveTo(item.message() == null ? item.tap().offset() : item.message().offset());
       ReadHistory history = item.tap().newHistory();
-      if (history != null) {
+      if (history == null) {
+        stopped.add(cursor);
+      } else {
         unacknowledged.forgetPlaces(cursor, cursor.enter(history));
+        cursor.open(); // It has not stopped for lack of room, and may have nothing to bring.
       }
-      stopped.add(cursor);
     }
     reopening.remove(cursor);
     inbox.remove();

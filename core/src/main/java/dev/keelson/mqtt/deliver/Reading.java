@@ -83,11 +83,13 @@ final class Reading {
           .toList();
     }
 
-    void open() {
-      if (tap == null && isAssigned && !filters.isEmpty()) {
-        tap =
-            sources.feeds().open(this, stream, partitionId, readOffset, historyId, filters, inbox);
+    /** Returns whether it has begun to read. */
+    boolean open() {
+      if (tap != null || !isAssigned || filters.isEmpty()) {
+        return false;
       }
+      tap = sources.feeds().open(this, stream, partitionId, readOffset, historyId, filters, inbox);
+      return true;
     }
 
     void close() {

@@ -26,8 +26,11 @@ public interface Recipient extends Executor {
 
   long expirySeconds();
 
-  /** Once it is not, the client is refused everything, and its connection is about to end. */
-  boolean isCredentialCurrent();
+  /**
+   * Whether the credential still holds, and this node may judge by the rules that it has. If not,
+   * the client is refused everything, whatever its rights, and its connection is about to end.
+   */
+  boolean areRightsKnown();
 
   /** Tells, later, whether the controller has confirmed this node's metadata since the call. */
   void confirmMetadata(Consumer<Boolean> done);

@@ -50,6 +50,8 @@ public final class Subscriber {
           0x8f,
           "A filter has %d characters and %d levels at most."
               .formatted(TopicFilter.MAX_CHARS, TopicFilter.MAX_LEVELS));
+  public static final ReasonCode RIGHTS_UNKNOWN =
+      ReasonCode.BUSY.because("This node cannot tell what the client may read. Connect again.");
   public static final ReasonCode TOO_MANY =
       ReasonCode.NO_ROOM.because(
           "A session has %d subscriptions at most, over %d partitions, within its node's memory."
@@ -150,6 +152,10 @@ public final class Subscriber {
     Interest interest = asked.get(codes.size());
     Set<Long> partitionIds = partitionsOf(interest).keySet();
     ReasonCode code = judge(interest, partitionIds.size());
+    if (!client.areRightsKnown()) {
+      client.close(RIGHTS_UNKNOWN);
+      return;
+    }
     codes.add(code);
     Runnable next = () -> subscribeNext(asked, codes, wantRetained, done);
     boolean isNew = !has(interest.text());
@@ -174,8 +180,8 @@ public final class Subscriber {
     review(); // The earlier subscriptions must come first to a new partition, to begin at its
     // start.
     NavigableMap<Long, String> partitions = partitionsOf(interest);
-    if (!client.isCredentialCurrent()) {
-      client.close(ReasonCode.NOT_AUTHORIZED); // It would have been given no partitions.
+    if (!client.areRightsKnown()) {
+      client.close(RIGHTS_UNKNOWN); // It would have been given no partitions.
     }
     if (isClosed) {
       return;
@@ -290,7 +296,7 @@ public final class Subscriber {
       reading.retune();
       beginAtEnds(reading, opened);
     }
-    if (client.isCredentialCurrent()) {
+    if (client.areRightsKnown()) {
       nextPartitionId = metadata.nextPartitionId();
     }
     recount();

@@ -36,10 +36,14 @@ public record FeedPage(List<StoredMessage> messages, long nextOffset, long skipp
             continue;
           } else if (bytes >= MAX_BYTES) {
             return new FeedPage(messages, next, skipped);
-          } else if (records.recordBytes() > Partitions.MAX_BATCH_BYTES) {
+          }
+          RecordReader.Fields fields =
+              records.recordBytes() > Partitions.MAX_BATCH_BYTES
+                  ? null
+                  : records.fieldsUnlessTooMany();
+          if (fields == null) {
             skipped++;
           } else {
-            RecordReader.Fields fields = records.fields();
             var place =
                 new Destination(
                     stream, fields.key() == null ? null : UTF_8.decode(fields.key()).toString());

@@ -167,22 +167,36 @@ public final class RecordReader implements AutoCloseable {
     pass(keyBytes, sink);
     int valueBytes = readLength();
     pass(valueBytes, null);
-    for (int left = readCount(); left > 0; left--) {
+    passHeaders(readCount());
+    return valueBytes >= 0;
+  }
+
+  private void passHeaders(int count) throws IOException {
+    for (int left = count; left > 0; left--) {
       limits.charge(WORK_PER_HEADER);
       pass(readCount(), null);
       pass(readLength(), null);
     }
     endRecord();
-    return valueBytes >= 0;
   }
 
   /** If the batch is compressed, this allocates {@link #recordBytes}, so look at that first. */
   public Fields fields() throws IOException {
+    Fields fields = fieldsUnlessTooMany();
+    if (fields == null) {
+      throw new IOException("a record has more than " + MAX_HEADERS_HELD + " headers");
+    }
+    return fields;
+  }
+
+  /** As {@link #fields}, but passes over a record that has too many headers to hold. */
+  public @Nullable Fields fieldsUnlessTooMany() throws IOException {
     ByteBuffer key = keyBytes < 0 ? null : take(keyBytes);
     ByteBuffer value = takeValue();
     int count = readCount();
     if (count > MAX_HEADERS_HELD) {
-      throw new IOException("a record has more than " + MAX_HEADERS_HELD + " headers");
+      passHeaders(count);
+      return null;
     }
     var headers = new ArrayList<Header>();
     while (headers.size() < count) {

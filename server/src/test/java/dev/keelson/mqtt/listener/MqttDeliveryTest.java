@@ -41,7 +41,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "DE4", failsWith = "the time to catch up")
   void aBacklogInManyPartitionsComesAsFastAsItIsAcknowledged() {
     cluster.withTopics(List.of(new Command.NewTopic("depots", 200, 3, TopicSettings.DEFAULT)));
     truck(1).subscribe(1, "depots/#").leave();
@@ -54,7 +53,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "LE9", failsWith = "orders plain")
   void aRecordWithTooManyHeadersHidesNoOtherOfItsBatch() {
     SimMqttClient client = truck(2).subscribe(1, "orders");
     var headers = new Header[10_001];
@@ -71,7 +69,6 @@ class MqttDeliveryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  @KnownBug(id = "DE14", failsWith = "for 5")
   void anUnacknowledgedMessageComesAgainOnlyWithTheTimeThatItHasLeft(int qos) {
     SimMqttClient silent = truck(1).subscribe(qos, "orders/7");
     for (int seconds : new int[] {5, 600}) {

@@ -4,7 +4,6 @@ import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Fleet;
 import dev.keelson.access.StoredAccounts;
@@ -136,7 +135,6 @@ class MqttRightsTest {
   }
 
   @Test
-  @KnownBug(id = "OP1", failsWith = "after the removal")
   void noMessageIsPassedOverBecauseTheSessionsNodeHasBeenRemoved() {
     int leaving = cluster.addNode().id();
     cluster.runFor(Nanos.seconds(5));
