@@ -31,7 +31,23 @@ final class CertificateChecks {
   private static final int DNS_NAME = 2;
   private static final int IP_ADDRESS = 7;
 
+  /** With the rest of a handshake, this fits in what a peer takes before it knows the caller. */
+  private static final int MAX_CHAIN_BYTES = 14 << 10;
+
   private CertificateChecks() {}
+
+  static void requireShort(List<X509Certificate> chain)
+      throws UnusableException, GeneralSecurityException {
+    int bytes = 0;
+    for (X509Certificate each : chain) {
+      bytes += each.getEncoded().length;
+    }
+    if (bytes > MAX_CHAIN_BYTES) {
+      throw new UnusableException(
+          "The certificates in %s take %d bytes, and other nodes accept %d. Name fewer hosts, or use a wildcard."
+              .formatted(NodeSecrets.CERTIFICATE, bytes, MAX_CHAIN_BYTES));
+    }
+  }
 
   /**
    * A certificate whose life has yet to begin does not stop a start, since the likely cause is a

@@ -47,6 +47,7 @@ public record Certificates(
     X509TrustManager trust = Tls.trustIn(authorities);
     CertificateChecks.requireCurrent(chain, now, isRenewal);
     CertificateChecks.requireTrusted(chain, trust);
+    CertificateChecks.requireShort(chain);
     CertificateChecks.requireKeyOf(chain.getFirst(), key);
     for (String host : hosts) {
       CertificateChecks.requireName(chain.getFirst(), host);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
@@ -34,6 +35,8 @@ public final class Pem {
 
   /** The start of a block, or as much of that as comes before the end of the file. */
   private static final Pattern UNFINISHED_BLOCK = Pattern.compile("-----|(^|\\n)-+$");
+
+  private static final Pattern OTHER_KEY = Pattern.compile("BEGIN [A-Z]+ PRIVATE KEY");
 
   private Pem() {}
 
@@ -64,6 +67,11 @@ public final class Pem {
 
   static PrivateKey privateKey(String file, String text, X509Certificate certificate)
       throws GeneralSecurityException {
+    if (OTHER_KEY.matcher(text).find() && !text.contains("BEGIN PRIVATE KEY")) {
+      throw new KeyException(
+          file
+              + " holds a key that is encrypted, or not in PKCS #8. Convert it with `openssl pkcs8 -topk8 -nocrypt`.");
+    }
     String algorithm = certificate.getPublicKey().getAlgorithm();
     var encoded = new PKCS8EncodedKeySpec(blocks(file, text, "PRIVATE KEY").getFirst());
     try {

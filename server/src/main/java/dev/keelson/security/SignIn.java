@@ -37,7 +37,7 @@ public final class SignIn {
   /** Too many checks are waiting, or this node may have missed a change. */
   public record NotNow() implements Finding {}
 
-  /** With what surrounds it, a token fits in 8 KiB in each protocol. */
+  /** With what surrounds it, a token fits in each protocol's limit. */
   public static final int MAX_TOKEN_BYTES = 7 << 10;
 
   public static final Refused WRONG_PASSWORD = new Refused("The user or the password is wrong.");

@@ -33,7 +33,7 @@ final class Diagnosis {
   private static final double SLOW_MILLIS = 250;
 
   private static final int MAX_DIVERGENCES = 3;
-  private static final int MAX_NOTICES = 3;
+  private static final int MAX_NOTICES = 8;
   private static final int ROOM_NOTICE_PERCENT = 60;
   private static final Duration URGENT_EXPIRY = Duration.ofDays(7);
 
@@ -111,6 +111,10 @@ final class Diagnosis {
         .limit(MAX_NOTICES)
         .forEach(
             notice -> find(notice.degrades() ? Health.DEGRADED : Health.HEALTHY, notice.text()));
+    long untold = notices.stream().distinct().count() - MAX_NOTICES;
+    if (untold > 0) {
+      find(Health.HEALTHY, "and " + count((int) untold, "more notice"));
+    }
     findLittleRoom(room.metadataPercent(), "the metadata's room");
     findLittleRoom(room.replicasPercent(), "the nodes' room for replicas");
     findNodes(

@@ -3,7 +3,9 @@ package dev.keelson.http;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.coordinator.StateTopic;
 import dev.keelson.sim.Simulation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,6 +122,14 @@ class ConditionalChangeTest {
     assertThat(read(SCANS, "/retentionMillis")).isEqualTo("-1");
     cluster.runFor(seconds(2));
     assertThat(old.call("PATCH " + SCANS, SHORT).status()).isEqualTo(204);
+  }
+
+  @Test
+  void internalStreamCanBeUnpinnedButNotDeleted() {
+    cluster.withTopics(List.of(StateTopic.named("__mqtt", 1)));
+
+    assertThat(send("DELETE /v1/streams/__mqtt/pins", "")).isEqualTo(204);
+    assertThat(send("DELETE /v1/streams/__mqtt", "")).isBetween(400, 499);
   }
 
   @Test

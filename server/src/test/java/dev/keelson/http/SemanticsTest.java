@@ -2,7 +2,9 @@ package dev.keelson.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.security.SignIn;
 import dev.keelson.sim.Simulation;
+import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,8 +98,15 @@ class SemanticsTest {
   @Test
   void longAddressAndLongHeadersHaveTheirOwnStatus() {
     assertThat(client.get("/" + "a".repeat(5_000)).status()).isEqualTo(414);
-    assertThat(http.connect(cluster.node(1)).get("/", "A: " + "a".repeat(9_000)).status())
+    assertThat(http.connect(cluster.node(1)).get("/", "A: " + "a".repeat(12_000)).status())
         .isEqualTo(431);
+  }
+
+  @Test
+  void longestTokenFitsAsABasicPassword() {
+    String basic = Base64.getEncoder().encodeToString(new byte[200 + SignIn.MAX_TOKEN_BYTES]);
+
+    assertThat(client.get("/v1/streams", "Authorization: Basic " + basic).status()).isEqualTo(200);
   }
 
   @ParameterizedTest

@@ -16,6 +16,8 @@ import dev.keelson.security.SimSignIn;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.status.NodeMonitor;
+import dev.keelson.status.NodeStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,9 @@ public final class SimHttp {
 
   /** While this is set, what is handed to the workers is never done. */
   boolean workersAreStuck;
+
+  /** Every node reports these. */
+  public final List<NodeStatus.Notice> notices = new ArrayList<>();
 
   private final Simulation cluster;
   private final Map<Integer, HttpListener> listeners = new HashMap<>();
@@ -86,6 +91,7 @@ public final class SimHttp {
     var monitor =
         new NodeMonitor(
             node.loop(), node.store(), core.partitions(), core.replicaManager(), core.cluster());
+    monitor.reportNotices(() -> notices);
     var metrics = new Metrics();
     NodeMetrics.register(metrics, monitor);
     var groups = SimGroups.on(node, heap);

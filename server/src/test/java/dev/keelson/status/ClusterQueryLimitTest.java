@@ -33,6 +33,22 @@ class ClusterQueryLimitTest {
   }
 
   @Test
+  void thousandsOfQuestionsThroughManyNodesAreAllAnsweredInFull() {
+    Simulation nine = Simulation.ofNodes(9).withStreams("scans-", 32);
+    var all = new SimHttp(nine);
+    List<SimHttpClient> clients =
+        IntStream.range(0, 9 * 32).mapToObj(i -> all.connect(nine.node(1 + i / 32))).toList();
+
+    for (int round = 0; round < 20; round++) {
+      for (int i = 0; i < clients.size(); i++) {
+        clients.get(i).send(SimHttpClient.request("GET /v1/streams/scans-" + i % 32, ""));
+      }
+      nine.runFor(millis(260));
+      assertThat(clients).noneMatch(client -> client.answer().body().contains("no_leader"));
+    }
+  }
+
+  @Test
   void everyClientThatWaitsIsAnswered() {
     cluster.withStreams("scans-", STREAMS);
 

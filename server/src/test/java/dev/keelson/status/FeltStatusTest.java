@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.sim.SimNode;
@@ -68,6 +69,27 @@ class FeltStatusTest {
     call("PUT /v1/nodes/4/dead", "");
     cluster.runFor(seconds(1));
     assertThat(verdict()).endsWith("all is well");
+  }
+
+  @Test
+  void noticesThatDoNotFitAreCounted() {
+    for (int i = 1; i <= 10; i++) {
+      http.notices.add(new NodeStatus.Notice(false, "notice " + i));
+    }
+
+    assertThat(verdict()).contains("notice 4", "notice 7", "and 2 more notices");
+  }
+
+  @Test
+  @KnownBug(id = "CO8", failsWith = "healthy: ")
+  void publishesThatAllWaitFiveTimesThePromiseDegradeTheCluster() {
+    cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(100)));
+    cluster.network().setLatency(millis(10), 0);
+    for (long end = cluster.nanos() + seconds(20); cluster.nanos() < end; ) {
+      assertThat(call("POST /v1/streams/scans/messages", "scan").status()).isEqualTo(200);
+    }
+
+    assertThat(verdict()).startsWith("degraded");
   }
 
   @Test

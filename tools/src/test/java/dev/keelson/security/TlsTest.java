@@ -15,6 +15,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,24 @@ class TlsTest {
     assertThatThrownBy(
             () -> Certificates.of(Certificates.Source.read(nodeFolder), List.of(), earlier, true))
         .hasMessageContainingAll("not valid until", "clock");
+  }
+
+  @Test
+  void aNodeDoesNotLoadACertificateThatIsTooLongForItsPeers() throws Exception {
+    var hosts = IntStream.range(0, 300).mapToObj(i -> "n".repeat(50) + i + ".example.com");
+    var own = keyring.authority().issue(Stream.concat(Stream.of(NodeTrust.MARK), hosts).toList());
+    Files.writeString(nodeFolder.resolve("node.pem"), Pem.of(own.certificate()));
+    Files.writeString(nodeFolder.resolve("node.key"), Pem.of(own.key()));
+
+    assertThatThrownBy(this::read).hasMessageContaining("Name fewer hosts");
+  }
+
+  @Test
+  void aKeyInAnotherFormIsNamedAsSuch() throws Exception {
+    Path key = nodeFolder.resolve("node.key");
+    Files.writeString(key, Files.readString(key).replace("PRIVATE KEY", "EC PRIVATE KEY"));
+
+    assertThatThrownBy(this::read).hasMessageContaining("openssl pkcs8");
   }
 
   @Test

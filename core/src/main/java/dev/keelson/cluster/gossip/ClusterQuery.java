@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -70,6 +71,9 @@ public final class ClusterQuery {
   private final Responder responder;
   private final Map<ByteBuffer, LocalQuery> localQueries = new HashMap<>();
   private final LinkedHashMap<Long, Long> seenAtNanos = new LinkedHashMap<>();
+
+  /** Those of the seen queries that every neighbour has answered, and so will not send again. */
+  private final LinkedHashSet<Long> answered = new LinkedHashSet<>();
 
   public ClusterQuery(
       Loop loop,
@@ -182,7 +186,10 @@ public final class ClusterQuery {
   private boolean isNew(long id) {
     while (!seenAtNanos.isEmpty()
         && loop.nanos() - seenAtNanos.firstEntry().getValue() > 2 * TIMEOUT_NANOS) {
-      seenAtNanos.pollFirstEntry();
+      answered.remove(seenAtNanos.pollFirstEntry().getKey());
+    }
+    if (seenAtNanos.size() == MAX_SEEN && !answered.isEmpty() && !seenAtNanos.containsKey(id)) {
+      seenAtNanos.remove(answered.removeFirst());
     }
     return seenAtNanos.size() < MAX_SEEN && seenAtNanos.putIfAbsent(id, loop.nanos()) == null;
   }
@@ -196,7 +203,15 @@ public final class ClusterQuery {
       Consumer<ByteBuffer> done) {
     List<Integer> others =
         neighbours.get().stream().filter(node -> node != asker && timeoutNanos > 0).toList();
-    var collector = new AnswerCollector(others.size() + 1, done);
+    var collector =
+        new AnswerCollector(
+            others.size() + 1,
+            answers -> {
+              if (seenAtNanos.containsKey(id)) {
+                answered.add(id);
+              }
+              done.accept(answers);
+            });
     ByteBuffer request = new Encoder().bits(id).number(timeoutNanos).end().rest(question).written();
     for (int node : others) {
       peers

@@ -25,6 +25,7 @@ abstract sealed class Comparison implements LogScans.Scan
   long cursor;
   long readBytes;
   private final Outcome ifEqual;
+  private final int redirects;
 
   Comparison(
       LogScans scans,
@@ -37,6 +38,7 @@ abstract sealed class Comparison implements LogScans.Scan
     this.publish = publish;
     this.trail = trail;
     this.ifEqual = ifEqual;
+    redirects = publish.redirects();
     key = Payload.producerKey(publish.payload());
   }
 
@@ -98,6 +100,6 @@ abstract sealed class Comparison implements LogScans.Scan
 
   @Override
   public boolean isWanted() {
-    return !publish.isAnswered();
+    return !publish.isAnswered() && publish.redirects() == redirects;
   }
 }

@@ -691,12 +691,9 @@ public final class LeaderAppender {
       unconfirmed.clear();
       parked.clear();
       inbox.clear();
-      // The disk may be frozen, and their nodes send the new leader nothing until these are
-      // answered.
-      List<PendingProduce> retries = List.copyOf(compared);
+      all.addAll(compared);
       compared.clear();
       all.forEach(publish -> publish.redirect(leader));
-      retries.forEach(publish -> publish.refuse(Reason.OVERLOADED));
     }
   }
 }

@@ -48,6 +48,7 @@ final class PendingProduce {
 
   private ByteBuffer payload;
   private @Nullable Consumer<Outcome> done;
+  private int redirects;
 
   /** Whether an earlier attempt was lost on its way, and so may have been stored. */
   private boolean perhapsStored;
@@ -193,6 +194,7 @@ final class PendingProduce {
 
   /** This node will not append it. {@code leader} is the node to try next, or -1. */
   void redirect(int leader) {
+    redirects++;
     if (epoch != ANY_EPOCH) {
       refuse(Outcome.Reason.NO_LEADER);
     } else if (sendBack == null) {
@@ -200,6 +202,11 @@ final class PendingProduce {
     } else if (finish() != null) {
       sendBack.accept(leader);
     }
+  }
+
+  /** What was begun for this publish before it was last sent on no longer counts. */
+  int redirects() {
+    return redirects;
   }
 
   private @Nullable Consumer<Outcome> finish() {

@@ -68,13 +68,14 @@ class RetryComparisonTest {
     cluster.runFor(millis(10_000));
 
     leader.disk().freeze();
-    start(via, 0, 0, "first");
+    Publish retry = start(via, 0, 0, "first");
     cluster.await("the hand-off", () -> leader.leadership(cluster.partitionOf("scans")) == null);
     cluster.runFor(millis(100));
     Publish other = cluster.publish(via, "scans", "other");
     cluster.runFor(millis(100));
 
     assertThat(other.isSaved()).isTrue();
+    assertThat(retry.isSaved()).as("the retry is sent on").isTrue();
     assertThat(send(via, 0, "first")).isInstanceOf(Outcome.Duplicate.class);
   }
 

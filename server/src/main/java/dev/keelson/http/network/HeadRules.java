@@ -60,7 +60,7 @@ final class HeadRules {
       case TooLongHttpLineException _ ->
           new Problem(Problem.Kind.ADDRESS_TOO_LONG, "The limits are 4 KiB and 100 parameters.");
       case TooLongHttpHeaderException _ ->
-          new Problem(Problem.Kind.HEADERS_TOO_LARGE, "The limits are 8 KiB and 100 headers.");
+          new Problem(Problem.Kind.HEADERS_TOO_LARGE, "The limits are 11 KiB and 100 headers.");
       default -> Problem.badRequest("This is not HTTP/1.1, or its body's length is in doubt.");
     };
   }

@@ -29,11 +29,14 @@ final class RequestParser {
   /** The limit on a request's headers, trailers and query parameters together. */
   static final int MAX_FIELDS = 100;
 
+  /** The longest token fits as a Basic password, which Base64 makes a third longer. */
+  private static final int MAX_HEADER_BYTES = 11 << 10;
+
   /** The memory of the objects that hold one parsed field, apart from its text. */
   private static final int FIELD_BYTES = 160;
 
   /** Netty's limits on the first line, the headers and the trailers add up to this. */
-  private static final int MAX_TEXT_BYTES = 20 << 10;
+  private static final int MAX_TEXT_BYTES = (4 << 10) + 2 * MAX_HEADER_BYTES;
 
   /** An ordinary request is part of a connection's fixed cost, so it needs no accounting. */
   private static final int PREPAID_BYTES = 2 << 10;
@@ -135,7 +138,10 @@ final class RequestParser {
    */
   private final class Decoder extends HttpRequestDecoder {
     Decoder() {
-      super(new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE));
+      super(
+          new HttpDecoderConfig()
+              .setMaxHeaderSize(MAX_HEADER_BYTES)
+              .setMaxChunkSize(Integer.MAX_VALUE));
     }
 
     void decodeOnce() {

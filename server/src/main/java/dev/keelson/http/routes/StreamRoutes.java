@@ -156,6 +156,10 @@ public final class StreamRoutes {
   /** Also has the controller refuse the change if the stream has had another since its If-Match. */
   private void requireChangeable(Exchange exchange, Topic topic) {
     TopicLookup.refuseInternal(topic);
+    requireAsRead(exchange, topic);
+  }
+
+  private void requireAsRead(Exchange exchange, Topic topic) {
     StreamTag.requireSameStream(exchange.request(), topic);
     StreamTag tag = StreamTag.requiredBy(exchange.request());
     if (tag != null) {
@@ -272,7 +276,13 @@ public final class StreamRoutes {
   }
 
   private void unpin(Exchange exchange) {
-    change(exchange, topic -> new Command.Unpin(topic.id()));
+    topics.find(
+        exchange,
+        topic -> {
+          requireAsRead(exchange, topic);
+          commands.carryOut(
+              exchange, new Command.Unpin(topic.id()), TopicLookup.noSuchStream(topic.name()));
+        });
   }
 
   private void grow(Exchange exchange) {

@@ -18,6 +18,7 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ public final class ApiClient {
   /** Longer than any node takes to answer, even with "outcome unknown". */
   private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -43,6 +46,7 @@ public final class ApiClient {
   private final HttpClient http;
   private final Map<String, String> headers;
   private final AtomicInteger current = new AtomicInteger();
+  private volatile @Nullable URI answering;
 
   /** Plain HTTP, and no sign-in. */
   public ApiClient(URI node) {
@@ -168,8 +172,8 @@ public final class ApiClient {
     }
     for (int first = current.get(), tried = 0; tried < nodes.size(); tried++) {
       URI node = nodes.get((first + tried) % nodes.size());
-      URI uri = URI.create(node.toString().replaceFirst("/$", "") + path);
-      HttpResponse<byte[]> response = exchange(request.uri(uri).build(), node);
+      HttpResponse<byte[]> response =
+          isSilent(node) ? null : exchange(request.uri(uriOf(node, path)).build(), node);
       if (response != null) {
         return bodyOf(response, node);
       }
@@ -177,6 +181,30 @@ public final class ApiClient {
     throw new ConnectException(
         "no node answers at %s. Start one with 'keelson dev', or name one with --server."
             .formatted(nodes.stream().map(URI::getAuthority).collect(Collectors.joining(", "))));
+  }
+
+  private static URI uriOf(URI node, String path) {
+    return URI.create(node.toString().replaceFirst("/$", "") + path);
+  }
+
+  /**
+   * A paused node still accepts connections. So where there is a choice, a node must answer first.
+   */
+  private boolean isSilent(URI node) throws IOException {
+    if (nodes.size() == 1 || node.equals(answering)) {
+      return false;
+    }
+    try {
+      var probe = HttpRequest.newBuilder(uriOf(node, "/healthz")).timeout(PROBE_TIMEOUT).build();
+      boolean answers = exchange(probe, node) != null;
+      answering = answers ? node : null;
+      return !answers;
+    } catch (IOException e) {
+      if (e.getCause() instanceof HttpTimeoutException) {
+        return true;
+      }
+      throw e;
+    }
   }
 
   /** Null if there was no connection. */
@@ -238,6 +266,7 @@ public final class ApiClient {
   }
 
   private void moveOn(URI failed) {
+    answering = null;
     current.set((nodes.indexOf(failed) + 1) % nodes.size());
   }
 }
