@@ -114,7 +114,7 @@ final class OffsetManager {
       for (var topic : commit.topics()) {
         for (var each : topic.partitions()) {
           var key = GroupRecordKey.offset(commit.groupId(), topic.name(), each.partitionIndex());
-          moves.add(new Move(key.group(), table.offset(key), each.committedOffset()));
+          addMoves(key, each.committedOffset(), moves);
         }
       }
     } else if (request instanceof TxnOffsetCommitRequestData commit) {
@@ -123,16 +123,23 @@ final class OffsetManager {
       for (var topic : delete.topics()) {
         for (var each : topic.partitions()) {
           var key = GroupRecordKey.offset(delete.groupId(), topic.name(), each.partitionIndex());
-          moves.add(new Move(key.group(), table.offset(key), -1));
+          addMoves(key, -1, moves);
         }
       }
     } else if (request instanceof DeleteGroupsRequestData delete) {
       String group = delete.groupsNames().getFirst();
-      return table
-          .offsetsAfter(GroupRecordKey.beforeOffsets(group))
-          .map(at -> new Move(group, at.getValue(), -1));
+      return Stream.concat(
+              table.offsetsAfter(GroupRecordKey.beforeOffsets(group)).map(Map.Entry::getValue),
+              pending.allOf(group))
+          .map(from -> new Move(group, from, -1));
     }
     return moves.build();
+  }
+
+  /** An offset that awaits its transaction's marker can be undone, just as a committed one can. */
+  private void addMoves(GroupRecordKey key, long to, Stream.Builder<Move> moves) {
+    moves.add(new Move(key.group(), table.offset(key), to));
+    pending.allFor(key).forEach(from -> moves.add(new Move(key.group(), from, to)));
   }
 
   void deleteAll(String group) {

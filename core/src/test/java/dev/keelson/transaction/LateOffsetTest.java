@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -80,18 +81,45 @@ class LateOffsetTest {
     assertThat(committedOffset()).contains(20L);
   }
 
-  /** Returns whether the coordinator carried the request out. */
+  @Test
+  void aLateRepeatDoesNotReplaceALaterOffsetOfItsOwnTransaction() {
+    assertThat(offer(1, 20, 2, 0)).isTrue();
+    assertThat(offer(1, 30, 2, 0)).isTrue();
+
+    offer(1, 20, 1, seconds(1));
+    mark(1);
+
+    assertThat(committedOffset()).contains(30L);
+  }
+
+  @Test
+  void aLatePlainCommitDropsNoOffsetOfALaterTransaction() {
+    assertThat(offer(1, 20, 2, 0)).isTrue();
+
+    send(TransactionRequests.asPlain(commitOf(1, 5)), 1, seconds(1));
+    mark(1);
+
+    assertThat(committedOffset()).contains(20L);
+  }
+
   private boolean offer(int epoch, long offset, long connection, long ageNanos) {
+    return send(commitOf(epoch, offset), connection, ageNanos);
+  }
+
+  private TxnOffsetCommitRequestData commitOf(int epoch, long offset) {
     var topic =
         new TxnOffsetCommitRequestTopic()
             .setName("orders")
             .setPartitions(
                 List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset)));
-    var commit =
-        new TxnOffsetCommitRequestData()
-            .setGroupId(GROUP)
-            .setTransactionalId(TransactionRequests.nameOf(Transaction.firstOf(producerId, epoch)))
-            .setTopics(List.of(topic));
+    return new TxnOffsetCommitRequestData()
+        .setGroupId(GROUP)
+        .setTransactionalId(TransactionRequests.nameOf(Transaction.firstOf(producerId, epoch)))
+        .setTopics(List.of(topic));
+  }
+
+  /** Returns whether the coordinator carried the request out. */
+  private boolean send(ApiMessage commit, long connection, long ageNanos) {
     return answerTo(
         done ->
             groups()

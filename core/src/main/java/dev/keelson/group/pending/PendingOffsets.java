@@ -13,6 +13,7 @@ import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,14 @@ public final class PendingOffsets {
 
   public boolean hasAnyFor(GroupRecordKey place) {
     return !at(place).isEmpty();
+  }
+
+  public Stream<Offset> allFor(GroupRecordKey place) {
+    return at(place).values().stream().map(Pending::offset);
+  }
+
+  public Stream<Offset> allOf(String group) {
+    return beginningWith(group, "").values().stream().map(Pending::offset);
   }
 
   /** The offset has been committed or deleted outside any transaction. */
