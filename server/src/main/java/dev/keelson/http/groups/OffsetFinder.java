@@ -1,5 +1,6 @@
 package dev.keelson.http.groups;
 
+import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.BatchValidator;
@@ -25,12 +26,14 @@ record OffsetFinder(Partitions partitions, BatchValidator scanner) {
       return;
     }
     // A leader refuses a read beyond its end only once a majority has confirmed that it still
-    // leads, so the end that it reports is not stale.
+    // leads, so the end that it reports is not stale. A group may be beyond an open
+    // transaction, so the stable offset is no bound.
     partitions.read(
         partitionId,
         Long.MAX_VALUE,
         1,
         0,
+        Isolation.STORED,
         result ->
             done.accept(
                 result instanceof ReadResult.OutOfRange(long start, long end, _)

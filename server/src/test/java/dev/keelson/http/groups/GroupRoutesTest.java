@@ -15,6 +15,8 @@ import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.Permission;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimBatches;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -92,6 +94,19 @@ class GroupRoutesTest {
 
     assertThat(reset("dispatch", "'to':'latest'").status()).isEqualTo(503);
     assertThat(offsets(reset("dispatch", "'to':'latest'"))).containsExactly(5, 0);
+  }
+
+  @Test
+  void resetGoesBeyondAnOpenTransaction() {
+    ByteBuffer open = SimBatches.transactional(16, (short) 0, 0, 6_000, "open");
+    SimNode node = cluster.node(1);
+    node.loop()
+        .execute(
+            () -> node.core().partitions().publish(cluster.partitionOf("scans"), 0, open, _ -> {}));
+    cluster.runFor(seconds(1));
+
+    assertThat(offsets(reset("dispatch", "'offset':6,'stream':'scans'"))).containsExactly(6, 0);
+    assertThat(offsets(reset("dispatch", "'to':'latest'"))).containsExactly(6, 0);
   }
 
   @Test
