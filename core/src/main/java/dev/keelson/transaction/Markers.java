@@ -53,6 +53,7 @@ record Markers(Loops loops, Partitions partitions, Cluster cluster, Groups group
       List<T> targets,
       BiConsumer<T, Consumer<Boolean>> attempt,
       BooleanSupplier isWanted,
+      Consumer<T> onWorked,
       Runnable done) {
     var left = new MutableInteger(targets.size() + 1);
     Runnable countDown =
@@ -63,7 +64,14 @@ record Markers(Loops loops, Partitions partitions, Cluster cluster, Groups group
         };
     targets.forEach(
         target ->
-            repeat(then -> attempt.accept(target, then), isWanted, FIRST_PAUSE_NANOS, countDown));
+            repeat(
+                then -> attempt.accept(target, then),
+                isWanted,
+                FIRST_PAUSE_NANOS,
+                () -> {
+                  onWorked.accept(target);
+                  countDown.run();
+                }));
     countDown.run();
   }
 

@@ -20,9 +20,9 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Aborts what no marker would ever end. A batch or an offset may be saved although its coordinator
- * refused it, never heard of it, or had ended its transaction already. So whatever stays open for a
- * while is put to its coordinator. It runs on the control loop.
+ * Aborts what no marker would ever end. A batch or an offset that its coordinator has admitted may
+ * be saved only after its transaction has ended, and a recovery may lose a decision. So whatever
+ * stays open for a while is put to its coordinator. It runs on the control loop.
  */
 final class OrphanSweeper {
 

@@ -1,7 +1,6 @@
 package dev.keelson.transaction;
 
 import dev.keelson.coordinator.StateClock;
-import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
@@ -41,8 +40,6 @@ final class TransactionCoordinator {
   /** Keeps the clock from going back far at a change of leader, which would put timeouts off. */
   private static final long SAVE_CLOCK_AFTER_MILLIS = 5_000;
 
-  final StateRoom room;
-
   private final Loop loop;
   private final LeaderHandle leadership;
   private final StateClock clock;
@@ -64,7 +61,7 @@ final class TransactionCoordinator {
       Loop loop,
       LeaderHandle leadership,
       StateClock clock,
-      StateRoom room,
+      long idBytes,
       Markers markers,
       LongSupplier producerIds,
       int recoveryEpoch,
@@ -73,17 +70,16 @@ final class TransactionCoordinator {
     this.loop = loop;
     this.leadership = leadership;
     this.clock = clock;
-    this.room = room;
+
     this.markers = markers;
     gate = new MarkerGate(loop);
     log = new ChangeLog(loop, leadership, BATCHES_IN_FLIGHT);
-    ids = new TransactionalIds(log, clock, room);
+    ids = new TransactionalIds(log, clock, idBytes);
     rules =
         new TransactionRules(
             loop,
             ids,
             clock,
-            room,
             producerIds,
             recoveryEpoch,
             (id, decision) -> log.whenSaved(() -> writeMarkers(id, decision)));
@@ -99,6 +95,16 @@ final class TransactionCoordinator {
   /** See {@link Transactions#lasting}. Any loop may ask. */
   List<Description> lasting() {
     return lasting;
+  }
+
+  /** Any loop may ask. */
+  long usedBytes() {
+    return ids.usedBytes();
+  }
+
+  /** Any loop may ask. */
+  double fullness() {
+    return ids.fullness();
   }
 
   private void onLoaded(Consumer<String> onDoubt) {
@@ -136,7 +142,8 @@ final class TransactionCoordinator {
     if (id == null || id.decisions.isEmpty()) {
       answer(asker, reply);
     } else if (loop.nanos() >= deadlineNanos) {
-      answer(asker, TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS));
+      boolean hidesCommit = id.decisions.stream().anyMatch(Decision::commits);
+      answer(asker, hidesCommit ? TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS) : reply);
     } else {
       loop.schedule(
           LOOK_FOR_MARKERS_NANOS, () -> answerAfterMarkers(name, asker, reply, deadlineNanos));
@@ -182,7 +189,7 @@ final class TransactionCoordinator {
     Runnable countDown =
         () -> {
           if (left.decrementAndGet() == 0) {
-            id.decisions.removeIf(each -> each.transaction().equals(decision.transaction()));
+            rules.onAllMarked(id, decision);
             gate.onWritten();
           }
         };
@@ -190,6 +197,7 @@ final class TransactionCoordinator {
         decision.participants().partitions(),
         (partitionId, then) -> markers.tryPartition(decision, partitionId, then),
         () -> !isOver(),
+        partitionId -> rules.onMarked(decision, Participants.ofPartitions(List.of(partitionId))),
         countDown);
     if (decision.participants().groups().isEmpty()) {
       countDown.run();
@@ -216,6 +224,7 @@ final class TransactionCoordinator {
                 decision.participants().groups(),
                 (group, then) -> markers.tryGroup(decision, group, then),
                 () -> !isOver(),
+                group -> rules.onMarked(decision, Participants.ofGroup(group)),
                 endTurn));
     if (turns.size() == 1) {
       turns.element().run();

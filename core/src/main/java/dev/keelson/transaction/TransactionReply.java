@@ -10,10 +10,8 @@ import org.apache.kafka.common.protocol.Errors;
  * A coordinator's answer.
  *
  * @param current the holder's present transaction, or its next
- * @param raisesEpochs whether the holder has ended its last one by KIP-890's protocol
  */
-public record TransactionReply(
-    Errors error, Transaction current, boolean raisesEpochs, List<Description> descriptions) {
+public record TransactionReply(Errors error, Transaction current, List<Description> descriptions) {
   /** No leader has answered. The request may have been carried out all the same. */
   public static final TransactionReply NOT_HERE = of(Errors.NOT_COORDINATOR);
 
@@ -56,27 +54,25 @@ public record TransactionReply(
   }
 
   public static TransactionReply of(Errors error) {
-    return new TransactionReply(error, Transaction.firstOf(-1, -1), false, List.of());
+    return new TransactionReply(error, Transaction.firstOf(-1, -1), List.of());
   }
 
   static TransactionReply of(List<Description> descriptions) {
-    return new TransactionReply(Errors.NONE, NOT_HERE.current, false, descriptions);
+    return new TransactionReply(Errors.NONE, NOT_HERE.current, descriptions);
   }
 
   Encoder write(Encoder out) {
     return current
         .write(out.number(error.code()))
-        .flag(raisesEpochs)
+        .flag(false) // True would let a node of 0.4.0 store batches before it asks.
         .list(descriptions, each -> each.write(out))
         .end();
   }
 
   static TransactionReply read(Decoder in) {
-    return in.end(
-        new TransactionReply(
-            Errors.forCode((short) in.integer()),
-            Transaction.read(in),
-            in.flag(),
-            in.list(() -> Description.read(in))));
+    Errors error = Errors.forCode((short) in.integer());
+    Transaction current = Transaction.read(in);
+    in.flag();
+    return in.end(new TransactionReply(error, current, in.list(() -> Description.read(in))));
   }
 }

@@ -60,6 +60,14 @@ public sealed interface TransactionRequest {
   /** Describes some of the IDs that follow this one, without their participants. */
   record ListAfter(int partition, String id) implements TransactionRequest {}
 
+  /**
+   * What the coordinator must grant before a batch or an offset is stored. Without {@code joins},
+   * as in the older protocol, the producer must have added the participants itself.
+   */
+  static TransactionRequest admission(Holder holder, Participants participants, boolean joins) {
+    return joins ? new Join(holder, participants, Origin.NONE) : new Verify(holder, participants);
+  }
+
   default Encoder write(Encoder out) {
     return switch (this) {
       case Init init -> init.holder.write(out.number(0)).text(init.user).number(init.timeoutMillis);

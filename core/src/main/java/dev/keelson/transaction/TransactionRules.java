@@ -1,13 +1,16 @@
 package dev.keelson.transaction;
 
 import dev.keelson.coordinator.StateClock;
-import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
 import dev.keelson.transaction.TransactionalId.Decision;
 import dev.keelson.transaction.TransactionalId.Ending;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,29 +38,28 @@ final class TransactionRules {
   private static final int MAX_PARTITIONS = 20_000;
   private static final int MAX_GROUPS = 64;
 
-  /** A transaction this small may use the room's reserve. */
-  private static final long SMALL_BYTES = 2 << 10;
-
   private final Loop loop;
   private final TransactionalIds ids;
   private final StateClock clock;
-  private final StateRoom room;
+
   private final LongSupplier producerIds;
   private final int recoveryEpoch;
   private final BiConsumer<TransactionalId, Decision> onDecided;
+
+  /** For each decision that lacks markers, the participants that have theirs. */
+  private final Map<Transaction, Set<Participants>> marked = new HashMap<>();
 
   TransactionRules(
       Loop loop,
       TransactionalIds ids,
       StateClock clock,
-      StateRoom room,
       LongSupplier producerIds,
       int recoveryEpoch,
       BiConsumer<TransactionalId, Decision> onDecided) {
     this.loop = loop;
     this.ids = ids;
     this.clock = clock;
-    this.room = room;
+
     this.producerIds = producerIds;
     this.recoveryEpoch = recoveryEpoch;
     this.onDecided = onDecided;
@@ -127,7 +129,7 @@ final class TransactionRules {
 
   private TransactionReply create(TransactionRequest.Init init) {
     String name = init.holder().id();
-    if (!room.allows(init.user(), TransactionalId.weightBytesOf(name))) {
+    if (!ids.hasRoomForId(init.user(), name)) {
       return TransactionReply.of(Errors.POLICY_VIOLATION);
     }
     var id = new TransactionalId(name, init.user(), ofNewProducer());
@@ -146,11 +148,11 @@ final class TransactionRules {
       return id.granted();
     }
     Participants all = id.participants.plus(more);
-    boolean fits =
-        room.allows(id.user, more.weightBytes())
-            || (all.weightBytes() <= SMALL_BYTES && room.hasReserve());
-    if (!fits || all.partitions().size() > MAX_PARTITIONS || all.groups().size() > MAX_GROUPS) {
+    if (all.partitions().size() > MAX_PARTITIONS || all.groups().size() > MAX_GROUPS) {
       return TransactionReply.of(Errors.POLICY_VIOLATION);
+    } else if (!ids.hasRoomFor(id.user, more)) {
+      return TransactionReply.of(
+          id.decisions.isEmpty() ? Errors.POLICY_VIOLATION : Errors.CONCURRENT_TRANSACTIONS);
     }
     if (!id.isOpen()) {
       id.beganMillis = clock.millis();
@@ -196,8 +198,9 @@ final class TransactionRules {
   private TransactionReply endWithinEpoch(TransactionalId id, Ending wanted, Origin origin) {
     boolean isFirstOfEpoch =
         id.current.equals(Transaction.firstOf(id.current.producerId(), id.current.epoch()));
-    if (!id.isOpen()) {
-      return isFirstOfEpoch || id.ending == wanted
+    if (!id.isOpen() && !isFirstOfEpoch) {
+      // A repeat, or the abort of a transaction none of whose requests has arrived.
+      return wanted == Ending.ABORTED || id.ending == wanted
           ? id.granted()
           : TransactionReply.of(Errors.INVALID_TXN_STATE);
     } else if (isOvertaken(origin, id)) {
@@ -217,7 +220,8 @@ final class TransactionRules {
 
   /**
    * A participant that has part of the current transaction joins it, so that the timeout covers
-   * that part too.
+   * that part too. One that has had its marker gets no other, however long the rest wait for
+   * theirs.
    */
   private TransactionReply inquire(Transaction transaction, Participants asker) {
     TransactionalId id = ids.ofProducer(transaction.producerId());
@@ -230,12 +234,22 @@ final class TransactionRules {
     }
     boolean isOwed =
         id != null
+            && !marked.getOrDefault(transaction, Set.of()).contains(asker)
             && id.decisions.stream()
                 .anyMatch(
                     each ->
                         each.transaction().equals(transaction)
                             && each.participants().include(asker));
     return TransactionReply.of(isOwed ? Errors.NONE : Errors.INVALID_TXN_STATE);
+  }
+
+  void onMarked(Decision decision, Participants one) {
+    marked.computeIfAbsent(decision.transaction(), _ -> new HashSet<>()).add(one);
+  }
+
+  void onAllMarked(TransactionalId id, Decision decision) {
+    marked.remove(decision.transaction());
+    id.decisions.removeIf(each -> each.transaction().equals(decision.transaction()));
   }
 
   private TransactionReply abort(long producerId, short epoch) {

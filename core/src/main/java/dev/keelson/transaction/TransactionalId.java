@@ -106,10 +106,7 @@ final class TransactionalId {
   }
 
   TransactionReply granted() {
-    boolean raisesEpochs =
-        (ending == Ending.COMMITTED || ending == Ending.ABORTED)
-            && !previous.isOf(current.producerId(), current.epoch());
-    return new TransactionReply(Errors.NONE, current, raisesEpochs, List.of());
+    return new TransactionReply(Errors.NONE, current, List.of());
   }
 
   Description describe(boolean withParticipants) {

@@ -39,7 +39,16 @@ final class TransactionalIds {
 
   private final ChangeLog log;
   private final StateClock clock;
+
+  /** For the IDs alone. */
+  private final StateRoom idRoom;
+
+  /**
+   * For the IDs and their transactions. It is half as large again, so idle IDs cannot keep
+   * transactions out. A user has only its share of each room.
+   */
   private final StateRoom room;
+
   private final NavigableMap<String, TransactionalId> byName = new TreeMap<>();
   private final Map<Long, TransactionalId> byProducer = new HashMap<>();
 
@@ -48,10 +57,28 @@ final class TransactionalIds {
 
   private final Set<TransactionalId> active = new LinkedHashSet<>();
 
-  TransactionalIds(ChangeLog log, StateClock clock, StateRoom room) {
+  TransactionalIds(ChangeLog log, StateClock clock, long idBytes) {
     this.log = log;
     this.clock = clock;
-    this.room = room;
+    idRoom = new StateRoom(() -> idBytes);
+    room = new StateRoom(() -> idBytes * 3 / 2);
+  }
+
+  boolean hasRoomForId(String user, String name) {
+    long bytes = TransactionalId.weightBytesOf(name);
+    return idRoom.allows(user, bytes) && room.allows(user, bytes);
+  }
+
+  boolean hasRoomFor(String user, Participants more) {
+    return room.allows(user, more.weightBytes());
+  }
+
+  long usedBytes() {
+    return room.usedBytes();
+  }
+
+  double fullness() {
+    return Math.max(idRoom.fullness(), room.fullness());
   }
 
   @Nullable TransactionalId named(String name) {
@@ -81,7 +108,7 @@ final class TransactionalIds {
     for (int i = 0; i < MAX_EXPIRED_PER_TICK && !byAge.isEmpty(); i++) {
       TransactionalId oldest = byAge.firstEntry().getValue().id;
       if (clock.millis() - oldest.savedMillis
-          <= (room.fullness() > NEARLY_FULL ? KEPT_WHEN_FULL_MILLIS : KEPT_MILLIS)) {
+          <= (fullness() > NEARLY_FULL ? KEPT_WHEN_FULL_MILLIS : KEPT_MILLIS)) {
         return;
       } else if (oldest.isIdle()) {
         put(oldest.name, null);
@@ -111,6 +138,7 @@ final class TransactionalIds {
   private void put(String name, @Nullable TransactionalId id) {
     Kept before = byAge.remove(name);
     if (before != null) {
+      idRoom.charge(before.id.user, -TransactionalId.weightBytesOf(name));
       room.charge(before.id.user, -before.weightBytes);
       before.producerIds.forEach(byProducer::remove);
       active.remove(before.id);
@@ -122,6 +150,7 @@ final class TransactionalIds {
     var kept = new Kept(id, id.weightBytes(), id.producerIds());
     byAge.put(name, kept);
     byName.put(name, id);
+    idRoom.charge(id.user, TransactionalId.weightBytesOf(name));
     room.charge(id.user, kept.weightBytes);
     kept.producerIds.forEach(producerId -> byProducer.put(producerId, id));
     if (!id.isIdle()) {

@@ -11,7 +11,6 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.LeaderCalls;
 import dev.keelson.coordinator.StateClock;
-import dev.keelson.coordinator.StateRoom;
 import dev.keelson.coordinator.StateTopic;
 import dev.keelson.group.Groups;
 import dev.keelson.loop.Loop;
@@ -291,7 +290,15 @@ public final class Transactions implements CutSteps.Coordinators {
 
   /** The heap that the IDs which are coordinated here take. */
   public long usedBytes() {
-    return coordinators.values().stream().mapToLong(each -> each.room.usedBytes()).sum();
+    return coordinators.values().stream().mapToLong(TransactionCoordinator::usedBytes).sum();
+  }
+
+  /** The share of its room that the fullest coordinator here has in use. */
+  public double fullness() {
+    return coordinators.values().stream()
+        .mapToDouble(TransactionCoordinator::fullness)
+        .max()
+        .orElse(0);
   }
 
   @Override
@@ -356,7 +363,7 @@ public final class Transactions implements CutSteps.Coordinators {
             shard,
             leadership,
             new StateClock(clock),
-            new StateRoom(() -> nodeBytes / PARTITIONS),
+            nodeBytes / PARTITIONS,
             markers,
             () -> newProducerId(shard, partition),
             placement.recovery().epoch(),

@@ -5,10 +5,13 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.Transaction;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -21,11 +24,16 @@ import dev.keelson.transaction.TransactionRequest.Origin;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionsTest {
   private static final int TIMEOUT_MILLIS = 60_000;
@@ -85,16 +93,147 @@ class TransactionsTest {
   }
 
   @Test
-  void aBatchThatWasStoredWhileItsCoordinatorRefusedItIsAbortedSoon() {
+  void aBatchThatComesJustAfterItsProducerWasFencedIsNotStored() {
     Holder old = after(end(init("a", TIMEOUT_MILLIS), true));
     write(old, 0, "aborted by the successor");
     init("a", TIMEOUT_MILLIS);
 
     assertThat(tryWrite(old, true, 1, "zombie")).isEqualTo(Errors.PRODUCER_FENCED);
-    assertThat(cluster.history.of(orders).answers.endOffset()).isEqualTo(3);
+
+    assertThat(cluster.history.of(orders).answers.endOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void aBatchOfAnEpochThatWasNeverGivenOutIsNotStored() {
+    Holder holder = after(end(init("a", TIMEOUT_MILLIS), true));
+    write(holder, 0, "first");
+    var invented = new Holder("a", holder.producerId(), (short) 100);
+
+    assertThat(tryWrite(invented, true, 0, "refused")).isEqualTo(Errors.PRODUCER_FENCED);
+
+    assertThat(cluster.history.of(orders).answers.endOffset()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchBehindItsMarkerIsAbortedSoonWhileAnotherParticipantIsDown(boolean commits) {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    write(holder, 0, "in time");
+    joinPartitionThatGoesDown(holder);
+    end(holder, commits);
+    cluster.runFor(millis(100));
+
+    this.<TransactionReply>await(
+        done ->
+            via.store(
+                Transaction.firstOf(holder.producerId(), holder.epoch()), orders, 1, "late", done));
     cluster.publish("orders", "plain");
     cluster.runFor(seconds(1));
-    assertThat(read()).containsExactly("plain");
+
+    assertThat(read()).isEqualTo(commits ? List.of("in time", "plain") : List.of("plain"));
+  }
+
+  @Test
+  void aProducerCanBeReplacedWhileAPartitionOfItsAbortedTransactionIsDown() {
+    Holder old = init("a", TIMEOUT_MILLIS);
+    joinPartitionThatGoesDown(old);
+
+    assertThat(init("a", TIMEOUT_MILLIS).epoch()).isGreaterThan(old.epoch());
+  }
+
+  /** Returns the node of its only replica. */
+  private SimNode joinPartitionThatGoesDown(Holder holder) {
+    cluster.withTopics(List.of(new Command.NewTopic("side", 1, 1, TopicSettings.DEFAULT)));
+    long side = cluster.partitionOf("side");
+    ask(new TransactionRequest.Join(holder, Participants.ofPartitions(List.of(side)), Origin.NONE));
+    SimNode down = cluster.leaderOf("side");
+    down.crash();
+    via = nodes.connect(cluster.node(down.id() % 3 + 1));
+    cluster.runFor(seconds(3));
+    return down;
+  }
+
+  @Test
+  void theOlderProtocolMayAbortATransactionThatNeverReachedItsCoordinator() {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    writeInOlderProtocol(holder, 0, "one");
+    var commit = new TransactionRequest.End(holder, true, false, via.nextOrigin());
+    ask(commit);
+
+    assertThat(ask(new TransactionRequest.End(holder, false, false, via.nextOrigin())).error())
+        .isEqualTo(Errors.NONE);
+
+    assertThat(ask(commit).error()).as("a repeat of the commit").isEqualTo(Errors.NONE);
+    assertThat(read()).containsExactly("one");
+  }
+
+  @Test
+  void aLateAbortOfNothingDoesNotEndTheFirstTransactionOfAnEpoch() {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    var late = new TransactionRequest.End(holder, false, false, via.nextOrigin());
+    via = nodes.connect(cluster.node(2));
+    ask(new TransactionRequest.End(holder, false, false, via.nextOrigin()));
+    writeInOlderProtocol(holder, 0, "one");
+
+    assertThat(ask(late).error()).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+  }
+
+  @Test
+  void aNodeThatIsCutOffFromTheCoordinatorReachesItThroughAThird() {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    SimNode coordinator = cluster.node(requireNonNull(nodes.on(cluster.node(1)).nodeFor("a")).id());
+    SimNode other = cluster.node(coordinator.id() % 3 + 1);
+    via = nodes.connect(other);
+    coordinator.cutFrom(other);
+    cluster.runFor(seconds(3));
+
+    write(holder, 0, "relayed");
+    end(holder, true);
+
+    assertThat(read()).containsExactly("relayed");
+  }
+
+  @Test
+  void oneUsersOpenTransactionsLeaveRoomForTheIdsAndTransactionsOfOthers() {
+    takeAllIds("greedy").forEach(holder -> join(holder, 80));
+
+    for (int i = 0; i < 20; i++) {
+      Optional<Holder> holder = tryInit("other" + i, "other");
+      assertThat(holder.map(each -> join(each, 1))).contains(Errors.NONE);
+    }
+  }
+
+  @Test
+  void aKnownProducerBeginsAWideTransactionWhileIdleIdsFillTheirRoom() {
+    Holder known = init("a", TIMEOUT_MILLIS);
+    takeAllIds("");
+
+    assertThat(join(known, 1_000)).isEqualTo(Errors.NONE);
+    assertThat(cluster.nodes()).anyMatch(node -> nodes.on(node).fullness() > 0.6);
+  }
+
+  private List<Holder> takeAllIds(String user) {
+    List<Holder> taken =
+        IntStream.range(0, 3_000)
+            .mapToObj(i -> tryInit("taken" + i, user))
+            .flatMap(Optional::stream)
+            .toList();
+    assertThat(taken).hasSizeLessThan(2_500);
+    return taken;
+  }
+
+  private Optional<Holder> tryInit(String id, String user) {
+    return Optional.of(
+            ask(
+                new TransactionRequest.Init(
+                    new Holder(id, -1, (short) -1), user, Transactions.MAX_TIMEOUT_MILLIS)))
+        .filter(reply -> reply.error() == Errors.NONE)
+        .map(reply -> new Holder(id, reply.current().producerId(), reply.current().epoch()));
+  }
+
+  private Errors join(Holder holder, int partitions) {
+    var all = Participants.ofPartitions(LongStream.range(100, 100 + partitions).boxed().toList());
+    return ask(new TransactionRequest.Join(holder, all, Origin.NONE)).error();
   }
 
   @Test
@@ -344,7 +483,7 @@ class TransactionsTest {
         await(
             done ->
                 cluster
-                    .node(1)
+                    .leaderOf("orders")
                     .<ReadResult>request(
                         (core, reply) ->
                             core.partitions()

@@ -167,7 +167,8 @@ public final class KafkaListener implements ApiRegistry {
   }
 
   /** Offers transactions to clients. The APIs for groups must be given them too. */
-  public void serveTransactions(Loop loop, Transactions transactions, Groups groups) {
+  public void serveTransactions(
+      Loop loop, Transactions transactions, Groups groups, Executor matcher) {
     produce.serve(transactions);
     features.announceTransactions();
 
@@ -177,7 +178,8 @@ public final class KafkaListener implements ApiRegistry {
         groups,
         cluster,
         metadataWaiters,
-        producerIds);
+        producerIds,
+        matcher);
   }
 
   @Override

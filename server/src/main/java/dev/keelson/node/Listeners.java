@@ -169,6 +169,7 @@ final class Listeners {
     limits.add(
         "MQTT's subscriptions",
         () -> (double) subscriptions.usedBytes() / subscriptions.ceilingBytes());
+    limits.add("transactional IDs", transactions::fullness);
     // New producers may be refused from two thirds on.
     limits.add(
         "producers", () -> 1.5 * core.replicaManager().producers() / division.maxProducers());
@@ -190,7 +191,7 @@ final class Listeners {
           division.updateDirect(linkBuffers.usedDirectMemory());
         });
     GroupApis.register(kafka, loop, groups, transactions, core.cluster(), kafka.metadataWaiters());
-    kafka.serveTransactions(loop, transactions, groups);
+    kafka.serveTransactions(loop, transactions, groups, threads("keelson-match-", 1));
 
     if (signIn == null) {
       kafka.register(new DescribeNoUsersApi());

@@ -58,7 +58,7 @@ public final class SimKafka {
         new Transactions(loop, core::rpcOf, core.partitions(), core.cluster(), groups, 1 << 20);
     GroupApis.register(
         listener, loop, groups, transactions, core.cluster(), listener.metadataWaiters());
-    listener.serveTransactions(loop, transactions, groups);
+    listener.serveTransactions(loop, transactions, groups, Runnable::run);
   }
 
   /** Sends one request about users or rules, as a client that may do anything. */

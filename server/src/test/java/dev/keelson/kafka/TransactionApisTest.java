@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.access.Rights;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
@@ -19,6 +20,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
@@ -31,6 +34,8 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -60,6 +65,7 @@ class TransactionApisTest {
   private final Client client = new Client(cluster.withStream(ORDERS).leaderOf(ORDERS));
   private final InitProducerIdResponseData producer = init(60_000);
   private int sequence;
+  private boolean hasRuleByKey;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -229,6 +235,14 @@ class TransactionApisTest {
   }
 
   @Test
+  void aRuleByKeyLetsAProducerAddItsStream() {
+    forbidden.add(ORDERS);
+    hasRuleByKey = true;
+
+    assertThat(addPartition(3)).containsOnly(Errors.NONE);
+  }
+
+  @Test
   void aBatchCannotJoinTheTransactionOfAnotherId() {
     client.ask(
         5, new InitProducerIdRequestData().setTransactionalId("b").setTransactionTimeoutMs(1));
@@ -264,13 +278,48 @@ class TransactionApisTest {
         .endsWith("forceTerminateTransaction --transactionalId 'a')");
   }
 
+  @Test
+  void aListByPatternHasOnlyTheIdsThatMatch() {
+    List.of("billing-1", "billing-2", "other").forEach(id -> init(id, 60_000));
+
+    assertThat(listAtEachNode("billing-.*").flatMap(list -> list.transactionStates().stream()))
+        .extracting(state -> state.transactionalId())
+        .containsOnly("billing-1", "billing-2");
+  }
+
+  @Test
+  void aPatternThatOverflowsTheMatchersStackStopsNoNode() {
+    assertThat(listAtEachNode("(" + "()".repeat(35) + "){255}"))
+        .allMatch(list -> list.transactionStates().isEmpty());
+
+    assertThat(produce(12, "afterwards")).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void aPatternThatWouldTakeTooLongToMatchIsRefused() {
+    IntStream.range(0, 600).forEach(i -> init(i + "x".repeat(990), 60_000));
+
+    assertThat(listAtEachNode("y(?:" + ".*".repeat(20) + "){255}"))
+        .anyMatch(list -> list.errorCode() == Errors.INVALID_REGULAR_EXPRESSION.code());
+  }
+
+  private Stream<ListTransactionsResponseData> listAtEachNode(String pattern) {
+    var request = new ListTransactionsRequestData().setTransactionalIdPattern(pattern);
+    return cluster.nodes().stream()
+        .map(node -> (ListTransactionsResponseData) new Client(node).ask(2, request).data());
+  }
+
   private InitProducerIdResponseData init(int timeoutMillis) {
+    return init("a", timeoutMillis);
+  }
+
+  private InitProducerIdResponseData init(String id, int timeoutMillis) {
     return (InitProducerIdResponseData)
         client
             .ask(
                 5,
                 new InitProducerIdRequestData()
-                    .setTransactionalId("a")
+                    .setTransactionalId(id)
                     .setTransactionTimeoutMs(timeoutMillis))
             .data();
   }
@@ -371,7 +420,7 @@ class TransactionApisTest {
           nodes.on(node),
           node.core().cluster(),
           listener.metadataWaiters());
-      listener.serveTransactions(node.loop(), nodes.on(node), groups);
+      listener.serveTransactions(node.loop(), nodes.on(node), groups, Runnable::run);
       listener.authorizeWith(this);
       listener.serve(channel);
       for (byte type = 0; type < 2; type++) {
@@ -406,6 +455,21 @@ class TransactionApisTest {
     public boolean allows(
         ClientContext from, AclOperation operation, ResourceType type, String name) {
       return !forbidden.contains(name);
+    }
+
+    @Override
+    public Rights rightsOf(ClientContext from) {
+      return new Rights() {
+        @Override
+        public boolean allow(AclOperation operation, ResourceType type, String name) {
+          return allows(from, operation, type, name);
+        }
+
+        @Override
+        public boolean allowSomeKey(AclOperation operation, String stream) {
+          return hasRuleByKey || allow(operation, ResourceType.TOPIC, stream);
+        }
+      };
     }
   }
 }

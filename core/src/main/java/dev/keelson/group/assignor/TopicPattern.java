@@ -2,10 +2,12 @@ package dev.keelson.group.assignor;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles a subscription's regular expression. As in Kafka the syntax is RE2's, which matches in
- * linear time. RE2/J puts no bound on compiling, though, so this class does.
+ * linear time. RE2/J puts no bound on compiling, though, so this class does. Matching can still
+ * take seconds, or overflow the stack, so no loop may do it.
  */
 public final class TopicPattern {
   private static final int MAX_CHARS = 2000;
@@ -27,7 +29,20 @@ public final class TopicPattern {
   private static final java.util.regex.Pattern BEYOND_ASCII =
       java.util.regex.Pattern.compile("[^\\x00-\\x7f]|\\\\x\\{|\\\\[pP]");
 
+  private static final long WEIGHT_BYTES = 64 << 10;
+  private static final long WEIGHT_BYTES_PER_CHAR = 128;
+
   private TopicPattern() {}
+
+  /**
+   * What a request is charged for its expression. Compiling even a short one can take half a
+   * millisecond, and the longest takes four.
+   */
+  public static long weightBytes(@Nullable String regex) {
+    return regex == null || regex.isEmpty()
+        ? 0
+        : WEIGHT_BYTES + WEIGHT_BYTES_PER_CHAR * regex.length();
+  }
 
   /** Throws {@link IllegalArgumentException}, with a message for the client, if it is refused. */
   public static Pattern compile(String regex) {

@@ -65,6 +65,7 @@ final class Relays {
           Service.CONTROLLER,
           Service.GROUPS,
           Service.MQTT,
+          Service.TRANSACTIONS,
           Service.PROBE,
           Service.CLEANUP_BARRIER);
 

@@ -75,7 +75,7 @@ final class SimTransactor {
   }
 
   private static TransactionReply carrying(long offset) {
-    return new TransactionReply(Errors.NONE, new Transaction(0, offset), false, List.of());
+    return new TransactionReply(Errors.NONE, new Transaction(0, offset), List.of());
   }
 
   private void adopt(Transaction next) {

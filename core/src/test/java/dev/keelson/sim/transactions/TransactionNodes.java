@@ -15,7 +15,6 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimBatches;
-import dev.keelson.transaction.Enrolment;
 import dev.keelson.transaction.Participants;
 import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
@@ -88,14 +87,13 @@ public final class TransactionNodes {
     private final SimNode node;
     private final long id = ++connections;
     private final @Nullable Services process;
-    private final @Nullable Enrolment enrolment;
+
     private long requests;
     private boolean isClosed;
 
     private Connection(SimNode node) {
       this.node = node;
       process = node.isRunning() ? processes.get(node.processId()) : null;
-      enrolment = process == null ? null : new Enrolment(node.loop(), process.transactions);
     }
 
     /** What it has sent may still arrive. */
@@ -121,19 +119,41 @@ public final class TransactionNodes {
         int sequence,
         String text,
         Consumer<TransactionReply> done) {
+      ask(
+          TransactionRequest.admission(
+              holder, Participants.ofPartitions(List.of(partitionId)), joins),
+          reply -> {
+            if (reply.error() == Errors.NONE) {
+              store(reply.current(), partitionId, sequence, text, done);
+            } else {
+              done.accept(reply);
+            }
+          });
+    }
+
+    /** Stores a batch that its coordinator has admitted. */
+    public void store(
+        Transaction transaction,
+        long partitionId,
+        int sequence,
+        String text,
+        Consumer<TransactionReply> done) {
       ByteBuffer batch =
           SimBatches.transactional(
-              holder.producerId(), holder.epoch(), sequence, simulation.wallMillis(), text);
-      request(
+              transaction.producerId(),
+              transaction.epoch(),
+              sequence,
+              simulation.wallMillis(),
+              text);
+      this.<Outcome>request(
           (_, reply) ->
-              requireNonNull(enrolment)
-                  .clear(
-                      holder,
-                      List.of(partitionId),
-                      joins,
-                      new Publisher(partitionId, batch, reply)),
-          TransactionReply.NOT_HERE,
-          done);
+              node.core().partitions().publish(partitionId, transaction.serial(), batch, reply),
+          new Outcome.Unknown(),
+          outcome ->
+              done.accept(
+                  outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate
+                      ? TransactionReply.of(Errors.NONE)
+                      : TransactionReply.NOT_HERE));
     }
 
     /**
@@ -142,10 +162,7 @@ public final class TransactionNodes {
     public void commitOffset(
         Holder holder, boolean joins, String topic, long offset, Consumer<TransactionReply> done) {
       Participants group = Participants.ofGroup(holder.id());
-      TransactionRequest asked =
-          joins
-              ? new TransactionRequest.Join(holder, group, Origin.NONE)
-              : new TransactionRequest.Verify(holder, group);
+      TransactionRequest asked = TransactionRequest.admission(holder, group, joins);
       var offsets =
           new TxnOffsetCommitRequestTopic()
               .setName(topic)
@@ -235,55 +252,6 @@ public final class TransactionNodes {
         node.<T>request((_, reply) -> call.accept(process, reply), ifDead, done);
       } else {
         simulation.after(0, () -> done.accept(ifDead));
-      }
-    }
-
-    private final class Publisher implements Enrolment.Publisher {
-      private final long partitionId;
-      private final ByteBuffer batch;
-      private final Consumer<TransactionReply> reply;
-      private int awaited = 1;
-      private Errors verdict = Errors.NONE;
-      private boolean isSaved;
-
-      Publisher(long partitionId, ByteBuffer batch, Consumer<TransactionReply> reply) {
-        this.partitionId = partitionId;
-        this.batch = batch;
-        this.reply = reply;
-      }
-
-      @Override
-      public void onWait() {}
-
-      @Override
-      public void store(Transaction transaction) {
-        awaited++;
-        node.core()
-            .partitions()
-            .publish(
-                partitionId,
-                transaction.serial(),
-                batch,
-                outcome -> {
-                  isSaved =
-                      outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate;
-                  countDown();
-                });
-      }
-
-      @Override
-      public void onVerdict(Errors error) {
-        verdict = error;
-        countDown();
-      }
-
-      private void countDown() {
-        if (--awaited == 0) {
-          reply.accept(
-              verdict == Errors.NONE && !isSaved
-                  ? TransactionReply.NOT_HERE
-                  : TransactionReply.of(verdict));
-        }
       }
     }
   }

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 record ConsumerGroupHeartbeatApi(CoordinatorRelay relay)
     implements Api<ConsumerGroupHeartbeatRequestData> {
-  private static final long REGEX_BYTES = 64 << 10;
-  private static final long REGEX_CHAR_BYTES = 128;
 
   @Override
   public Signature<ConsumerGroupHeartbeatRequestData> signature() {
@@ -32,11 +30,9 @@ record ConsumerGroupHeartbeatApi(CoordinatorRelay relay)
         ApiKeys.CONSUMER_GROUP_HEARTBEAT, 0, 1, ConsumerGroupHeartbeatRequestData::new);
   }
 
-  /** Compiling even a short expression can take half a millisecond, and the longest takes four. */
   @Override
   public long extraWeightBytes(ConsumerGroupHeartbeatRequestData request) {
-    String regex = request.subscribedTopicRegex();
-    return regex == null || regex.isEmpty() ? 0 : REGEX_BYTES + REGEX_CHAR_BYTES * regex.length();
+    return TopicPattern.weightBytes(request.subscribedTopicRegex());
   }
 
   @Override

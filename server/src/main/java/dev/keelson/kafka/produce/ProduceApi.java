@@ -1,7 +1,6 @@
 package dev.keelson.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
@@ -22,7 +21,8 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.Refusal;
 import dev.keelson.schema.Digests;
-import dev.keelson.transaction.Enrolment;
+import dev.keelson.transaction.Participants;
+import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.Transactions;
 import java.nio.ByteBuffer;
@@ -171,13 +171,11 @@ public final class ProduceApi implements Api<ProduceRequest> {
       return Transactions.isValidId(id) ? null : Refusal.of(Errors.INVALID_REQUEST);
     }
 
-    /** The request's dealings with its transaction's coordinator. */
-    private final class InTransaction implements Enrolment.Publisher {
+    /** Stores the request's batches only once their transaction's coordinator has admitted them. */
+    private final class InTransaction {
       private final String id;
       private final Set<Long> partitionIds = new TreeSet<>();
       private @Nullable Transaction transaction;
-      private @Nullable Errors verdict;
-      private boolean areBatchesAnswered;
 
       InTransaction(String id) {
         this.id = id;
@@ -199,63 +197,39 @@ public final class ProduceApi implements Api<ProduceRequest> {
           }
         }
         if (first == null) {
-          verdict = Errors.NONE;
           start();
         } else {
           var holder = new TransactionRequest.Holder(id, first.producerId(), first.producerEpoch());
-          producer
-              .enrolment(loop, requireNonNull(transactions))
-              .clear(
-                  holder,
-                  List.copyOf(partitionIds),
-                  call.version() >= FIRST_VERSION_THAT_JOINS,
-                  this);
+          Participants participants = Participants.ofPartitions(List.copyOf(partitionIds));
+          beginWait();
+          requireNonNull(transactions)
+              .ask(
+                  TransactionRequest.admission(holder, participants, joins()),
+                  verdict -> call.attempt(() -> onVerdict(verdict)));
         }
       }
 
-      @Override
-      public void onWait() {
-        beginWait();
+      private boolean joins() {
+        return call.version() >= FIRST_VERSION_THAT_JOINS;
       }
 
-      @Override
-      public void store(Transaction named) {
-        transaction = named;
-        if (!call.isAnswered()) {
-          // In the older protocol, a batch that its client has given up would join the next
-          // transaction.
-          call.attempt(
-              call.version() >= FIRST_VERSION_THAT_JOINS
-                  ? Produce.this::start
-                  : Produce.this::startIfStillAwaited);
+      private void onVerdict(TransactionReply verdict) {
+        if (call.isAnswered()) {
+          return;
+        } else if (verdict.error() != Errors.NONE) {
+          refuse(verdict.error());
+          return;
+        }
+        transaction = verdict.current();
+        if (joins()) {
+          start();
+        } else {
+          startIfStillAwaited(); // A batch that was given up would join the next transaction.
         }
       }
 
-      @Override
-      public void onVerdict(Errors error) {
-        verdict = error;
-        if (!call.isAnswered() && (transaction == null || areBatchesAnswered)) {
-          call.attempt(this::answer);
-        }
-      }
-
-      void onBatchesAnswered() {
-        areBatchesAnswered = true;
-        if (verdict != null) {
-          answer();
-        }
-      }
-
-      void answer() {
-        if (verdict != Errors.NONE) {
-          Errors error =
-              ProducerSession.errorFor(
-                  requireNonNullElse(verdict, Errors.NOT_COORDINATOR), transaction != null);
-          for (Part part : parts) {
-            part.onRefusal(Refusal.of(error));
-            part.offset = -1;
-          }
-        }
+      void refuse(Errors verdict) {
+        parts.forEach(part -> part.onRefusal(Refusal.of(ProducerSession.errorFor(verdict))));
         reply();
       }
 
@@ -306,9 +280,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
 
     @Override
     protected void onAnswered() {
-      if (within != null) {
-        within.onBatchesAnswered();
-      } else if (acks != 0) {
+      if (acks != 0) {
         reply();
       } else if (failed) {
         call.disconnect(); // The only way to tell a client that reads no answers.
@@ -320,10 +292,10 @@ public final class ProduceApi implements Api<ProduceRequest> {
     public void run() {
       failed = true;
       abandon();
-      if (within == null) {
+      if (within == null || within.transaction != null) {
         onAnswered();
       } else {
-        within.answer();
+        within.refuse(Errors.NOT_COORDINATOR);
       }
       parts = List.of();
     }

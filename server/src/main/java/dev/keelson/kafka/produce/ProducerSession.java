@@ -4,12 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.ClientContext;
-import dev.keelson.loop.Loop;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
-import dev.keelson.transaction.Enrolment;
-import dev.keelson.transaction.Transactions;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.function.Supplier;
@@ -44,8 +41,6 @@ public final class ProducerSession {
   /** The partitions whose last answer was an error, so that the client may be retrying there. */
   private @Nullable LongHashSet failing;
 
-  private @Nullable Enrolment enrolment;
-
   public ProducerSession(ClientContext client) {
     this.client = client;
   }
@@ -77,19 +72,11 @@ public final class ProducerSession {
     return key;
   }
 
-  Enrolment enrolment(Loop loop, Transactions transactions) {
-    if (enrolment == null) {
-      enrolment = new Enrolment(loop, transactions);
-    }
-    return enrolment;
-  }
-
   /** The error for a batch that its transaction's coordinator has not accepted. */
-  static Errors errorFor(Errors verdict, boolean mayBeStored) {
+  static Errors errorFor(Errors verdict) {
     return switch (verdict) {
       case PRODUCER_FENCED -> Errors.INVALID_PRODUCER_EPOCH;
-      case NOT_COORDINATOR, CONCURRENT_TRANSACTIONS ->
-          mayBeStored ? Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND : TRY_AGAIN;
+      case NOT_COORDINATOR, CONCURRENT_TRANSACTIONS -> TRY_AGAIN;
       default -> verdict;
     };
   }

@@ -75,7 +75,8 @@ record AddPartitionsToTxnApi(TransactionRelay relay, Cluster cluster, MetadataWa
 
   private Errors refusalOf(Call call, String name, int index) {
     Topic topic = cluster.metadata().topic(name);
-    if (!call.may(AclOperation.WRITE, ResourceType.TOPIC, name)) {
+    if (!call.rights().allowSomeKey(AclOperation.WRITE, name)
+        && !call.may(AclOperation.WRITE, ResourceType.TOPIC, name)) {
       return Errors.TOPIC_AUTHORIZATION_FAILED;
     } else if (topic == null || topic.partitionId(index) < 0) {
       return call.isMetadataConfirmed()

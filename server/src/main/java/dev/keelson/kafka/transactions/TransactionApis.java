@@ -5,6 +5,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.kafka.network.ApiRegistry;
 import dev.keelson.kafka.produce.InitProducerIdApi;
 import dev.keelson.kafka.routing.MetadataWaiters;
+import java.util.concurrent.Executor;
 
 /** Registers the calls for transactions. */
 public final class TransactionApis {
@@ -17,14 +18,15 @@ public final class TransactionApis {
       Groups groups,
       Cluster cluster,
       MetadataWaiters waiters,
-      InitProducerIdApi plain) {
+      InitProducerIdApi plain,
+      Executor matcher) {
     plain.passTransactionalTo(new InitTransactionsApi(relay)::handle);
     registry.register(new AddPartitionsToTxnApi(relay, cluster, waiters));
     registry.register(new AddOffsetsToTxnApi(relay));
     registry.register(new TxnOffsetCommitApi(relay, groups, cluster, waiters));
     registry.register(new EndTxnApi(relay));
     registry.register(new DescribeTransactionsApi(relay, cluster));
-    registry.register(new ListTransactionsApi(relay));
+    registry.register(new ListTransactionsApi(relay, matcher));
     registry.register(new WriteTxnMarkersApi(relay));
   }
 }

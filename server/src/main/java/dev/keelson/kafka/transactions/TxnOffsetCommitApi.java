@@ -12,7 +12,6 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.Participants;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Holder;
-import dev.keelson.transaction.TransactionRequest.Origin;
 import java.security.Signature;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,9 +43,10 @@ record TxnOffsetCommitApi(
         new Holder(request.transactionalId(), request.producerId(), request.producerEpoch());
     Participants group = Participants.ofGroup(request.groupId());
     TransactionRequest asked =
-        call.version() > TxnOffsetCommitRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2
-            ? new TransactionRequest.Join(holder, group, Origin.NONE)
-            : new TransactionRequest.Verify(holder, group);
+        TransactionRequest.admission(
+            holder,
+            group,
+            call.version() > TxnOffsetCommitRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2);
     Runnable send =
         () ->
             relay.send(
