@@ -24,6 +24,11 @@ public record Transaction(long producerId, long serial) implements Comparable<Tr
     return (short) (serial >> 32);
   }
 
+  /** Whether an earlier transaction had the same epoch, as only the older protocol allows. */
+  public boolean sharesEpoch() {
+    return (int) serial != 0;
+  }
+
   public boolean isOf(long someProducerId, short someEpoch) {
     return producerId == someProducerId && epoch() == someEpoch;
   }

@@ -10,8 +10,11 @@ import org.apache.kafka.common.protocol.Errors;
  * A coordinator's answer.
  *
  * @param current the holder's present transaction, or its next
+ * @param abortedBelow the serial that follows the last of its transactions that may have aborted
+ *     within an epoch, or 0
  */
-public record TransactionReply(Errors error, Transaction current, List<Description> descriptions) {
+public record TransactionReply(
+    Errors error, Transaction current, List<Description> descriptions, long abortedBelow) {
   /** No leader has answered. The request may have been carried out all the same. */
   public static final TransactionReply NOT_HERE = of(Errors.NOT_COORDINATOR);
 
@@ -54,11 +57,11 @@ public record TransactionReply(Errors error, Transaction current, List<Descripti
   }
 
   public static TransactionReply of(Errors error) {
-    return new TransactionReply(error, Transaction.firstOf(-1, -1), List.of());
+    return new TransactionReply(error, Transaction.firstOf(-1, -1), List.of(), 0);
   }
 
   static TransactionReply of(List<Description> descriptions) {
-    return new TransactionReply(Errors.NONE, NOT_HERE.current, descriptions);
+    return new TransactionReply(Errors.NONE, NOT_HERE.current, descriptions, 0);
   }
 
   Encoder write(Encoder out) {
@@ -66,6 +69,7 @@ public record TransactionReply(Errors error, Transaction current, List<Descripti
         .write(out.number(error.code()))
         .flag(false) // True would let a node of 0.4.0 store batches before it asks.
         .list(descriptions, each -> each.write(out))
+        .ignorable(1, abortedBelow, 0L, out::number)
         .end();
   }
 
@@ -73,6 +77,8 @@ public record TransactionReply(Errors error, Transaction current, List<Descripti
     Errors error = Errors.forCode((short) in.integer());
     Transaction current = Transaction.read(in);
     in.flag();
-    return in.end(new TransactionReply(error, current, in.list(() -> Description.read(in))));
+    return in.end(
+        new TransactionReply(
+            error, current, in.list(() -> Description.read(in)), in.tagged(1, in::number, 0L)));
   }
 }

@@ -196,8 +196,7 @@ final class TransactionRules {
    * which only a client that still waits will retry.
    */
   private TransactionReply endWithinEpoch(TransactionalId id, Ending wanted, Origin origin) {
-    boolean isFirstOfEpoch =
-        id.current.equals(Transaction.firstOf(id.current.producerId(), id.current.epoch()));
+    boolean isFirstOfEpoch = !id.current.sharesEpoch();
     if (!id.isOpen() && !isFirstOfEpoch) {
       // A repeat, or the abort of a transaction none of whose requests has arrived.
       return wanted == Ending.ABORTED || id.ending == wanted
@@ -214,6 +213,9 @@ final class TransactionRules {
       return TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS);
     }
     id.origin = origin;
+    if (wanted == Ending.ABORTED) {
+      id.abortedBelow = id.current.serial() + 1;
+    }
     conclude(id, wanted, new Transaction(id.current.producerId(), id.current.serial() + 1));
     return id.granted();
   }

@@ -63,6 +63,9 @@ final class TransactionalId {
   /** The last EndTxn that was refused since it may be late. It is not stored. */
   Origin doubted = Origin.NONE;
 
+  /** See {@link TransactionReply}. It is not stored, so a new coordinator assumes the worst. */
+  long abortedBelow;
+
   /** The lowest leader epoch since the last recovery of the coordinator's partition. */
   int recoveryEpoch;
 
@@ -106,7 +109,8 @@ final class TransactionalId {
   }
 
   TransactionReply granted() {
-    return new TransactionReply(Errors.NONE, current, List.of());
+    return new TransactionReply(
+        Errors.NONE, current, List.of(), current.sharesEpoch() ? abortedBelow : 0);
   }
 
   Description describe(boolean withParticipants) {
@@ -145,6 +149,7 @@ final class TransactionalId {
   static TransactionalId decode(String name, ByteBuffer value) {
     var in = new Decoder(value).format(FORMAT);
     var id = new TransactionalId(name, in.text(), Transaction.read(in));
+    id.abortedBelow = id.current.serial();
     id.participants = Participants.read(in);
     id.previous = Transaction.read(in);
     id.origin = Origin.read(in);

@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What readers see of transactions. The tests write the markers, in a coordinator's place. */
@@ -140,6 +142,43 @@ class PartitionTransactionsTest {
     cluster.runFor(seconds(150));
     assertThat(readAll(Isolation.STORED)).containsExactly("key:a=kept");
     assertThat(readMessages()).containsExactly("key:a=kept");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MESSAGES", "COMMITTED"})
+  void aReaderCrossesWhatCompactionRemovedJustBeforeAnOpenTransaction(Isolation isolation) {
+    use(
+        "table",
+        Map.of(TopicSetting.CLEANUP_POLICY, "compact", TopicSetting.MAX_COMPACTION_LAG_MS, "1000"));
+    var aborted = new Transaction(16, 0);
+    plain("key:a=kept");
+    write(aborted, "key:b=aborted");
+    cluster.runFor(seconds(150));
+    write(new Transaction(32, 0), "key:c=open");
+    end(aborted, false);
+    cluster.runFor(seconds(150));
+    cluster.nodes().forEach(SimNode::restart);
+    assertThat(readAll(Isolation.STORED)).doesNotContain("key:b=aborted");
+
+    assertThat(read(isolation, 1).batches()).map(RecordBatches::offsetAfter).containsExactly(2L);
+  }
+
+  @Test
+  @Tag("long")
+  void replicasShareOneBoundOnAbortsAndStillHideThemAll() {
+    int partitions = 200;
+    for (int i = 0; i < partitions; i++) {
+      use("wide" + i, Map.of());
+      sequences.clear();
+      plain("kept");
+      abortMany("aborted");
+    }
+    cluster.runFor(seconds(30));
+
+    for (SimNode node : cluster.nodes()) {
+      assertThat(node.replicas().rememberedAborts()).isLessThanOrEqualTo(32_768);
+    }
+    assertThat(readMessages()).containsExactly("kept");
   }
 
   private void use(String name, Map<TopicSetting, String> settings) {

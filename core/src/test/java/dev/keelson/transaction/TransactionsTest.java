@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.archive.RestoreResult;
@@ -165,6 +166,21 @@ class TransactionsTest {
 
     assertThat(ask(commit).error()).as("a repeat of the commit").isEqualTo(Errors.NONE);
     assertThat(read()).containsExactly("one");
+  }
+
+  @Test
+  @KnownBug(id = "J12", failsWith = "two late commits")
+  void twoLateCommitsOnOneConnectionDoNotEndTheNextTransaction() {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    writeInOlderProtocol(holder, 0, "one");
+    var late = List.of(via.nextOrigin(), via.nextOrigin());
+    via = nodes.connect(cluster.node(2));
+    ask(new TransactionRequest.End(holder, true, false, via.nextOrigin()));
+    writeInOlderProtocol(holder, 1, "two");
+
+    late.forEach(origin -> ask(new TransactionRequest.End(holder, true, false, origin)));
+
+    assertThat(read()).as("two late commits").containsExactly("one");
   }
 
   @Test

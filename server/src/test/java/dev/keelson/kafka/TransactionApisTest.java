@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -166,7 +167,50 @@ class TransactionApisTest {
     assertThat(produce(11, "own")).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
   }
 
-  /** Nothing in the request tells it from a batch of the next transaction. */
+  @Test
+  void aLateBatchCannotPassForALaterBatchOfTheNextTransaction() {
+    addPartition(3);
+    end(3, false);
+    addPartition(3);
+    produce(11, "good-1");
+    produce(11, "aborted-2");
+
+    sequence = 1;
+    assertThat(produce(11, "aborted-2")).as("a retry").containsOnly(Errors.NONE);
+    sequence = 1;
+    assertThat(produce(11, "good-2")).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  @Test
+  void writesThatACutHeldUpAcrossAnAbortStayOutOfTheNextTransaction() {
+    var cut = new Client(cluster.leaderOf(ORDERS));
+    addPartition(3);
+    cluster.runFor(seconds(3));
+    end(3, false);
+    addPartition(3);
+    client.ask(
+        3,
+        new AddOffsetsToTxnRequestData()
+            .setTransactionalId("a")
+            .setGroupId("readers")
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.producerEpoch()));
+    assertThat(produce(11, "good-1")).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produce(11, "good-1")).as("a retry").containsOnly(Errors.NONE);
+
+    for (sequence = 0; sequence < 3; sequence++) {
+      cut.ask(11, request("aborted").setTransactionalId("a"));
+    }
+    cut.ask(3, offsetCommit(7));
+    end(3, true);
+
+    assertThat(KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records()))
+        .contains("good-1")
+        .doesNotContain("aborted");
+    assertThat(fetchOffset(true).committedOffset()).isEqualTo(-1);
+  }
+
+  /** Its connection reaches the node only after the abort, so nothing shows that it is late. */
   @Test
   @KnownBug(id = "TX4", failsWith = "a late batch")
   void aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere() {

@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.TrafficCounters;
+import dev.keelson.partition.replica.EndingsRoom;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.OwnHealth;
 import java.util.ArrayList;
@@ -27,13 +28,18 @@ public final class LocalFollower implements Confirmer {
   private final AtomicLong confirmedTicket = new AtomicLong();
   private final List<Waiter> waiters = new ArrayList<>();
 
-  public LocalFollower(Loop loop, Replica replica, ColdReadThrottle coldReads, ReadRounds rounds) {
+  public LocalFollower(
+      Loop loop,
+      Replica replica,
+      ColdReadThrottle coldReads,
+      EndingsRoom endings,
+      ReadRounds rounds) {
     this.loop = loop;
     this.rounds = rounds;
     leaderNode = replica.leaderNode();
     reader =
         new ReplicaReader(
-            loop, replica, coldReads, this, rounds::takeTicket, new TrafficCounters());
+            loop, replica, coldReads, endings, this, rounds::takeTicket, new TrafficCounters());
   }
 
   /** A node that is short of memory for its disk's sake is about to be sent no more entries. */

@@ -12,6 +12,7 @@ import dev.keelson.partition.Transaction;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Cleanup;
+import dev.keelson.partition.replica.EndingsRoom;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.Payload;
@@ -63,7 +64,8 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
       Cleanup cleanup,
       LeaderAppender appender,
       ProduceService produce,
-      ColdReadThrottle coldReads) {
+      ColdReadThrottle coldReads,
+      EndingsRoom endings) {
     this.loop = loop;
     this.links = links;
     this.rounds = rounds;
@@ -72,7 +74,8 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
     this.appender = appender;
     this.produce = produce;
     this.reader =
-        new ReplicaReader(loop, replica, coldReads, this, rounds::takeTicket, appender.traffic());
+        new ReplicaReader(
+            loop, replica, coldReads, endings, this, rounds::takeTicket, appender.traffic());
     this.epoch = reader.epoch();
   }
 

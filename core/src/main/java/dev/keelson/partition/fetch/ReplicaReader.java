@@ -8,6 +8,8 @@ import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.TrafficCounters;
+import dev.keelson.partition.Transaction;
+import dev.keelson.partition.replica.EndingsRoom;
 import dev.keelson.partition.replica.MarkerSearch;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.BatchFilter;
@@ -40,6 +42,7 @@ final class ReplicaReader implements PartitionReader {
   private final Loop loop;
   private final Replica replica;
   private final BatchSource older;
+  private final EndingsRoom endings;
   private final Confirmer confirmer;
   private final LongSupplier tickets;
   private final TrafficCounters traffic;
@@ -66,6 +69,7 @@ final class ReplicaReader implements PartitionReader {
       Loop loop,
       Replica replica,
       ColdReadThrottle coldReads,
+      EndingsRoom endings,
       Confirmer confirmer,
       LongSupplier tickets,
       TrafficCounters traffic) {
@@ -73,6 +77,7 @@ final class ReplicaReader implements PartitionReader {
     this.replica = replica;
     this.older =
         new TieredSource(loop, replica, new SegmentSource(replica, new DiskReads(loop, coldReads)));
+    this.endings = endings;
     this.confirmer = confirmer;
     this.tickets = tickets;
     this.traffic = traffic;
@@ -96,7 +101,8 @@ final class ReplicaReader implements PartitionReader {
       purgeBelow = state.cleanup().purgeBelow();
     }
     // In this order, so that the aborts cover any stable offset that was read before them.
-    if (aborts.endOffset() != state.aborts().endOffset()) {
+    if (aborts.endOffset() != state.aborts().endOffset()
+        || aborts.knownFrom() != state.aborts().knownFrom()) {
       aborts = state.aborts();
     }
     if (firstOpenOffset != state.firstOpenOffset()) {
@@ -185,11 +191,35 @@ final class ReplicaReader implements PartitionReader {
           (memory, position, length) ->
               payloads.add(memory.slice(position - Payload.BATCH, length + Payload.BATCH));
       if (visitRecent(offset, end, maxBytes, sink) == offset) {
-        older.read(offset, maxBytes, found -> onOlder(found, isolation, done));
+        older.read(
+            offset,
+            maxBytes,
+            found -> {
+              if (isolation != Isolation.STORED
+                  && found != null
+                  && !found.isEmpty()
+                  && Payload.baseOffset(found.getFirst()) >= end) {
+                done.accept(readGap(offset, end, found.getFirst(), isolation));
+              } else {
+                onOlder(found, isolation, done);
+              }
+            });
       } else {
         show(payloads, false, isolation, done);
       }
     }
+  }
+
+  /** Compaction has left nothing up to the stable offset, and {@code next} may not be shown. */
+  private ReadResult readGap(long offset, long stable, ByteBuffer next, Isolation isolation) {
+    ByteBuffer gap = BatchFilter.gap(offset, stable);
+    Payload.stamp(gap, offset, Payload.leaderEpochOfBatch(Payload.batch(next)));
+    ByteBuffer shown =
+        isolation == Isolation.MESSAGES
+            ? gap
+            : TransactionalBatches.asAbortMarker(gap, Transaction.firstOf(0, 0));
+    return new ReadResult.Batches(
+        List.of(Payload.batch(shown)), startOffset(), stable, true, history);
   }
 
   /**
@@ -227,7 +257,8 @@ final class ReplicaReader implements PartitionReader {
               replica.log(),
               replica.tiered(),
               () -> over ? null : replica.state(),
-              TRANSACTIONS_PER_SEARCH);
+              TRANSACTIONS_PER_SEARCH,
+              endings);
       markers = search;
     }
     return search;
@@ -262,7 +293,8 @@ final class ReplicaReader implements PartitionReader {
       case ABORTED ->
           isolation == Isolation.MESSAGES
               ? TransactionalBatches.emptied(payload)
-              : TransactionalBatches.asAbortMarker(payload);
+              : TransactionalBatches.asAbortMarker(
+                  payload, TransactionalBatches.transactionOf(payload));
       case COMMITTED ->
           isolation == Isolation.MESSAGES && Payload.isMarker(payload)
               ? TransactionalBatches.emptied(payload)

@@ -27,6 +27,7 @@ import dev.keelson.partition.produce.RememberedProducers;
 import dev.keelson.partition.replica.Cleanup;
 import dev.keelson.partition.replica.CleanupReport;
 import dev.keelson.partition.replica.CommitConflicts;
+import dev.keelson.partition.replica.EndingsRoom;
 import dev.keelson.partition.replica.LeadersDigest;
 import dev.keelson.partition.replica.LogComparison;
 import dev.keelson.partition.replica.LogReport;
@@ -38,6 +39,7 @@ import dev.keelson.partition.replica.Tiering;
 import dev.keelson.partition.replication.CopyMemory;
 import dev.keelson.partition.replication.DamageRepair;
 import dev.keelson.partition.replication.Replication;
+import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.LinkRounds;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.node.Peers;
@@ -135,6 +137,14 @@ final class Shard {
 
   private long latestLinkChange;
   private int cleanupTurn;
+
+  /**
+   * The replicas that have had no transaction: in the last round of reviews, and so far in this.
+   */
+  private int withoutTransactions;
+
+  private int seenWithoutTransactions;
+  private final EndingsRoom endings;
   private boolean anyFull;
   private boolean isAdmissionDue;
   private boolean anyReceived;
@@ -142,6 +152,7 @@ final class Shard {
 
   Shard(ShardLoop loop, LoopLinks links, ProduceBudget budget, Shared node) {
     this.loop = loop;
+    endings = EndingsRoom.ofShardAmong(loop.loops().shards().size());
     this.links = links;
     this.budget = budget;
     this.node = node;
@@ -416,6 +427,10 @@ final class Shard {
     int turns =
         Math.max(TICKS_PER_CLEANUP_REVIEW, Math.ceilDiv(all.size(), MAX_CLEANUP_REVIEWS_PER_TICK));
     cleanupTurn = (cleanupTurn + 1) % turns;
+    if (cleanupTurn == 0) {
+      withoutTransactions = seenWithoutTransactions;
+      seenWithoutTransactions = 0;
+    }
     for (int i = cleanupTurn; i < all.size(); i += turns) {
       all.get(i).cleanup.review();
       all.get(i).reviewTiering();
@@ -425,7 +440,21 @@ final class Shard {
         int replicas = all.size() * loop.loops().shards().size();
         replica.state().epochs().keepShareAmong(replicas, assignment.recovery().epoch());
       }
+      shareAborts(all.get(i));
       repairs.lookForHole(replica);
+    }
+  }
+
+  private void shareAborts(Hosted hosted) {
+    PartitionState state = hosted.replica.state();
+    if (!state.hasHadTransactions()) {
+      seenWithoutTransactions++;
+      return;
+    }
+    long knownFrom = state.aborts().knownFrom();
+    state.shareAbortsAmong((all.size() - withoutTransactions) * loop.loops().shards().size());
+    if (state.aborts().knownFrom() != knownFrom) {
+      hosted.onCommit(); // Its readers must let go of the forgotten ones too.
     }
   }
 
@@ -526,7 +555,7 @@ final class Shard {
       if (!LocalFollower.isFit(links.health()) || !LocalFollower.canServe(replica)) {
         return null;
       } else if (following == null || following.reader().isOver()) {
-        following = new LocalFollower(loop, replica, node.coldReads, node.readRounds);
+        following = new LocalFollower(loop, replica, node.coldReads, endings, node.readRounds);
         hasFollowerReads = true;
       }
       return following.reader();
@@ -713,7 +742,15 @@ final class Shard {
       if (leadership == null && raft.isEstablished()) {
         leadership =
             new LocalLeader(
-                loop, links, node.readRounds, replica, cleanup, appender, produce, node.coldReads);
+                loop,
+                links,
+                node.readRounds,
+                replica,
+                cleanup,
+                appender,
+                produce,
+                node.coldReads,
+                endings);
         if (handedLeadership) {
           balancer.onHandedHere(replica.partitionId());
         } else {

@@ -18,6 +18,7 @@ import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.raft.Entry;
 import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
@@ -362,16 +363,26 @@ public final class LeaderAppender {
 
   /** Answers a batch whose first numbers are in the log, once those have committed. */
   private void awaitOriginal(PendingProduce publish, Outcome ifEqual) {
-    if (!Payload.isSelfNamed(publish.payload())) {
+    if (!mayReuseNumbers(publish.payload())) {
       publish.releasePayload();
     }
     awaitCommit(replica.log().lastIndex(), publish, ifEqual);
   }
 
-  /** Answers a batch whose first numbers have committed. A Kafka client never reuses a number. */
+  /**
+   * A self-named producer can lose its counter. A Kafka client uses the numbers of an aborted batch
+   * again, and a late copy of that batch may have taken them.
+   */
+  private static boolean mayReuseNumbers(ByteBuffer payload) {
+    return Payload.isSelfNamed(payload)
+        || (Payload.isTransactional(payload)
+            && TransactionalBatches.transactionOf(payload).sharesEpoch());
+  }
+
+  /** Answers a batch whose first numbers have committed. */
   private void answerRetry(PendingProduce publish, Finding finding, Outcome ifEqual) {
     ByteBuffer payload = publish.payload();
-    if (!payload.hasRemaining() || !Payload.isSelfNamed(payload)) {
+    if (!payload.hasRemaining() || !mayReuseNumbers(payload)) {
       publish.answer(ifEqual);
       return;
     }

@@ -10,9 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Answers a self-named producer's batch whose first numbers are used, by comparing it with the
- * messages in the log that have those numbers. Such a producer can lose its counter, so only equal
- * content shows a retry.
+ * Answers a batch whose first numbers are used, by comparing it with the messages in the log that
+ * have those numbers. Some producers use a number twice, so only equal content shows a retry.
  *
  * <p>A producer's numbers rise with their offsets. So the first message is found by probing back
  * from the highest offset that it can have, and the others by reading on from there.

@@ -49,6 +49,7 @@ public final class MarkerSearch {
   private final TieredLog tiered;
   private final Supplier<@Nullable PartitionState> state;
   private final int maxPerSearch;
+  private final EndingsRoom.Share share;
   private final ArrayDeque<Search> searches = new ArrayDeque<>();
 
   /** By the place of the marker. */
@@ -62,12 +63,14 @@ public final class MarkerSearch {
       StoredLog log,
       TieredLog tiered,
       Supplier<@Nullable PartitionState> state,
-      int maxPerSearch) {
+      int maxPerSearch,
+      EndingsRoom room) {
     this.loop = loop;
     this.log = log;
     this.tiered = tiered;
     this.state = state;
     this.maxPerSearch = maxPerSearch;
+    share = room.new Share(found::clear);
   }
 
   /** For a payload that was below the stable offset when {@code aborts} was taken. */
@@ -162,6 +165,7 @@ public final class MarkerSearch {
     }
 
     void begin() {
+      share.onSearch();
       PartitionState now = state.get();
       if (now == null) {
         end(fromOffset);
@@ -233,12 +237,13 @@ public final class MarkerSearch {
           && !sought.containsKey(transaction)
           && endingOf(payload, aborts) == Ending.UNKNOWN) {
         sought.put(transaction, offset);
-        limitOffset = ++taken < maxPerSearch ? limitOffset : cursor;
+        limitOffset = share.take() && ++taken < maxPerSearch ? limitOffset : cursor;
       }
     }
 
     private void end(long reached) {
       searches.removeFirst();
+      share.onIdle(found.size());
       if (!searches.isEmpty()) {
         loop.execute(searches.getFirst()::begin);
       }

@@ -417,7 +417,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
             log,
             tiered,
             () -> isDeleted() || member() != member ? null : state,
-            TRANSACTIONS_PER_COMPACTION)
+            TRANSACTIONS_PER_COMPACTION,
+            new EndingsRoom(TRANSACTIONS_PER_COMPACTION))
         .settle(fromOffset, toOffset, done);
   }
 

@@ -244,6 +244,13 @@ public final class PartitionState {
     return transactions == null ? RecentAborts.NONE : transactions.aborts();
   }
 
+  /** Keeps to an equal share of the aborts that a node remembers for so many replicas. */
+  public void shareAbortsAmong(int replicas) {
+    if (transactions != null) {
+      transactions.shareAbortsAmong(replicas);
+    }
+  }
+
   /**
    * For a state that was not made from its log. A transaction below the offset counts only if a
    * marker commits it.

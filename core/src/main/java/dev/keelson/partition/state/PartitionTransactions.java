@@ -35,8 +35,16 @@ final class PartitionTransactions {
 
   private RecentAborts aborts;
 
+  /** It is small until the shard has said how many replicas share the node's room. */
+  private int mostAborts = 4;
+
   PartitionTransactions(RecentAborts aborts) {
-    this.aborts = aborts;
+    this.aborts = aborts.latest(mostAborts);
+  }
+
+  void shareAbortsAmong(int replicas) {
+    mostAborts = RecentAborts.shareAmong(replicas);
+    aborts = aborts.latest(mostAborts);
   }
 
   RecentAborts aborts() {
@@ -79,7 +87,7 @@ final class PartitionTransactions {
   private static int checksumOf(ByteBuffer payload) {
     int header = Payload.BATCH + DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     var checksum = new CRC32C();
-    if ((int) TransactionalBatches.transactionOf(payload).serial() != 0) {
+    if (TransactionalBatches.transactionOf(payload).sharesEpoch()) {
       checksum.update(payload.slice(payload.position() + header, payload.remaining() - header));
     }
     return (int) checksum.getValue();
@@ -111,7 +119,9 @@ final class PartitionTransactions {
         open.putIfAbsent(step.transaction, step.asFirst());
       } else if (ended != null && !step.commits) {
         aborts =
-            aborts.with(new RecentAborts.Abort(step.transaction, ended.firstOffset(), step.offset));
+            aborts
+                .with(new RecentAborts.Abort(step.transaction, ended.firstOffset(), step.offset))
+                .latest(mostAborts);
       }
     }
   }

@@ -19,13 +19,30 @@ public record RecentAborts(List<Abort> aborts, long knownFrom, long restoredBelo
 
   public static final int REMEMBERED = 256;
 
+  /** About 3 MB of heap, with their copies in the replicas' snapshots. */
+  private static final int REMEMBERED_BY_A_NODE = 32_768;
+
   record Abort(Transaction transaction, long firstOffset, long markerOffset) {}
+
+  /** How many each may keep, if so many of a node's replicas have had aborts. */
+  static int shareAmong(int replicas) {
+    return Math.min(REMEMBERED, REMEMBERED_BY_A_NODE / Math.max(1, replicas));
+  }
 
   RecentAborts with(Abort abort) {
     var more = new ArrayList<>(aborts);
-    long from = more.size() < REMEMBERED ? knownFrom : more.removeFirst().markerOffset;
     more.add(abort);
-    return new RecentAborts(more, from, restoredBelow);
+    return new RecentAborts(more, knownFrom, restoredBelow);
+  }
+
+  RecentAborts latest(int most) {
+    int dropped = aborts.size() - most;
+    return dropped <= 0
+        ? this
+        : new RecentAborts(
+            List.copyOf(aborts.subList(dropped, aborts.size())),
+            aborts.get(dropped - 1).markerOffset,
+            restoredBelow);
   }
 
   /** No batch from this offset to the stable offset is aborted. */

@@ -61,8 +61,7 @@ public final class TransactionalBatches {
    * Takes a Kafka client past an aborted batch. librdkafka would take an empty one for a message
    * that is too large.
    */
-  public static ByteBuffer asAbortMarker(ByteBuffer payload) {
-    Transaction transaction = transactionOf(payload);
+  public static ByteBuffer asAbortMarker(ByteBuffer payload, Transaction transaction) {
     ByteBuffer marker =
         Payload.of(
             transaction.serial(),

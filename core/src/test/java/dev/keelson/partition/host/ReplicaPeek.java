@@ -42,6 +42,10 @@ public record ReplicaPeek(Loop control, Core core, Store store) {
     replicas().forEach(replica -> replica.state().epochs().keepShareAmong(Integer.MAX_VALUE, 0));
   }
 
+  public int rememberedAborts() {
+    return replicas().stream().mapToInt(replica -> replica.state().aborts().aborts().size()).sum();
+  }
+
   private List<Replica> replicas() {
     var host = (ReplicaHost) core.replicaManager();
     return store.logs().stream()

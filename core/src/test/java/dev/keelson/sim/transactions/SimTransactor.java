@@ -75,7 +75,7 @@ final class SimTransactor {
   }
 
   private static TransactionReply carrying(long offset) {
-    return new TransactionReply(Errors.NONE, new Transaction(0, offset), List.of());
+    return new TransactionReply(Errors.NONE, new Transaction(0, offset), List.of(), 0);
   }
 
   private void adopt(Transaction next) {

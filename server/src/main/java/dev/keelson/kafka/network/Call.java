@@ -194,6 +194,10 @@ public final class Call extends Pipeline.Entry {
     return connection.client();
   }
 
+  public long connectionOpenedAtNanos() {
+    return connection.openedAtNanos;
+  }
+
   public ClientSession session() {
     return connection.session;
   }

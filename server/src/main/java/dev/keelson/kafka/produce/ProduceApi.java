@@ -175,6 +175,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
     private final class InTransaction {
       private final String id;
       private final Set<Long> partitionIds = new TreeSet<>();
+      private final List<Long> writes = new ArrayList<>(1);
       private @Nullable Transaction transaction;
 
       InTransaction(String id) {
@@ -193,6 +194,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
               && !topic.settings().isReadOnly()
               && call.rights().allowSomeKey(AclOperation.WRITE, topic.name())) {
             partitionIds.add(topic.partitionId(part.index));
+            writes.add((topic.partitionId(part.index) << 32) + header.baseSequence());
             first = first == null ? header : first;
           }
         }
@@ -219,6 +221,9 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else if (verdict.error() != Errors.NONE) {
           refuse(verdict.error());
           return;
+        } else if (!joins() && mayBeLate(verdict)) {
+          refuse(Errors.CONCURRENT_TRANSACTIONS);
+          return;
         }
         transaction = verdict.current();
         if (joins()) {
@@ -226,6 +231,12 @@ public final class ProduceApi implements Api<ProduceRequest> {
         } else {
           startIfStillAwaited(); // A batch that was given up would join the next transaction.
         }
+      }
+
+      private boolean mayBeLate(TransactionReply verdict) {
+        return !producer
+            .lateWrites(call.connectionOpenedAtNanos())
+            .admit(verdict.current().serial(), verdict.abortedBelow(), writes, loop.nanos());
       }
 
       void refuse(Errors verdict) {
@@ -495,7 +506,7 @@ public final class ProduceApi implements Api<ProduceRequest> {
       protected void onOutcome(Outcome outcome) {
         // That error makes a client abort its transaction, and number from 0 in a new epoch.
         Errors error =
-            within != null && outcome instanceof Outcome.Used
+            within != null && (outcome instanceof Outcome.Used || outcome instanceof Outcome.Reused)
                 ? Errors.UNKNOWN_PRODUCER_ID
                 : producer.errorFor(outcome, partitionId(), position, resends, loop.nanos());
         setError(error);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.LateWrites;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
@@ -41,6 +42,8 @@ public final class ProducerSession {
   /** The partitions whose last answer was an error, so that the client may be retrying there. */
   private @Nullable LongHashSet failing;
 
+  private @Nullable LateWrites lateWrites;
+
   public ProducerSession(ClientContext client) {
     this.client = client;
   }
@@ -70,6 +73,13 @@ public final class ProducerSession {
               : new BatchSender(BatchSender.userOf(user));
     }
     return key;
+  }
+
+  LateWrites lateWrites(long openedAtNanos) {
+    if (lateWrites == null) {
+      lateWrites = new LateWrites(openedAtNanos);
+    }
+    return lateWrites;
   }
 
   /** The error for a batch that its transaction's coordinator has not accepted. */

@@ -7,11 +7,14 @@ import dev.keelson.group.pending.TransactionRequests;
 import dev.keelson.group.state.Caller;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.LateWrites;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.Participants;
+import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Holder;
+import io.netty.util.AttributeKey;
 import java.security.Signature;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +34,9 @@ import org.apache.kafka.common.resource.ResourceType;
 record TxnOffsetCommitApi(
     TransactionRelay relay, Groups groups, Cluster cluster, MetadataWaiters waiters)
     implements Api<TxnOffsetCommitRequestData> {
+  private static final AttributeKey<LateWrites> LATE_WRITES =
+      AttributeKey.valueOf("keelson.lateOffsets");
+
   @Override
   public Signature<TxnOffsetCommitRequestData> signature() {
     return new Signature<>(ApiKeys.TXN_OFFSET_COMMIT, 0, 5, TxnOffsetCommitRequestData::new);
@@ -54,7 +60,9 @@ record TxnOffsetCommitApi(
                 TransactionRelay.refusalOf(call, holder.id(), request.groupId()),
                 asked,
                 reply -> {
-                  if (reply.error() == Errors.NONE) {
+                  if (reply.error() == Errors.NONE && mayBeLate(call, request, reply)) {
+                    call.reply(failed(request, Errors.COORDINATOR_LOAD_IN_PROGRESS));
+                  } else if (reply.error() == Errors.NONE) {
                     commit(call, request, reply.current());
                   } else {
                     call.reply(
@@ -71,6 +79,17 @@ record TxnOffsetCommitApi(
             request.topics().stream()
                 .allMatch(topic -> cluster.metadata().topic(topic.name()) != null),
         () -> call.attempt(send));
+  }
+
+  private static boolean mayBeLate(
+      Call call, TxnOffsetCommitRequestData request, TransactionReply reply) {
+    return !call.client()
+        .state(LATE_WRITES, _ -> new LateWrites(call.connectionOpenedAtNanos()))
+        .admit(
+            reply.current().serial(),
+            reply.abortedBelow(),
+            List.of((long) request.topics().hashCode()),
+            call.loop().nanos());
   }
 
   private void commit(Call call, TxnOffsetCommitRequestData request, Transaction transaction) {
