@@ -392,6 +392,7 @@ public abstract class MessagePublication extends Publication {
     } else if (isFenced(outcome)) {
       refuse(STALE);
     } else if (outcome instanceof Outcome.OutOfSequence && survey().isSpread()) {
+      survey().forgetProgress();
       refuse(UNTOLD); // The partition has forgotten the producer since it was asked.
     } else if (survey().isSpread()
         && (outcome instanceof Outcome.Reused || outcome instanceof Outcome.Used)) {
@@ -408,8 +409,9 @@ public abstract class MessagePublication extends Publication {
     Runnable then =
         () ->
             end(
-                outcome instanceof Outcome.Reused(int sequence, _)
-                    ? new Outcome.Reused(sequence, survey().highestNext())
+                outcome instanceof Outcome.Reused reused
+                        && !(reused.isOnlyMissing() && survey().mayHaveLostAny())
+                    ? new Outcome.Reused(reused.sequence(), survey().highestNext())
                     : new Outcome.Used(survey().highestNext()));
     survey().ask(survey().allHomes(), () -> false, ifAnswered(STALE, then));
   }

@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a node has learnt of one producer in one stream and spread, and need not ask again in a
- * {@link Survey}. Any loop may use it: each fact stays true, so a lost update only costs a
- * question.
+ * {@link Survey}. Any loop may use it: each fact stays true until a recovery or a restore, so a
+ * lost update only costs a question.
  */
 final class ProducerProgress {
   private static final int MAX_HOMES = 8;
   private static final int[] NO_HOMES = {};
 
-  /** After this long a producer is asked about again, in case it was forgotten or cut back. */
+  /** After this long a producer is asked about again, in case it was forgotten. */
   private static final long TRUSTED_NANOS = Nanos.seconds(60);
 
   /** The latest producers of a node, for devices that reconnect or come through a proxy. */
@@ -22,37 +22,43 @@ final class ProducerProgress {
     private final AtomicReferenceArray<@Nullable ProducerProgress> slots =
         new AtomicReferenceArray<>(1 << 13);
 
-    /** A stream's last partition stands for both the stream and its spread. */
-    ProducerProgress find(long key, long lastPartitionId, @Nullable ProducerProgress ofConnection) {
-      if (ofConnection != null && ofConnection.isOf(key, lastPartitionId)) {
+    ProducerProgress find(Subject subject, @Nullable ProducerProgress ofConnection) {
+      if (ofConnection != null && ofConnection.subject.equals(subject)) {
         return ofConnection;
       }
-      int slot = Math.floorMod(key + lastPartitionId, slots.length());
+      int slot = Math.floorMod(subject.key + subject.lastPartitionId, slots.length());
       ProducerProgress found = slots.get(slot);
-      if (found == null || !found.isOf(key, lastPartitionId)) {
-        found = new ProducerProgress(key, lastPartitionId);
+      if (found == null || !found.subject.equals(subject)) {
+        found = new ProducerProgress(subject);
         slots.set(slot, found);
       }
       return found;
     }
   }
 
+  /**
+   * What the facts are about.
+   *
+   * @param lastPartitionId stands for both the stream and its spread
+   * @param historiesVersion the metadata's, from before any of the facts was learnt
+   */
+  record Subject(long key, long lastPartitionId, long historiesVersion) {}
+
   private record Saved(int below, long atNanos) {}
 
-  private final long key;
-  private final long lastPartitionId;
+  private final Subject subject;
   private volatile @Nullable Saved saved;
 
   /** The spread, partition and next number of homes that have been closed. */
   private volatile int[] closedHomes = NO_HOMES;
 
-  private ProducerProgress(long key, long lastPartitionId) {
-    this.key = key;
-    this.lastPartitionId = lastPartitionId;
+  private ProducerProgress(Subject subject) {
+    this.subject = subject;
   }
 
-  private boolean isOf(long producerKey, long partitionId) {
-    return key == producerKey && lastPartitionId == partitionId;
+  void forget() {
+    saved = null;
+    closedHomes = NO_HOMES;
   }
 
   /** Every lower number is saved. */

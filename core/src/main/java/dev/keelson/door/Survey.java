@@ -1,6 +1,6 @@
 package dev.keelson.door;
 
-import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.partition.Outcome;
@@ -81,8 +81,12 @@ final class Survey {
     highest = homeOf(null, spread());
     if (spread() > 1 && !numbering.isNone()) {
       LastProducer last = session.lastProducer();
-      progress =
-          door.producers.find(numbering.key(), topic.partitionIds().getLast(), last.progress);
+      var subject =
+          new ProducerProgress.Subject(
+              numbering.key(),
+              topic.partitionIds().getLast(),
+              door.cluster.metadata().historiesVersion());
+      progress = door.producers.find(subject, last.progress);
       last.progress = progress;
       savedBelow = progress.savedBelow(door.control.nanos());
     } else {
@@ -197,8 +201,21 @@ final class Survey {
   }
 
   private boolean wasCut(Home home) {
-    Placement placement = door.cluster.metadata().placement(topic.partitionId(home.partition()));
-    return placement != null && placement.recovery().resumeOffset() > 0;
+    return door.cluster.metadata().fateOf(topic.partitionId(home.partition()))
+            instanceof PartitionFate.Live live
+        && live.history() != 0;
+  }
+
+  /** Whether a recovery or a restore may have taken messages from any of the producer's homes. */
+  boolean mayHaveLostAny() {
+    return allHomes().stream().anyMatch(this::wasCut);
+  }
+
+  /** A partition has contradicted what this node remembers, so the next request asks again. */
+  void forgetProgress() {
+    if (progress != null) {
+      progress.forget();
+    }
   }
 
   /** What a gap's refusal may call saved, once {@link #askIfNoneIsMissing} has its answer. */

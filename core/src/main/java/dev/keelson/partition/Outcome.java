@@ -38,7 +38,19 @@ public sealed interface Outcome {
    *
    * @param next its first unused number
    */
-  record Reused(int sequence, int next) implements Outcome {}
+  record Reused(int sequence, int next) implements Outcome {
+    /**
+     * From one of several partitions: the producer has passed the number here, and no message here
+     * has it. So one with another key has, unless the message was lost.
+     */
+    public static Reused missing(int sequence) {
+      return new Reused(sequence, 0);
+    }
+
+    public boolean isOnlyMissing() {
+      return next == 0;
+    }
+  }
 
   /**
    * Not stored by this attempt: a self-named producer has used the batch's first number, but not

@@ -75,6 +75,11 @@ public record RecoveryPoint(
    */
   private static final long OFFSET_STEP = 1_000_000;
 
+  /** Of a new partition whose name has been used. Each earlier epoch ends at its start. */
+  public static RecoveryPoint beginningIn(int epoch) {
+    return new RecoveryPoint(0, 0, 0, 0, 0, 0, epoch, 0, 0, List.of(), 0, List.of());
+  }
+
   public static long termJump(RandomGenerator random) {
     return TERM_GAP + random.nextLong(TERM_GAP);
   }
@@ -135,7 +140,7 @@ public record RecoveryPoint(
 
   /** Without the list, only the last recovery is known, and a saved offset of 0 says nothing. */
   public List<Cut> knownCuts() {
-    return cuts.isEmpty() && epoch > 0
+    return cuts.isEmpty() && term > 0
         ? List.of(new Cut(epoch, savedOffset == 0 ? Long.MAX_VALUE : savedOffset, resumeOffset))
         : cuts;
   }

@@ -23,7 +23,7 @@ record Markers(Loops loops, Partitions partitions, Cluster cluster, Groups group
 
   /** Tries once. {@code done} is told whether the partition has the marker, or is gone. */
   void tryPartition(Decision decision, long partitionId, Consumer<Boolean> done) {
-    if (cluster.metadata().isDeleted(partitionId)) {
+    if (cluster.metadata().isGone(partitionId)) {
       done.accept(true);
       return;
     }

@@ -3,12 +3,14 @@ package dev.keelson.transaction;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.archive.ConsistentCuts;
 import dev.keelson.cluster.archive.CutSteps;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.returned.Coordinators;
 import dev.keelson.coordinator.LeaderCalls;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateTopic;
@@ -20,6 +22,7 @@ import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerIds;
+import dev.keelson.partition.Transaction;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
@@ -40,6 +43,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * A node's way to the coordinators, and its part in running them. Any loop may call, and is called
  * back, unless a method says otherwise.
  */
-public final class Transactions implements CutSteps.Coordinators {
+public final class Transactions implements CutSteps.Coordinators, Coordinators {
   /** Flink's sink asks for this much by default. */
   public static final int MAX_TIMEOUT_MILLIS = 3_600_000;
 
@@ -112,12 +116,11 @@ public final class Transactions implements CutSteps.Coordinators {
     clock = new ServiceClock(control, 0);
     markers = new Markers(loops, partitions, cluster, groups);
 
-    new OrphanSweeper(
-        control, markers, (inquiry, done) -> prepare(() -> ask(inquiry, done)), this::noteDoubt);
+    new OrphanSweeper(control, markers, this::inquire, this::noteDoubt);
     cluster.onLeaderChange(this::onLeaderChange);
     partitions.onLeadership(leadership -> startCoordinator(leadership.partitionId()));
     // A node may come to lead a partition before its metadata names the topic.
-    control.every(Nanos.seconds(1), () -> partitionIds().forEach(this::startCoordinator));
+    control.every(Nanos.seconds(1), () -> coordinatedIds().forEach(this::startCoordinator));
     for (Loop shard : loops.shards()) {
       rpcs.apply(shard)
           .respond(
@@ -253,7 +256,40 @@ public final class Transactions implements CutSteps.Coordinators {
           case TransactionRequest.Abort abort -> abort.producerId();
           case TransactionRequest.ListAfter page -> page.partition();
         };
-    long partitionId = partitionIdOf(hash);
+    ask(partitionIdOf(hash), request, done);
+  }
+
+  @Override
+  public void isOver(Transaction transaction, long partitionId, Consumer<Boolean> done) {
+    inquire(
+        new TransactionRequest.Inquire(
+            transaction, Participants.ofPartitions(List.of(partitionId))),
+        reply -> done.accept(reply.error() == Errors.INVALID_TXN_STATE));
+  }
+
+  /** A transaction is unknown only if the coordinators of every topic say so. */
+  private void inquire(TransactionRequest.Inquire inquiry, Consumer<TransactionReply> done) {
+    prepare(() -> ask(inquiry, reply -> inquireOfDisplaced(0, inquiry, reply, done)));
+  }
+
+  private void inquireOfDisplaced(
+      int index,
+      TransactionRequest.Inquire inquiry,
+      TransactionReply soFar,
+      Consumer<TransactionReply> done) {
+    List<Topic> displaced = cluster.metadata().displacedFrom(Topic.TRANSACTIONS);
+    if (soFar.error() != Errors.INVALID_TXN_STATE || index >= displaced.size()) {
+      done.accept(soFar);
+      return;
+    }
+    int partition = Math.floorMod(inquiry.transaction().producerId(), PARTITIONS);
+    ask(
+        displaced.get(index).partitionId(partition),
+        inquiry,
+        reply -> inquireOfDisplaced(index + 1, inquiry, reply, done));
+  }
+
+  private void ask(long partitionId, TransactionRequest request, Consumer<TransactionReply> done) {
     Consumer<TransactionReply> reply = loops.replyHere(done);
     ByteBuffer bytes = request.write(new Encoder().bits(partitionId)).end().written();
     loops
@@ -340,7 +376,7 @@ public final class Transactions implements CutSteps.Coordinators {
   }
 
   private void startCoordinator(long partitionId) {
-    if (partitions.leadership(partitionId) != null && partitionIds().contains(partitionId)) {
+    if (partitions.leadership(partitionId) != null && coordinatedIds().contains(partitionId)) {
       loops.shardOf(partitionId).execute(() -> coordinatorOf(partitionId));
     }
   }
@@ -353,7 +389,7 @@ public final class Transactions implements CutSteps.Coordinators {
     }
     LeaderHandle leadership = partitions.leadership(partitionId);
     Placement placement = cluster.metadata().placement(partitionId);
-    int partition = partitionIds().indexOf(partitionId);
+    int partition = coordinatedIds().indexOf(partitionId) % PARTITIONS;
     if (leadership == null || leadership.isOver() || placement == null || partition < 0) {
       return null;
     }
@@ -382,6 +418,13 @@ public final class Transactions implements CutSteps.Coordinators {
   private long partitionIdOf(long hash) {
     List<Long> all = partitionIds();
     return all.isEmpty() ? -1 : all.get(Math.floorMod(hash, PARTITIONS));
+  }
+
+  /**
+   * A displaced topic gets no requests of clients, but its coordinators end what they have begun.
+   */
+  private List<Long> coordinatedIds() {
+    return ConsistentCuts.coordinatorsOf(cluster.metadata());
   }
 
   private List<Long> partitionIds() {

@@ -246,6 +246,29 @@ class KeyedPublishTest {
     assertThat(gap.expected()).isBetween(1, 20);
   }
 
+  @Test
+  void replicaThatReturnsAfterARecoveryBelievesInNoLostNumber() {
+    Simulation cluster = stream.cluster;
+    stream.connect(1).publish(0, List.of(SCANS).subList(0, 10).toArray(String[]::new));
+    cluster.runFor(seconds(2));
+    cluster.node(3).crash();
+    cluster.runFor(seconds(2));
+    String[] lost = List.of(SCANS).subList(10, 40).toArray(String[]::new);
+    stream.connect(1).publish(10, lost);
+    cluster.runFor(seconds(3));
+    List.of(1, 2).forEach(id -> cluster.node(id).host().isolate());
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(3));
+    cluster.network().heal();
+    new Operator(cluster).awaitWhole();
+    cluster.node(3).crash();
+    cluster.runFor(seconds(3));
+
+    assertThat(stream.connect(2).publish(10, lost)).isInstanceOf(Saved.class);
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
+  }
+
   /** The survivor's partitions hear of a third one, but its metadata does not. */
   private void loseAnAddedPartitionInARecoveryOfTheController() {
     var scans = new Command.NewTopic("scans", 2, 3, TopicSettings.DEFAULT);

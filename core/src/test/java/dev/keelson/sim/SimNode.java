@@ -530,4 +530,8 @@ public final class SimNode {
   public String toString() {
     return "n" + id;
   }
+
+  public ReturnedMessages returned() {
+    return Objects.requireNonNull(returned);
+  }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.PartitionReader.Isolation;
@@ -378,6 +379,71 @@ class TransactionsTest {
     assertThat(read()).containsExactly("afterwards");
     assertThat(cluster.nodes().stream().map(node -> nodes.on(node).doubts()))
         .anyMatch(text -> text != null && text.contains("producer " + holder.producerId()));
+  }
+
+  @Test
+  void aCommitStaysWholeThoughARecoveryLackedItsCoordinatorAndAnotherWasMade() {
+    use(Simulation.ofNodes(5));
+    cluster.runFor(seconds(3));
+    List<SimNode> ignorant = cluster.nodes().subList(3, 5);
+    ignorant.forEach(SimNode::crash);
+    placeOrdersOn(List.of(3));
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    write(holder, 0, "credit");
+    cluster.node(3).crash();
+    cluster.runFor(seconds(3));
+    via.ask(new TransactionRequest.End(holder, true, true, Origin.NONE), _ -> {});
+    cluster.runFor(seconds(2));
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    ignorant.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    new Operator(cluster)
+        .recoverWithoutResuming(cluster.node(4), new Recoveries.Scope(null, null, false));
+    cluster.runFor(seconds(5));
+    via = nodes.connect(cluster.node(4));
+    init("other", TIMEOUT_MILLIS);
+
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(30));
+
+    assertThat(read()).containsExactly("credit");
+  }
+
+  @Test
+  void lostMessagesOfATransactionThatCommitsAfterTheirDisksAreBackAreReturned() {
+    use(Simulation.ofNodes(6));
+    cluster.runFor(seconds(3));
+    List<SimNode> majority = cluster.nodes().subList(4, 6);
+    majority.forEach(SimNode::crash);
+    cluster.runFor(seconds(10));
+    Holder holder = init("a", 5 * TIMEOUT_MILLIS);
+    majority.forEach(SimNode::start);
+    cluster.runFor(seconds(3));
+    placeOrdersOn(List.of(5, 6, 4));
+    cluster.node(4).crash();
+    cluster.runFor(seconds(3));
+    write(holder, 0, "invoice");
+    majority.forEach(SimNode::crash);
+    cluster.node(4).start();
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recover(cluster.node(1));
+    majority.forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+
+    assertThat(end(holder, true).error()).isEqualTo(Errors.NONE);
+    operator.awaitReturns();
+
+    assertThat(operator.returnedOf("placed")).containsExactly("invoice");
+  }
+
+  private void placeOrdersOn(List<Integer> replicas) {
+    var placed =
+        new Command.NewTopic(
+            "placed", 1, replicas.size(), TopicSettings.DEFAULT, List.of(replicas));
+    orders = cluster.withTopics(List.of(placed)).partitionOf("placed");
+    cluster.runFor(seconds(2));
   }
 
   @Test

@@ -220,6 +220,7 @@ final class Listeners {
             core.peers().rpc(),
             core.setAsideFiles(),
             threads("keelson-append-", 1));
+    returned.setCoordinators(transactions);
     var archive = new ArchiveHealth(loop, core.cluster(), core.archive());
     ArchiveMetrics.register(metrics, archive);
     monitor.reportNotices(

@@ -118,7 +118,8 @@ final class ClusterRestore {
   private void plan() {
     List<Topic> topics =
         backup.metadata().topics().stream()
-            .filter(topic -> !(topic.settings().internal() && topic.name().equals(NOT_RESTORED)))
+            .filter(
+                topic -> !(topic.settings().internal() && topic.name().startsWith(NOT_RESTORED)))
             .sorted(Comparator.comparing(topic -> topic.settings().internal()))
             .toList();
     new RestorePlan(

@@ -12,6 +12,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.Stamp;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,14 @@ public final class ConsistentCuts {
   }
 
   static int coordinatorsIn(Metadata metadata) {
-    return partitionsOf(Topic.TRANSACTIONS, metadata).size();
+    return coordinatorsOf(metadata).size();
+  }
+
+  /** The partitions whose leaders write markers. */
+  public static List<Long> coordinatorsOf(Metadata metadata) {
+    var all = new ArrayList<>(partitionsOf(Topic.TRANSACTIONS, metadata));
+    metadata.displacedFrom(Topic.TRANSACTIONS).forEach(topic -> all.addAll(topic.partitionIds()));
+    return all;
   }
 
   private static List<Long> partitionsOf(String internalName, Metadata metadata) {

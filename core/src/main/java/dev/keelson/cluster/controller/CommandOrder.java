@@ -5,6 +5,7 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.controller.ControllerRequest.Basis;
 import dev.keelson.cluster.metadata.Change.Footprint;
 import dev.keelson.cluster.metadata.Change.Receipt;
@@ -157,7 +158,10 @@ record CommandOrder(MetadataDelta delta) {
       case Command.ResumeNode(int node) -> Stream.of("node/" + node);
       case Command.RemoveNode(int node) -> Stream.of("node/" + node);
       case Command.DeclareDead(int node) -> Stream.of("node/" + node);
-      case Command.PutValue put -> Stream.of(valueAt(put.key()));
+      case Command.PutValue put ->
+          Stream.concat(
+              Stream.of(valueAt(put.key())),
+              ReturnedStreams.filledBy(put.key(), delta).map(Topic::name).stream());
       case Command.DeleteValue(String key) -> Stream.of(valueAt(key));
       case Command.AlterQuotas(var user, var limits, var removed) ->
           Stream.concat(

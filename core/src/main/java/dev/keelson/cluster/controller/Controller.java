@@ -35,7 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -70,6 +70,10 @@ public final class Controller {
   private final LeaderHandle leadership;
   private final MetadataCache cache;
   private final NodeHealth health;
+
+  /** By partition id, or -1 if no leader has announced itself. */
+  private final LongToIntFunction announcedEpoch;
+
   private final IdClaims idClaims;
   private final RollCall rollCall;
   private final Absences absences;
@@ -99,7 +103,7 @@ public final class Controller {
       IdClaims idClaims,
       RollCall rollCall,
       LoadSurvey survey,
-      LongPredicate hasLeader,
+      LongToIntFunction announcedEpoch,
       Leaders leaders,
       Consumer<MetadataDelta> loneRuns,
       Absences absences,
@@ -117,7 +121,9 @@ public final class Controller {
     mover = new ReplicaMover(loop, health, placer, leaders, settings.rebuildAfterNanos());
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
-    creations = new CreationThrottle(loop, hasLeader);
+    this.announcedEpoch = announcedEpoch;
+    creations =
+        new CreationThrottle(loop, partitionId -> announcedEpoch.applyAsInt(partitionId) >= 0);
     step = new CoalescedTask(loop, DELTA_GAP_NANOS, this::step);
     archiver = new AuditArchiver(loop, partitions, step::ask);
     uploads = new SnapshotUploads(loop);
@@ -206,6 +212,7 @@ public final class Controller {
                           delta,
                           placer,
                           health::isUp,
+                          announcedEpoch,
                           loop.random(),
                           new AuditRecorder(delta, loop.wallMillis()));
                   merge(
@@ -260,7 +267,8 @@ public final class Controller {
   private void decide() {
     var delta = new MetadataDelta(cache.metadata(), log.nextVersion());
     var audit = new AuditRecorder(delta, loop.wallMillis());
-    var logic = new ControllerLogic(delta, placer, health::isUp, loop.random(), audit);
+    var logic =
+        new ControllerLogic(delta, placer, health::isUp, announcedEpoch, loop.random(), audit);
     logic.begin();
     boolean mayCreate = partitionIds.begin(delta);
     long firstNewId = delta.nextPartitionId();

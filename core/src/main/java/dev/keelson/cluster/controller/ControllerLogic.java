@@ -25,11 +25,13 @@ import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.UsedName;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Capacity;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.function.LongToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,7 @@ final class ControllerLogic {
   private final FeatureLevelRules featureLevels;
   private final DeletionRules deletions;
   private final IntPredicate isUp;
+  private final LongToIntFunction announcedEpoch;
   private final RandomGenerator random;
   private final AuditRecorder audit;
   private final long maxBytes;
@@ -74,10 +78,12 @@ final class ControllerLogic {
       MetadataDelta delta,
       Placer placer,
       IntPredicate isUp,
+      LongToIntFunction announcedEpoch,
       RandomGenerator random,
       AuditRecorder audit) {
     this.audit = audit;
     this.isUp = isUp;
+    this.announcedEpoch = announcedEpoch;
     this.delta = delta;
     this.placer = placer;
     maxBytes = Room.maxBytes(delta.committed());
@@ -434,6 +440,7 @@ final class ControllerLogic {
     widestCreated = Math.max(widestCreated, replicas);
     var partitionIds = new ArrayList<>(topic.partitionIds());
     var firstByNodes = new HashMap<List<Integer>, Placement>();
+    RecoveryPoint beginning = UsedName.beginningOf(topic, delta);
     for (List<Integer> nodes : placed) {
       long partitionId = delta.nextPartitionId();
       partitionIds.add(partitionId);
@@ -442,7 +449,12 @@ final class ControllerLogic {
       delta.add(
           new Change.Placed(
               new Placement(
-                      partitionId, delta.version(), first.slots(), List.of(), first.initialVoters())
+                      partitionId,
+                      delta.version(),
+                      first.slots(),
+                      List.of(),
+                      first.initialVoters(),
+                      beginning)
                   .withPinned(byHand)));
     }
     var grown = topic.grownTo(partitionIds, delta.committed().isOn(Feature.KEYS_SPREAD));
@@ -464,7 +476,9 @@ final class ControllerLogic {
     if (topic == null) {
       return Verdict.NOT_FOUND;
     }
+    Change usedName = UsedName.after(topic, announcedEpoch, delta);
     deletions.delete(topic);
+    delta.add(usedName);
     ReturnedStreams.onDeletion(topic, delta);
     if (!TopicSettings.DEFAULT.keepsAsMuchAs(topic.settings())) {
       deletedTopics.remember(topic.name());

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.PendingDeletion;
 import dev.keelson.cluster.metadata.Hash;
-import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.PendingDeletions;
@@ -58,7 +57,7 @@ final class DeletionRules {
       addHolders(groups, nodes);
     }
     delta.add(new Change.TopicDeleted(topic.id()));
-    delta.add(Metadata.markAsUsed(topic.name()));
+
     await(Hash.of(topic.name()), nodes);
   }
 

@@ -461,7 +461,10 @@ public final class ClusterMember implements Cluster {
               idClaims,
               new RollCall(loop, peers, cache, gossip.health()),
               survey,
-              partitionId -> gossip.leaders().announced(partitionId) != null,
+              partitionId ->
+                  gossip.leaders().announced(partitionId) instanceof LeaderAndEpoch leader
+                      ? leader.epoch()
+                      : -1,
               lastLeaders(),
               strayHistory::contribute,
               peers.absences(),

@@ -49,8 +49,6 @@ public final class Metadata implements ValueFamily.Values {
    */
   public static final int MAX_REMOVED_NODES = 4_096;
 
-  private static final int USED_NAME_HASHES = 1_024;
-
   private static final int SAMPLED_PARTITIONS = 4_096;
 
   private final long clusterId;
@@ -63,6 +61,7 @@ public final class Metadata implements ValueFamily.Values {
   private volatile long accountsVersion;
   private boolean hasPublished;
   private volatile long settingsVersion;
+  private volatile long historiesVersion;
   private volatile long nextPartitionId;
   private volatile long deletedPartitions;
   private long sizeBytes;
@@ -124,6 +123,14 @@ public final class Metadata implements ValueFamily.Values {
   /** No stream's settings have changed after this version. It rises before they are seen to. */
   public long settingsVersion() {
     return settingsVersion;
+  }
+
+  /**
+   * No partition has begun a new {@linkplain PartitionFate.Live#history history} after this
+   * version. A key for what is remembered about the content of many partitions.
+   */
+  public long historiesVersion() {
+    return historiesVersion;
   }
 
   public FeatureLevel featureLevel() {
@@ -192,6 +199,24 @@ public final class Metadata implements ValueFamily.Values {
 
   public @Nullable Topic topic(UUID id) {
     return topicsById.get(id);
+  }
+
+  /**
+   * Keelson's own topics that came back in merges, when another had been made under this name.
+   * Their state still counts.
+   */
+  public List<Topic> displacedFrom(String name) {
+    var found = new ArrayList<Topic>();
+    Topic own = topic(name);
+    for (int number = 1; own != null; number++) {
+      Topic displaced = topic(own.displacedName(number));
+      if (displaced == null) {
+        break;
+      } else if (displaced.settings().internal()) {
+        found.add(displaced);
+      }
+    }
+    return found;
   }
 
   /** Null for a partition that does not exist, and for the controller's. */
@@ -379,19 +404,14 @@ public final class Metadata implements ValueFamily.Values {
   }
 
   /**
-   * False only if no stream that is gone had this name. Names share {@link #USED_NAME_HASHES}
-   * marks, and a recovery of the controller may have lost any stream.
+   * False only if no stream that is gone had this name. Names share each {@link UsedName}, and a
+   * recovery of the controller may have lost any stream.
    */
   public boolean mayHaveUsed(String name) {
     Placement controller = placements.get(ReplicaManager.CONTROLLER_PARTITION);
     return (controller != null && controller.recovery().version() > 0)
         || ValueFamily.USED_NAMES.has(this, "any")
-        || ValueFamily.USED_NAMES.has(this, Math.floorMod(Hash.of(name), USED_NAME_HASHES));
-  }
-
-  /** What goes with a stream's deletion, for {@link #mayHaveUsed}. */
-  public static Change markAsUsed(String name) {
-    return ValueFamily.USED_NAMES.put(Math.floorMod(Hash.of(name), USED_NAME_HASHES), true);
+        || ValueFamily.USED_NAMES.has(this, UsedName.hashOf(name));
   }
 
   /** About what the topics and values take up in a snapshot. */
@@ -536,6 +556,10 @@ public final class Metadata implements ValueFamily.Values {
   }
 
   private void put(Placement placement) {
+    Placement before = placements.get(placement.partitionId());
+    if (placement.recovery().term() != (before == null ? 0 : before.recovery().term())) {
+      historiesVersion = version;
+    }
     count(placements.put(placement.partitionId(), placement), -1);
     count(placement, 1);
     nextPartitionId = Math.max(nextPartitionId, placement.partitionId() + 1);

@@ -2,7 +2,6 @@ package dev.keelson.cluster.returned;
 
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.TransactionalBatches;
@@ -16,57 +15,65 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps all but committed messages out of a returned stream. The marker of a lost batch is behind
- * it in the set-aside files, or else its coordinator has written it to the recovered partition.
- * Without either, the batch stays only in its file.
+ * Finds what one part of a set-aside file has to return: the committed messages that the stream's
+ * readers do not get.
+ *
+ * <p>The marker of a lost batch is behind it in the set-aside files, or else its coordinator writes
+ * it to the recovered partition. With neither, the batch stays only in its file. A batch that the
+ * partition has kept is lost too, if its commit marker was, and it has been aborted since.
  */
 final class LostTransactions {
   private static final Logger LOG = LoggerFactory.getLogger(LostTransactions.class);
 
-  /** A coordinator repeats its markers twice a second, so they come soon after a recovery. */
-  private static final long MAX_OFFSETS_SEARCHED = 1_000_000;
+  private static final String UNDECIDED = "A transaction has yet to end.";
 
+  private final StreamComparison comparison;
   private final Attempt attempt;
-  private final SetAsideFiles folder;
   private final Name file;
-  private final RecoveryPoint recovery;
-  private final List<Parcel.Item> lost;
+  private final SetAsideFiles folder;
+  private final Coordinators coordinators;
+  private final SetAsideFiles.Part part;
   private final Consumer<List<Parcel.Item>> done;
 
-  /** The end offsets of the lost batches whose markers are still ahead. */
-  private final Map<Transaction, List<Long>> sought = new TreeMap<>();
+  /** By their end offsets. */
+  private final SortedMap<Long, Parcel.Item> lost = new TreeMap<>();
 
+  /** The part's batches whose markers are still ahead. */
+  private final Map<Transaction, List<Parcel.Item>> sought = new TreeMap<>();
+
+  /** A commit marker of the files, and its batches that the partition has kept. */
+  private record Commit(Parcel.Item marker, List<Parcel.Item> kept) {}
+
+  private final SortedMap<Long, Commit> commitsOfKept = new TreeMap<>();
   private final Map<Long, Boolean> commitsByEndOffset = new HashMap<>();
 
   LostTransactions(
-      Attempt attempt,
+      StreamComparison comparison,
       SetAsideFiles folder,
-      Name file,
-      RecoveryPoint recovery,
-      List<Parcel.Item> lost,
+      Coordinators coordinators,
+      SetAsideFiles.Part part,
       Consumer<List<Parcel.Item>> done) {
-    this.attempt = attempt;
+    this.comparison = comparison;
+    attempt = comparison.attempt();
+    file = comparison.file();
     this.folder = folder;
-    this.file = file;
-    this.recovery = recovery;
-    this.lost = lost;
+    this.coordinators = coordinators;
+    this.part = part;
     this.done = done;
   }
 
-  /** The lost batches are from {@code part} of the file, which is among {@code files}. */
-  void settle(SetAsideFiles.Part part, List<? extends Name> files) {
-    Set<Long> lostEnds =
-        lost.stream().map(item -> item.span().endOffset()).collect(Collectors.toSet());
+  /** The file is among {@code files}. */
+  void settle(List<? extends Name> files) {
     var later =
         files.stream()
             .dropWhile(each -> !each.equals(file))
@@ -74,42 +81,100 @@ final class LostTransactions {
             .filter(
                 each ->
                     each.log() == file.log() && each.recoveryVersion() == file.recoveryVersion());
-    searchFiles(file, part, lostEnds, later.iterator());
+    comparison.findLost(
+        itemsOf(part),
+        found -> {
+          found.forEach(this::addLost);
+          searchFiles(file, part, true, later.iterator());
+        });
+  }
+
+  private List<Parcel.Item> itemsOf(SetAsideFiles.Part some) {
+    return some.entries().stream()
+        .filter(entry -> Parcel.isBatch(Payload.batch(entry.payload())))
+        .filter(entry -> Chunks.messagesIn(Payload.batch(entry.payload())) > 0)
+        .map(this::itemOf)
+        .toList();
+  }
+
+  /** An entry of compacted data also stands for the offsets that were removed before it. */
+  private Parcel.Item itemOf(Entry entry) {
+    ByteBuffer batch = Payload.batch(entry.payload());
+    long endOffset = RecordBatches.offsetAfter(batch);
+    int epoch = Payload.leaderEpochOfBatch(batch);
+    return new Parcel.Item(
+        new Ledger.Span(file.log(), epoch, entry.term(), endOffset - entry.records(), endOffset),
+        batch);
+  }
+
+  private void addLost(Parcel.Item item) {
+    lost.put(item.span().endOffset(), item);
+  }
+
+  private boolean isKept(Parcel.Item item) {
+    return !lost.containsKey(item.span().endOffset());
   }
 
   private void searchFiles(
-      Name current, SetAsideFiles.Part part, Set<Long> lostEnds, Iterator<? extends Name> later) {
-    for (Entry entry : part.entries()) {
+      Name current, SetAsideFiles.Part some, boolean isOwn, Iterator<? extends Name> later) {
+    for (Entry entry : some.entries()) {
       ByteBuffer payload = entry.payload();
       if (Parcel.isBatch(Payload.batch(payload)) && Payload.isTransactional(payload)) {
-        long endOffset = Payload.baseOffset(payload) + Payload.records(payload);
         if (Payload.isMarker(payload)) {
-          onMarker(payload);
-        } else if (lostEnds.contains(endOffset)) {
+          onMarkerInFiles(entry);
+        } else if (isOwn && Chunks.messagesIn(Payload.batch(payload)) > 0) {
           sought
               .computeIfAbsent(TransactionalBatches.transactionOf(payload), _ -> new ArrayList<>())
-              .add(endOffset);
+              .add(itemOf(entry));
         }
       }
     }
-    if (sought.isEmpty() || (part.isLast() && !later.hasNext())) {
-      searchPartition(recovery.resumeOffset());
+    if (sought.isEmpty() || (some.isLast() && !later.hasNext())) {
+      sought.values().removeIf(batches -> batches.stream().allMatch(this::isKept));
+      awaitEnds(List.copyOf(sought.keySet()).iterator());
       return;
     }
-    Name next = part.isLast() ? later.next() : current;
+    Name next = some.isLast() ? later.next() : current;
     folder.read(
         next,
-        part.isLast() ? 0 : part.nextPosition(),
+        some.isLast() ? 0 : some.nextPosition(),
         Chunks.MAX_BYTES,
         read ->
             read.ifPresentOrElse(
-                more -> searchFiles(next, more, Set.of(), later),
+                more -> searchFiles(next, more, false, later),
                 () -> attempt.fail(next.name() + " cannot be read.")));
   }
 
+  private void onMarkerInFiles(Entry entry) {
+    List<Parcel.Item> kept = onMarker(entry.payload()).stream().filter(this::isKept).toList();
+    if (!kept.isEmpty() && TransactionalBatches.commits(entry.payload())) {
+      Parcel.Item marker = itemOf(entry);
+      commitsOfKept.put(marker.span().endOffset(), new Commit(marker, kept));
+    }
+  }
+
+  /** Only after its coordinator has done with a transaction does a missing marker say anything. */
+  private void awaitEnds(Iterator<Transaction> unasked) {
+    if (!unasked.hasNext()) {
+      searchPartition(
+          lost.isEmpty() ? 0 : Math.min(lost.firstKey(), comparison.recovery().resumeOffset()));
+      return;
+    }
+    coordinators.isOver(
+        unasked.next(),
+        file.log(),
+        isOver -> {
+          if (isOver) {
+            awaitEnds(unasked);
+          } else {
+            attempt.fail(UNDECIDED);
+          }
+        });
+  }
+
   private void searchPartition(long offset) {
-    if (sought.isEmpty() || offset - recovery.resumeOffset() > MAX_OFFSETS_SEARCHED) {
-      finish();
+    if (sought.isEmpty() || offset == Long.MAX_VALUE) {
+      findAborted();
       return;
     }
     attempt.read(
@@ -125,12 +190,50 @@ final class LostTransactions {
         });
   }
 
-  private void onMarker(ByteBuffer marker) {
-    List<Long> ended = sought.remove(TransactionalBatches.transactionOf(marker));
-    if (ended != null) {
-      ended.forEach(
-          endOffset -> commitsByEndOffset.put(endOffset, TransactionalBatches.commits(marker)));
+  /** Returns the batches that the marker ends. */
+  private List<Parcel.Item> onMarker(ByteBuffer marker) {
+    List<Parcel.Item> ended =
+        Objects.requireNonNullElse(
+            sought.remove(TransactionalBatches.transactionOf(marker)), List.of());
+    ended.forEach(
+        item ->
+            commitsByEndOffset.put(item.span().endOffset(), TransactionalBatches.commits(marker)));
+    return ended;
+  }
+
+  private void findAborted() {
+    comparison.findLost(
+        commitsOfKept.values().stream().map(Commit::marker).toList(),
+        markers -> {
+          var doubted = new TreeMap<Long, Parcel.Item>();
+          for (Parcel.Item marker : markers) {
+            Objects.requireNonNull(commitsOfKept.get(marker.span().endOffset()))
+                .kept
+                .forEach(item -> doubted.put(item.span().endOffset(), item));
+          }
+          addUnlessReadable(doubted);
+        });
+  }
+
+  private void addUnlessReadable(NavigableMap<Long, Parcel.Item> doubted) {
+    if (doubted.isEmpty()) {
+      finish();
+      return;
     }
+    attempt.read(
+        file.log(),
+        doubted.firstKey() - 1,
+        page -> {
+          var decided = doubted.headMap(page.nextOffset(), true);
+          if (decided.isEmpty()) {
+            attempt.fail(UNDECIDED);
+            return;
+          }
+          page.batches().forEach(batch -> decided.remove(RecordBatches.offsetAfter(batch)));
+          decided.values().forEach(this::addLost);
+          decided.clear();
+          addUnlessReadable(doubted);
+        });
   }
 
   private void finish() {
@@ -142,7 +245,8 @@ final class LostTransactions {
                     "{} has messages of a transaction of producer {}, and no marker says that it committed. They are not returned.",
                     file.name(),
                     each.producerId()));
-    List<Parcel.Item> settled = lost.stream().map(this::settled).filter(Objects::nonNull).toList();
+    List<Parcel.Item> settled =
+        lost.values().stream().map(this::settled).filter(Objects::nonNull).toList();
     done.accept(
         settled.stream().anyMatch(item -> Chunks.messagesIn(item.batch()) > 0)
             ? settled

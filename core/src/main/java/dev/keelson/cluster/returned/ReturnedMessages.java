@@ -73,6 +73,11 @@ public final class ReturnedMessages {
     return sender.waiting();
   }
 
+  /** Call this before the node's loops start. */
+  public void setCoordinators(Coordinators coordinators) {
+    sender.setCoordinators(coordinators);
+  }
+
   private List<Topic> beingAppended() {
     return ReturnedStreams.beingAppended(cluster.metadata());
   }

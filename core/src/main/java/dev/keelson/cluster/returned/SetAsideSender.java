@@ -14,16 +14,12 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.RecoveryPoint;
-import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.raft.Entry;
-import dev.keelson.record.RecordBatches;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Feature;
 import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.SetAsideFiles.Name;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -60,6 +56,7 @@ final class SetAsideSender {
   private final Map<Long, String> obstacles = new HashMap<>();
 
   private List<? extends Name> files = List.of();
+  private Coordinators coordinators = (_, _, isOver) -> isOver.accept(true);
 
   SetAsideSender(
       Loop loop, Cluster cluster, PeerRpc rpc, SetAsideFiles folder, Attempt.Factory attempts) {
@@ -68,6 +65,10 @@ final class SetAsideSender {
     this.rpc = rpc;
     this.folder = folder;
     this.attempts = attempts;
+  }
+
+  void setCoordinators(Coordinators those) {
+    coordinators = those;
   }
 
   void listFiles(Runnable done) {
@@ -189,40 +190,17 @@ final class SetAsideSender {
             attempt.fail(file.name() + " cannot be read.");
             return;
           }
-          new StreamComparison(
-                  attempt, file, recoveryOf(file), leader.epoch(), cluster.hasStrayed())
-              .findLost(
-                  itemsOf(file, part.get().entries()),
-                  lost ->
-                      new LostTransactions(
-                              attempt,
-                              folder,
-                              file,
-                              recoveryOf(file),
-                              lost,
-                              committed ->
-                                  send(
-                                      attempt, file, committed, () -> goOnAfter.accept(part.get())))
-                          .settle(part.get(), files));
+          var comparison =
+              new StreamComparison(
+                  attempt, file, recoveryOf(file), leader.epoch(), cluster.hasStrayed());
+          new LostTransactions(
+                  comparison,
+                  folder,
+                  coordinators,
+                  part.get(),
+                  lost -> send(attempt, file, lost, () -> goOnAfter.accept(part.get())))
+              .settle(files);
         });
-  }
-
-  private static List<Parcel.Item> itemsOf(Name file, List<Entry> entries) {
-    return entries.stream()
-        .filter(entry -> Parcel.isBatch(Payload.batch(entry.payload())))
-        .filter(entry -> Chunks.messagesIn(Payload.batch(entry.payload())) > 0)
-        .map(entry -> itemOf(file.log(), entry))
-        .toList();
-  }
-
-  /** An entry of compacted data also stands for the offsets that were removed before it. */
-  private static Parcel.Item itemOf(long partitionId, Entry entry) {
-    ByteBuffer batch = Payload.batch(entry.payload());
-    long endOffset = RecordBatches.offsetAfter(batch);
-    int epoch = Payload.leaderEpochOfBatch(batch);
-    return new Parcel.Item(
-        new Ledger.Span(partitionId, epoch, entry.term(), endOffset - entry.records(), endOffset),
-        batch);
   }
 
   private void send(Attempt attempt, Name file, List<Parcel.Item> lost, Runnable done) {
@@ -238,7 +216,7 @@ final class SetAsideSender {
       done.run();
       return;
     }
-    Topic returned = returnedStreamOf(origin);
+    Topic returned = ReturnedStreams.of(origin, cluster.metadata()).orElse(null);
     if (returned == null || returned.partitions() <= partition) {
       attempt.submit(
           returned == null
@@ -261,13 +239,6 @@ final class SetAsideSender {
             attempt.fail(requireNonNullElse(answer, "The returned stream has no leader."));
           }
         });
-  }
-
-  private @Nullable Topic returnedStreamOf(Topic origin) {
-    return ReturnedStreams.allIn(cluster.metadata()).stream()
-        .filter(topic -> origin.equals(ReturnedStreams.originOf(topic, cluster.metadata())))
-        .findFirst()
-        .orElse(null);
   }
 
   /** Nodes choose the same name, so only the first of them creates a stream. */

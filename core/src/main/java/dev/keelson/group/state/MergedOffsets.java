@@ -102,19 +102,13 @@ public final class MergedOffsets {
     }
     knownMerges = merges;
     moveToTheirNames();
-    for (int number = 1; ; number++) {
-      Topic displaced = metadata.topic(own.displacedName(number));
-      if (displaced == null) {
-        return;
-      }
+    for (Topic displaced : metadata.displacedFrom(own.name())) {
       int index = own.partitionIds().indexOf(leadership.partitionId());
       for (long source :
           displaced.partitions() == own.partitions()
               ? List.of(displaced.partitionId(index))
               : displaced.partitionIds()) {
-        if (displaced.settings().internal()
-            && begun.add(source)
-            && state.table().offset(doneKey(source)) == null) {
+        if (begun.add(source) && state.table().offset(doneKey(source)) == null) {
           unread.add(source);
           if (unread.size() == 1) {
             readNext();

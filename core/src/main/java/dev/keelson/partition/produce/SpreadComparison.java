@@ -81,7 +81,7 @@ final class SpreadComparison extends Comparison {
         replica.state().cleanup().compactBelow() == 0 && from >= tiered().startOffset();
     Integer neverHere = sought.ceilingKey(from == 0 ? 0 : lowestSeen);
     if (isWhole && neverHere != null) {
-      answer(new Outcome.Reused(neverHere, trail.next()));
+      answer(Outcome.Reused.missing(neverHere));
     } else {
       conclude(false, -1);
     }

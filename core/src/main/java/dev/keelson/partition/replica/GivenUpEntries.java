@@ -2,6 +2,8 @@ package dev.keelson.partition.replica;
 
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.state.PartitionState;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Cut;
 import dev.keelson.store.StoredLog.Priority;
@@ -67,9 +69,10 @@ final class GivenUpEntries {
     return false;
   }
 
-  /** Shows {@code undo} the committed entries that are to go, as far as they can be read. */
+  /** Goes through the entries that are to go, as far as they can be read. */
   private void readFrom(long index, PartitionState.Undo undo, Cut cut, Runnable done) {
-    if (index > replica.log().commitIndex()) {
+    boolean mayHaveMarkers = replica.state().hasHadTransactions();
+    if (index > (mayHaveMarkers ? replica.log().lastIndex() : replica.log().commitIndex())) {
       apply(undo, cut, done);
       return;
     }
@@ -81,7 +84,7 @@ final class GivenUpEntries {
             Priority.BACKGROUND,
             read -> {
               if (read instanceof Read.Entries found && !found.entries().isEmpty()) {
-                found.entries().forEach(undo::see);
+                found.entries().forEach(entry -> see(entry, undo));
                 readFrom(index + found.entries().size(), undo, cut, done);
               } else {
                 apply(undo, cut, done);
@@ -89,9 +92,19 @@ final class GivenUpEntries {
             });
   }
 
+  /**
+   * A marker's batches may lie before the cut, and must be set aside too in case they are aborted.
+   */
+  private void see(Entry entry, PartitionState.Undo undo) {
+    cannotBeUndone |= entry.kind() == Entry.Kind.DATA && Payload.isMarker(entry.payload());
+    if (entry.index() <= replica.log().commitIndex()) {
+      undo.see(entry);
+    }
+  }
+
   private void apply(PartitionState.Undo undo, Cut cut, Runnable done) {
     boolean undoes = replica.stateIndex() > cut.index();
-    cannotBeUndone = undoes && !undo.isPossible(replica.log().startOffset());
+    cannotBeUndone |= undoes && !undo.isPossible(replica.log().startOffset());
     if (cut.isStale() || cannotBeUndone) {
       done.run();
       return;

@@ -577,6 +577,7 @@ public final class PartitionState {
       isInexact |=
           entry.kind() == Entry.Kind.DATA
               && (Payload.isTransactional(payload)
+                  || (logSpread > 1 && Payload.isSelfNamed(payload))
                   || (Payload.producerEpoch(payload) > 0 && Payload.sequence(payload) == 0));
       if (entry.kind() == Entry.Kind.DATA
           && producers().get(Payload.producerKey(payload)) != null) {
@@ -589,8 +590,9 @@ public final class PartitionState {
     /**
      * False if one of the entries destroyed what came before it, or damage hides one. A command may
      * have deleted messages or forgotten producers, a marker closes a transaction, and a producer's
-     * new epoch replaces its last. This replica would lead without them. Nor may its log have
-     * dropped what will no longer count as archived.
+     * new epoch replaces its last. Numbers that are spread over partitions have gaps, so they
+     * cannot be counted back. This replica would lead without them. Nor may its log have dropped
+     * what will no longer count as archived.
      */
     public boolean isPossible(long logStartOffset) {
       return !isInexact

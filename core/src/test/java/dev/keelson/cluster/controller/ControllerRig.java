@@ -65,7 +65,7 @@ public final class ControllerRig {
   public List<ControllerReply> decide(ControllerRequest... requests) {
     var delta = new MetadataDelta(metadata(), cache.version() + 1);
     var decider =
-        new ControllerLogic(delta, placer, _ -> true, random, new AuditRecorder(delta, 0));
+        new ControllerLogic(delta, placer, _ -> true, _ -> 1, random, new AuditRecorder(delta, 0));
     decider.begin();
     List<ControllerReply> replies =
         Stream.of(requests)

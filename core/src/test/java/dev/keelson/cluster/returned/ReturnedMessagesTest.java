@@ -107,6 +107,26 @@ class ReturnedMessagesTest {
         .containsExactly("committed", "committed later", "plain");
   }
 
+  @Test
+  void committedMessagesThatTheSurvivorHadWithoutTheirMarkerAreReturnedOnceAborted() {
+    create(TopicSettings.DEFAULT);
+    saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "kept"));
+    saveInTransaction(1, SimBatches.transactional(16, (short) 0, 1, 0, "committed in both"));
+    cluster.runFor(seconds(2));
+    giveUp(
+        () -> {
+          saveInTransaction(0, SimBatches.transactional(16, (short) 0, 2, 0, "lost"));
+          endTransaction(0, true);
+          endTransaction(1, true);
+        });
+    endTransaction(0, false);
+    endTransaction(1, true);
+
+    bringBack();
+
+    assertThat(operator.returnedOf(stream)).containsExactly("kept", "lost");
+  }
+
   private void endTransaction(int serial, boolean commits) {
     saveInTransaction(serial, TransactionalBatches.marker(new Transaction(16, serial), commits, 0));
   }
@@ -148,6 +168,19 @@ class ReturnedMessagesTest {
     bringBack();
 
     assertThat(ReturnedStreams.allIn(cluster.metadata())).isEmpty();
+  }
+
+  @Test
+  void messagesThatArriveAsTheirReturnedStreamIsDroppedComeAgain() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, "lost"));
+    bringBack();
+    var ledger = new Ledger(cluster.metadata(), origin().partitionId(0), returned().partitionId(0));
+
+    cluster.submit(new Command.DeleteTopics(List.of(returned().id())));
+
+    assertThat(cluster.submit(ledger.nextRevision()))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.ALREADY_EXISTS)));
   }
 
   @Test

@@ -67,6 +67,7 @@ public final class TransactionNodes {
                       groups,
                       nodeBytes)));
           core.cutSteps().setCoordinators(on(node));
+          node.returned().setCoordinators(on(node));
         });
   }
 

@@ -1,0 +1,77 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.ReplicaManager;
+import java.nio.ByteBuffer;
+import java.util.function.LongToIntFunction;
+
+/**
+ * What is remembered of the deleted streams whose names have one hash. Many clients know a stream
+ * only by its name, and must not take their place in a deleted one for a place in its namesake.
+ *
+ * @param nextEpoch above every leader epoch that those streams are known to have had
+ */
+public record UsedName(int nextEpoch) {
+  private static final int HASHES = 1_024;
+
+  /** For leaders of which the controller has not heard. */
+  private static final int EPOCH_MARGIN = 100;
+
+  /** Epochs have 31 bits, so after ten million deletions of one name they begin again. */
+  private static final int MAX_EPOCH = 1 << 30;
+
+  static int hashOf(String name) {
+    return Math.floorMod(Hash.of(name), HASHES);
+  }
+
+  /** What goes with a stream's deletion. */
+  public static Change after(Topic deleted, LongToIntFunction announcedEpoch, MetadataDelta delta) {
+    int highest = firstEpochFor(deleted.name(), delta);
+    for (long partitionId : deleted.partitionIds()) {
+      highest =
+          Math.max(
+              highest,
+              Math.max(
+                  announcedEpoch.applyAsInt(partitionId), recoveryEpochOf(partitionId, delta)));
+    }
+    return ValueFamily.USED_NAMES.put(
+        hashOf(deleted.name()), new UsedName((highest + EPOCH_MARGIN) % MAX_EPOCH));
+  }
+
+  /** Where a new partition of this stream begins. */
+  public static RecoveryPoint beginningOf(Topic topic, MetadataDelta delta) {
+    int epoch = topic.settings().internal() ? 0 : firstEpochFor(topic.name(), delta);
+    return epoch == 0 ? RecoveryPoint.NONE : RecoveryPoint.beginningIn(epoch);
+  }
+
+  /** A recovery of the controller or a restore may have lost a stream of any name. */
+  private static int firstEpochFor(String name, MetadataDelta delta) {
+    return nextEpochOf(hashOf(name), delta)
+        + nextEpochOf("any", delta)
+        + recoveryEpochOf(ReplicaManager.CONTROLLER_PARTITION, delta);
+  }
+
+  private static int nextEpochOf(Object key, MetadataDelta delta) {
+    UsedName used = ValueFamily.USED_NAMES.get(delta, key);
+    return used == null ? 0 : used.nextEpoch;
+  }
+
+  private static int recoveryEpochOf(long partitionId, MetadataDelta delta) {
+    Placement placement = delta.placement(partitionId);
+    return placement == null ? 0 : placement.recovery().epoch();
+  }
+
+  /** For streams whose epochs are not known. */
+  public static UsedName unknown() {
+    return new UsedName(RecoveryPoint.EPOCH_GAP);
+  }
+
+  ByteBuffer encode() {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(0, nextEpoch);
+  }
+
+  /** Up to release 0.4.0 the value is written empty, and is never read. */
+  static UsedName decode(ByteBuffer value) {
+    return value.hasRemaining() ? new UsedName(value.getInt()) : unknown();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.keelson.door;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Outcome;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Two partitions are on nodes 3, 4 and 5, and a recovery gives up what only the last two had. */
+class PublishAfterLossTest {
+  private static final List<Integer> REPLICAS = List.of(4, 5, 3);
+
+  private final Simulation cluster =
+      Simulation.ofNodes(5)
+          .withTopics(
+              List.of(
+                  new Command.NewTopic(
+                      "scans", 2, 3, TopicSettings.DEFAULT, List.of(REPLICAS, REPLICAS))));
+  private final KeyedStream stream = new KeyedStream(cluster);
+  private final Operator operator = new Operator(cluster);
+  private final KeyedStream.Client device = stream.connect(1);
+
+  @Test
+  void nodeThatSawNumbersSavedTellsOfTheGapOnceTheyAreLost() {
+    device.publish(0, "truck=0");
+    lose(() -> device.publish(1, "truck=1"));
+
+    assertThat(device.publish(2, "truck=2")).isInstanceOf(Outcome.OutOfSequence.class);
+  }
+
+  @Test
+  void lostMessageCanBeSentAgainThroughTheNodeThatClosedItsHome() {
+    device.publish(0, "truck=0");
+    lose(
+        () -> {
+          device.publish(1, "truck=1");
+          moveTheKeyToANewPartition();
+          device.publish(1, "truck=1");
+        });
+
+    assertThat(device.publish(1, "truck=1")).isInstanceOf(Outcome.Saved.class);
+    assertThat(stream.readAll()).containsExactly("truck=0", "truck=1");
+  }
+
+  @Test
+  void lostNumberIsNotCalledReusedThoughALaterOneWasKept() {
+    device.publish(0, "truck=0");
+    lose(
+        () -> {
+          device.publish(1, "truck=1");
+          moveTheKeyToANewPartition();
+          device.publish(2, "truck=2");
+        });
+
+    assertThat(stream.connect(2).publish(1, "truck=1")).isEqualTo(new Outcome.Used(3));
+    assertThat(stream.connect(2).publish(2, "truck=other")).isEqualTo(new Outcome.Reused(2, 3));
+  }
+
+  private void moveTheKeyToANewPartition() {
+    int total =
+        IntStream.range(3, 20)
+            .filter(count -> Home.of("truck".getBytes(UTF_8), count).partition() > 1)
+            .findFirst()
+            .orElseThrow();
+    stream.growTo(total);
+    cluster.runFor(seconds(3));
+  }
+
+  private void lose(Runnable publishes) {
+    cluster.runFor(seconds(2));
+    cluster.node(3).crash();
+    cluster.runFor(seconds(2));
+    publishes.run();
+    cluster.runFor(seconds(3));
+    cluster.node(4).crash();
+    cluster.node(5).crash();
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    operator.recover(cluster.node(1));
+    cluster.runFor(seconds(5));
+  }
+}
