@@ -33,6 +33,8 @@ which already covers a replica that copies from several others.
 
 ## Storing while registering
 
+This short cut was [removed after 0.4.0](bugs/j24-fenced-batch-is-stored.md).
+
 A KIP-890 producer's batch is appended while its partition joins the transaction, and is acknowledged when both are saved. The commit is answered at the decision. That is two rounds.
 If the coordinator refuses, the batch is an *orphan*. Its leader finds the stable offset standing still, asks the coordinator, and aborts it.
 
