@@ -136,6 +136,31 @@ class TransactionsTest {
   }
 
   @Test
+  @KnownBug(id = "J15", failsWith = "a read after the acknowledgment")
+  void aReadThatBeginsAfterACommitsAcknowledgmentHasIt() {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    write(holder, 0, "committed");
+
+    after(end(holder, true));
+
+    assertThat(readFrom(0)).as("a read after the acknowledgment").containsExactly("committed");
+  }
+
+  @Test
+  @KnownBug(id = "KA6", failsWith = "CONCURRENT_TRANSACTIONS")
+  void theOlderProtocolCommitsAtOnceOnAConnectionThatIsNewerThanTheTransaction() {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    writeInOlderProtocol(holder, 0, "one");
+    ask(new TransactionRequest.End(holder, true, false, via.nextOrigin()));
+    writeInOlderProtocol(holder, 1, "two");
+
+    via = nodes.connect(cluster.node(2));
+
+    assertThat(ask(new TransactionRequest.End(holder, true, false, via.nextOrigin())).error())
+        .isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void aProducerCanBeReplacedWhileAPartitionOfItsAbortedTransactionIsDown() {
     Holder old = init("a", TIMEOUT_MILLIS);
     joinPartitionThatGoesDown(old);

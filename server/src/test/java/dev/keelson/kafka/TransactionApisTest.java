@@ -126,6 +126,23 @@ class TransactionApisTest {
   }
 
   @Test
+  void aSearchByTimePassesOverMarkers() {
+    produce(12, "earlier");
+    end(5, true);
+    client.ask(
+        12,
+        KafkaRequests.produce(
+                ORDERS,
+                SimBatches.transactional(
+                    producer.producerId(), producer.producerEpoch(), 0, 9, "sought"))
+            .setTransactionalId("a"));
+    end(5, true);
+
+    assertThat(listOffset(9, IsolationLevel.READ_COMMITTED)).isEqualTo(2);
+    assertThat(listOffset(10, IsolationLevel.READ_UNCOMMITTED)).isEqualTo(-1);
+  }
+
+  @Test
   void theOlderProtocolStoresOnlyWhatWasAddedAndRefusesABatchBehindItsEnd() {
     assertThat(produce(11, "not added")).containsOnly(Errors.INVALID_TXN_STATE);
     assertThat(addPartition(3)).containsOnly(Errors.NONE);

@@ -228,8 +228,20 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
       loop.atCycleEnd(this::endSearch);
     }
 
+    /**
+     * A marker has the time of its decision, and is no message. A search for the greatest timestamp
+     * takes it all the same, since each of its many probes would read the whole log.
+     */
+    private static boolean passesOver(Search search, DefaultRecordBatch batch) {
+      return batch.isControlBatch() && search.greatest() == null;
+    }
+
     private void findRecord(Search search, ByteBuffer bytes, long startOffset) {
       DefaultRecordBatch batch = RecordBatches.view(bytes);
+      if (passesOver(search, batch)) {
+        readOn(search, batch.nextOffset());
+        return;
+      }
       var sought = new RecordScan.Sought(search.timeMillis(), startOffset - batch.baseOffset());
       validator.searchLater(
           bytes,
@@ -262,7 +274,9 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
               result -> {
                 if (result instanceof ReadResult.Batches read && !read.batches().isEmpty()) {
                   for (ByteBuffer batch : read.batches()) {
-                    if (RecordBatches.view(batch).maxTimestamp() >= search.timeMillis()) {
+                    DefaultRecordBatch header = RecordBatches.view(batch);
+                    if (header.maxTimestamp() >= search.timeMillis()
+                        && !passesOver(search, header)) {
                       examine(
                           search,
                           new ReadResult.Batches(
