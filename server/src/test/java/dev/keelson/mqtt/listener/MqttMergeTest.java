@@ -1,0 +1,50 @@
+package dev.keelson.mqtt.listener;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MqttMergeTest {
+  private final Simulation cluster = Simulation.ofNodes(5);
+  private final SimMqtt mqtt = new SimMqtt(cluster);
+
+  @Test
+  @KnownBug(id = "OP12", failsWith = "the retained messages")
+  void sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes() {
+    cluster.runFor(seconds(3));
+    List<SimNode> ignorant = cluster.nodes().subList(3, 5);
+    ignorant.forEach(SimNode::crash);
+    cluster.runFor(seconds(10));
+    cluster.withStream("orders");
+    truck().subscribe(1, "orders/7").send(MqttMessage.DISCONNECT).soon();
+    mqtt.publish("orders/7", "return");
+    mqtt.connect(1).send(Packets.message("orders/limit", "80", 1, 1).retained(true).build()).next();
+    cluster.nodes().subList(0, 3).forEach(SimNode::crash);
+    ignorant.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recoverWithoutResuming(cluster.node(4), Recoveries.Scope.ALL);
+    cluster.runFor(seconds(5));
+    mqtt.connect(4, Packets.resume(MQTT_5, "other").build()).soon();
+
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+
+    assertThat(mqtt.connect(1).subscribe(1, "orders/limit").soon())
+        .as("the retained messages")
+        .containsExactly("PUBLISH orders/limit 80");
+    assertThat(truck().soon()).containsExactly("PUBLISH orders/7 return");
+  }
+
+  private SimMqttClient truck() {
+    return mqtt.connect(1, Packets.resume(MQTT_5, "truck").build());
+  }
+}
