@@ -249,6 +249,7 @@ public final class MqttState {
               requireNonNull(wills),
               new StreamReads(loops.shardOf(partitionId), partitions, pages),
               settled,
+              new DisplacedState(loops.shardOf(partitionId), cluster, partitions, leadership),
               over -> leaders.remove(partitionId, over));
       leaders.put(partitionId, leader);
     }

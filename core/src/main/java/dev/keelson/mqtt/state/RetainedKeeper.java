@@ -78,10 +78,7 @@ final class RetainedKeeper {
   }
 
   void replay(Decoder key, @Nullable Decoder value) {
-    Kept kept =
-        value == null
-            ? null
-            : value.end(new Kept(value.text(), value.number(), StoredMessage.read(value)));
+    Kept kept = value == null ? null : read(value);
     apply(key.text(), kept);
     clock.onLoaded(kept == null ? 0 : kept.sinceMillis());
   }
@@ -215,5 +212,18 @@ final class RetainedKeeper {
       room.charge(kept.user(), kept.weightBytes());
       announced.on(topic).forEach(each -> each.isOvertaken = true);
     }
+  }
+
+  /** Takes a message of a {@link DisplacedState}, unless its topic has one here. */
+  void adopt(Decoder key, Decoder value) {
+    String topic = key.text();
+    Kept found = read(value);
+    if (!byTopic.containsKey(topic)) {
+      put(topic, new Kept(found.user(), clock.millis(), found.stored()));
+    }
+  }
+
+  private static Kept read(Decoder in) {
+    return in.end(new Kept(in.text(), in.number(), StoredMessage.read(in)));
   }
 }

@@ -340,4 +340,41 @@ final class SessionKeeper {
   void onLoaded() {
     runs.values().forEach(run -> run.heardNanos = clock.awakeNanos());
   }
+
+  /**
+   * Takes a session of a {@link DisplacedState}. That had another clock, so it counts as left now.
+   */
+  void adopt(Decoder key, Decoder value) {
+    SessionName name = SessionName.read(key);
+    StoredSession found = StoredSession.read(value);
+    if (!sessions.containsKey(name)) {
+      settle(
+          name,
+          new StoredSession(
+              0,
+              found.connection(),
+              found.isResumed(),
+              found.terms(),
+              nowMillis(),
+              found.revision(),
+              found.contents()));
+    }
+  }
+
+  boolean hasAdopted(long partitionId) {
+    return sessions.containsKey(nameOfAdoption(partitionId));
+  }
+
+  /** A second adoption would bring back what has been deleted since. */
+  void noteAdopted(long partitionId) {
+    var forGood = new SessionTerms(false, Integer.MAX_VALUE, null);
+    put(
+        nameOfAdoption(partitionId),
+        new StoredSession(0, 0, false, forGood, nowMillis(), 0, EMPTY));
+  }
+
+  /** MQTT forbids a null character in a client id. */
+  private static SessionName nameOfAdoption(long partitionId) {
+    return new SessionName("", "\0adopted " + partitionId);
+  }
 }

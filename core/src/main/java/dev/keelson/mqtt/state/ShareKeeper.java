@@ -60,9 +60,24 @@ final class ShareKeeper {
   }
 
   void replay(Decoder key, @Nullable Decoder value) {
-    SessionName name = SessionName.read(key);
-    Share share = shares.computeIfAbsent(name, _ -> new Share());
     clock.onLoaded(value == null ? 0 : value.number());
+    load(SessionName.read(key), value);
+  }
+
+  /** Takes a shared subscription of a {@link DisplacedState}, and moves it to this clock. */
+  void adopt(Decoder key, Decoder value) {
+    SessionName name = SessionName.read(key);
+    if (!shares.containsKey(name)) {
+      long shiftMillis = clock.millis() - value.number();
+      load(name, value);
+      Share share = requireNonNull(shares.get(name));
+      share.endMillisByMember.replaceAll((_, endMillis) -> endMillis + shiftMillis);
+      save(name, share);
+    }
+  }
+
+  private void load(SessionName name, @Nullable Decoder value) {
+    Share share = shares.computeIfAbsent(name, _ -> new Share());
     share.nextPartitionId = value == null ? 0 : value.number();
     for (Map<Long, Long> saved : List.of(share.endMillisByMember, share.offsetByPartition)) {
       saved.clear();

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
+import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 
@@ -32,7 +33,9 @@ final class StateLeader {
   private final RetainedKeeper retained;
   private final ShareKeeper shares;
   private final SequencedSet<Consumer<StateReply>> unanswered = new LinkedHashSet<>();
+  private final DisplacedState displaced;
   private boolean isLoaded;
+  private boolean isAdopting;
 
   /** {@code onOver} runs soon after the leadership has ended. */
   StateLeader(
@@ -43,7 +46,9 @@ final class StateLeader {
       WillPublisher wills,
       StreamReads streams,
       SettledMetadata metadata,
+      DisplacedState displaced,
       Consumer<StateLeader> onOver) {
+    this.displaced = displaced;
     this.loop = loop;
     this.leadership = leadership;
     this.room = room;
@@ -114,6 +119,7 @@ final class StateLeader {
       sessions.tick();
       retained.tick();
       shares.tick();
+      adoptDisplaced();
     }
     loop.schedule(TICK_NANOS, () -> tick(onOver));
   }
@@ -136,6 +142,36 @@ final class StateLeader {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void adoptDisplaced() {
+    for (long source : displaced.partitionIds()) {
+      if (!isAdopting && !sessions.hasAdopted(source)) {
+        isAdopting = true;
+        displaced.read(source, records -> adopt(source, records));
+      }
+    }
+  }
+
+  /** What has been stored since the recovery is newer, and stays. */
+  private void adopt(long source, NavigableMap<ByteBuffer, ByteBuffer> records) {
+    while (!records.isEmpty() && log.unsentBytes() < ChangeLog.PIECE_BYTES) {
+      var next = records.pollFirstEntry();
+      var key = new Decoder(next.getKey());
+      var value = new Decoder(next.getValue());
+      switch (key.integer()) {
+        case SessionKeeper.RECORD_KIND -> sessions.adopt(key, value);
+        case RetainedKeeper.RECORD_KIND -> retained.adopt(key, value);
+        case ShareKeeper.RECORD_KIND -> shares.adopt(key, value);
+        default -> {} // An announcement's message was never acknowledged.
+      }
+    }
+    if (records.isEmpty()) {
+      sessions.noteAdopted(source);
+      isAdopting = false;
+    } else {
+      log.whenSaved(() -> adopt(source, records));
     }
   }
 }

@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.sim.SimNode;
@@ -18,7 +17,6 @@ class MqttMergeTest {
   private final SimMqtt mqtt = new SimMqtt(cluster);
 
   @Test
-  @KnownBug(id = "OP12", failsWith = "the retained messages")
   void sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes() {
     cluster.runFor(seconds(3));
     List<SimNode> ignorant = cluster.nodes().subList(3, 5);

@@ -1,0 +1,84 @@
+package dev.keelson.mqtt.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.record.ChangeLog;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.decode.RecordReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Reads one leader's part of the state that a merge has brought back under another name, because a
+ * recovery lacked the internal topic and a new one was made.
+ */
+record DisplacedState(Loop loop, Cluster cluster, Partitions partitions, LeaderHandle leadership) {
+  private static final long RETRY_NANOS = Nanos.millis(200);
+
+  List<Long> partitionIds() {
+    Topic own = cluster.metadata().topicOf(leadership.partitionId());
+    return own == null
+        ? List.of()
+        : cluster.metadata().displacedFrom(own.name()).stream()
+            .map(topic -> topic.partitionId(own.numberOf(leadership.partitionId())))
+            .toList();
+  }
+
+  /** Gives the last value of each key, unless the leadership ends first. */
+  void read(long partitionId, Consumer<NavigableMap<ByteBuffer, ByteBuffer>> done) {
+    var found = new TreeMap<ByteBuffer, ByteBuffer>();
+    read(partitionId, 0, found, () -> done.accept(found));
+  }
+
+  private void read(long id, long from, NavigableMap<ByteBuffer, ByteBuffer> found, Runnable done) {
+    partitions.read(
+        id,
+        from,
+        ChangeLog.PIECE_BYTES,
+        0,
+        result -> {
+          if (leadership.isOver()) {
+            return;
+          }
+          switch (result) {
+            case ReadResult.Batches read when !read.batches().isEmpty() -> {
+              read.batches().forEach(batch -> apply(batch, found));
+              long next = RecordBatches.offsetAfter(read.batches().getLast());
+              loop.schedule(0, () -> read(id, next, found, done));
+            }
+            case ReadResult.Batches read when from >= read.endOffset() -> done.run();
+            case ReadResult.OutOfRange range ->
+                loop.schedule(0, () -> read(id, range.startOffset(), found, done));
+            case ReadResult.Batches _, ReadResult.Unavailable _ ->
+                loop.schedule(RETRY_NANOS, () -> read(id, from, found, done));
+          }
+        });
+  }
+
+  private static void apply(ByteBuffer batch, NavigableMap<ByteBuffer, ByteBuffer> found) {
+    try (RecordReader records = RecordReader.ofStored(batch)) {
+      while (records.next()) {
+        RecordReader.Fields fields = records.fields();
+        ByteBuffer value = fields.value();
+        found.compute(
+            ByteBuffer.wrap(Utils.toArray(requireNonNull(fields.key()))),
+            (_, _) -> value == null ? null : ByteBuffer.wrap(Utils.toArray(value)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
