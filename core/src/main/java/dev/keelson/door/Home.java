@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param spread 0 if the client has named a partition that counts by itself
  */
-record Home(int spread, int partition) {
+public record Home(int spread, int partition) {
   /** The choice of Kafka's default partitioner. A message without a key goes to partition 0. */
-  static Home of(byte @Nullable [] key, int spread) {
+  public static Home of(byte @Nullable [] key, int spread) {
     return new Home(
         spread, key == null || spread == 1 ? 0 : BuiltInPartitioner.partitionForKey(key, spread));
   }

@@ -237,6 +237,9 @@ public final class Conversation {
             fail(reply);
           } else if (phase == Phase.CONNECTING) {
             restore(contents);
+            if (phase == Phase.CLOSED) {
+              return; // The node has no room for its subscriptions.
+            }
             saver =
                 terms.expirySeconds() == 0
                     ? null
@@ -265,6 +268,9 @@ public final class Conversation {
       unreleased.read(in);
       subscriber = in.tagged(1, () -> subscriber().read(in));
       in.end();
+      if (subscriber != null) {
+        subscriber.resume();
+      }
     }
   }
 
@@ -480,7 +486,12 @@ public final class Conversation {
   private Subscriber subscriber() {
     if (subscriber == null) {
       subscriber =
-          new Subscriber(broker.sources, new Deliveries(), user.rights(), name(), clientsWindow);
+          new Subscriber(
+              broker.sources,
+              new Deliveries(),
+              user.rights(),
+              name(),
+              isVersion5 ? clientsWindow : 0);
     }
     return subscriber;
   }
@@ -523,7 +534,7 @@ public final class Conversation {
     if (kind == MqttPeer.Ack.PUBREC && !isFailure) {
       subscriber().onReceived(packetId);
     } else if (subscriber != null) {
-      subscriber.onDone(packetId);
+      subscriber.onDone(packetId, kind == MqttPeer.Ack.PUBCOMP);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.door.FrontDoor;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.mqtt.deliver.PageRoom;
 import dev.keelson.mqtt.deliver.Sources;
 import dev.keelson.mqtt.feed.Feeds;
 import dev.keelson.mqtt.feed.PageMaker;
@@ -74,7 +75,13 @@ public final class MqttBroker {
     inflows = new Inflow.Shared(loops, creator, state, heap.share(messageBytes));
     state.publishWillsWith(new Wills(inflows, parts.door(), parts.accounts()));
     var feeds =
-        new Feeds(loops, parts.partitions(), topics, parts.workers(), heap.share(messageBytes));
+        new Feeds(
+            loops,
+            parts.cluster(),
+            parts.partitions(),
+            topics,
+            parts.workers(),
+            heap.share(messageBytes));
     sources =
         new Sources(
             loops,
@@ -83,6 +90,7 @@ public final class MqttBroker {
             parts.partitions(),
             topics,
             feeds,
+            new PageRoom(control, feeds.memory()),
             state,
             heap.lastingShare(2 * messageBytes),
             new AtomicInteger());

@@ -2,18 +2,22 @@ package dev.keelson.mqtt.deliver;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.mqtt.state.MqttState;
+import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Finds where partitions end, as their leaders confirm after it has begun. */
+/**
+ * Finds where partitions end, as their leaders confirm after it has begun. That is the end of what
+ * is stored, since a message behind an open transaction may have been acknowledged.
+ */
 final class EndSearch {
   private static final int AT_ONCE = 64;
   private static final long RETRY_NANOS = Nanos.millis(25);
@@ -21,37 +25,59 @@ final class EndSearch {
   private final Sources sources;
   private final Loop loop;
   private final Iterator<Long> unasked;
-  private final Consumer<@Nullable Map<Long, Long>> done;
-  private final Map<Long, Long> ends = new TreeMap<>();
+  private final Runnable onOver;
+  private final NavigableMap<Long, Long> ends = new ConcurrentSkipListMap<>();
   private final long deadlineNanos;
   private int open;
-  private boolean hasFailed;
+  private volatile boolean isCancelled;
 
   private EndSearch(
-      Sources sources, Collection<Long> partitionIds, Consumer<@Nullable Map<Long, Long>> done) {
-    this.sources = sources;
-    this.done = done;
-    loop = sources.loops().current();
-    unasked = List.copyOf(partitionIds).iterator();
-    deadlineNanos = loop.nanos() + MqttState.PATIENCE_NANOS;
-  }
-
-  /** {@code done} runs on {@code home}, with null if a partition had no leader for too long. */
-  static void run(
       Sources sources,
       Collection<Long> partitionIds,
+      long patienceNanos,
+      Consumer<EndSearch> done) {
+    this.sources = sources;
+    onOver = () -> done.accept(this);
+    loop = sources.loops().current();
+    unasked = List.copyOf(partitionIds).iterator();
+    deadlineNanos = loop.nanos() + patienceNanos;
+  }
+
+  /** Asks each partition at least once. {@code done} runs on {@code home}. */
+  static EndSearch run(
+      Sources sources,
+      Collection<Long> partitionIds,
+      long patienceNanos,
       Executor home,
-      Consumer<@Nullable Map<Long, Long>> done) {
-    new EndSearch(sources, partitionIds, ends -> home.execute(() -> done.accept(ends))).goOn();
+      Consumer<EndSearch> done) {
+    var search =
+        new EndSearch(
+            sources, partitionIds, patienceNanos, over -> home.execute(() -> done.accept(over)));
+    search.goOn();
+    return search;
+  }
+
+  /** The ends that have been found since the last call. Any loop may ask. */
+  Map<Long, Long> takeFound() {
+    var found = new TreeMap<Long, Long>();
+    for (Map.Entry<Long, Long> each; (each = ends.pollFirstEntry()) != null; ) {
+      found.put(each.getKey(), each.getValue());
+    }
+    return found;
+  }
+
+  /** Any loop may call. */
+  void cancel() {
+    isCancelled = true;
   }
 
   private void goOn() {
-    while (open < AT_ONCE && unasked.hasNext() && !hasFailed) {
+    while (open < AT_ONCE && unasked.hasNext() && !isCancelled) {
       open++;
       ask(unasked.next());
     }
     if (open == 0) {
-      done.accept(hasFailed ? null : ends);
+      onOver.run();
     }
   }
 
@@ -63,15 +89,15 @@ final class EndSearch {
             Long.MAX_VALUE,
             1,
             0,
+            Isolation.STORED,
             result -> loop.execute(() -> take(partitionId, result)));
   }
 
   private void take(long partitionId, ReadResult result) {
     if (result instanceof ReadResult.OutOfRange beyond) {
       ends.put(partitionId, beyond.endOffset());
-    } else if (loop.nanos() > deadlineNanos) {
-      hasFailed = true;
-    } else if (!sources.settled().isDeleted(partitionId)) {
+    } else if (loop.nanos() < deadlineNanos
+        && sources.cluster().metadata().topicOf(partitionId) != null) {
       loop.schedule(RETRY_NANOS, () -> ask(partitionId));
       return;
     }

@@ -70,6 +70,11 @@ public record Interest(
             in.integer()));
   }
 
+  boolean wantsRetained(boolean isNew) {
+    return !isShared()
+        && (retained == RetainedWish.ALWAYS || (isNew && retained == RetainedWish.IF_NEW));
+  }
+
   /** A shared subscription's message may go to a second member if the first is lost. */
   int grantedQos() {
     return isShared() ? Math.min(qos, 1) : qos;

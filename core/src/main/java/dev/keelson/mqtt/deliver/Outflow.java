@@ -1,17 +1,23 @@
 package dev.keelson.mqtt.deliver;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.access.Rights;
 import dev.keelson.mqtt.feed.Inbox;
+import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.topic.ApplicationMessage;
+import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.partition.ReadHistory;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +36,10 @@ final class Outflow {
 
   final Unacknowledged unacknowledged;
   final RetainedSearch retained;
+  final KeyOrder keyOrder;
+
+  /** Stands for the session in its own messages. */
+  final String ownMark;
 
   /** While a SUBSCRIBE is being carried out. */
   boolean isPaused;
@@ -40,31 +50,40 @@ final class Outflow {
   private final Sources sources;
   private final Recipient client;
   private final Rights rights;
-  private final String ownMark;
   private final SequencedSet<Reading.Cursor> stopped = new LinkedHashSet<>();
 
   /** Those that have been opened again, and have yet to bring anything. */
   private final Set<Reading.Cursor> reopening = new HashSet<>();
 
+  /** Those whose next message is out of turn, and what tells when it no longer is. */
+  private final Map<Reading.Cursor, BooleanSupplier> heldBack = new LinkedHashMap<>();
+
+  /** These stay charged to the inboxes' budget. */
   private long awaitingSaveBytes;
-  // So many of the inbox's items, and of the retained messages, came before a confirmation.
+
+  /** So many of the inbox's items came before a confirmation of the metadata. */
   private long confirmedItems;
-  private long confirmedRetained;
 
   private boolean isConfirming;
   private boolean isRestingUntilTick;
   private boolean hasMoved;
   private boolean isClosed;
 
-  Outflow(Sources sources, Recipient client, Rights rights, String ownMark, int window) {
+  Outflow(Sources sources, Recipient client, Rights rights, SessionName name, int window) {
     this.sources = sources;
     this.client = client;
     this.rights = rights;
-    this.ownMark = ownMark;
+    ownMark = Long.toHexString(name.hash());
     inbox = sources.feeds().newInbox(client, this::sendMore);
     own = new Reading(sources, inbox, false);
-    unacknowledged = new Unacknowledged(client, window);
-    retained = new RetainedSearch(sources.state(), client, this::sendMore);
+    unacknowledged = new Unacknowledged(client, window, sources.state().historyOf(name));
+    retained = new RetainedSearch(sources, client, name.user(), this::onPage);
+    keyOrder = new KeyOrder(sources, own);
+  }
+
+  private void onPage() {
+    hasMoved = true;
+    sendMore();
   }
 
   /**
@@ -77,12 +96,17 @@ final class Outflow {
       return;
     }
     int turns = 0;
-    while (!isClosed && !isPaused && (sendRetained() || (retained.isDone() && sendFromInbox()))) {
+    while (!isClosed
+        && !isPaused
+        && (sendRetained() || (!retained.holdsAllBack() && sendFromInbox()))) {
       hasMoved = true;
       if (++turns == MAX_AT_ONCE) {
         client.execute(this::sendMore);
         return;
       }
+    }
+    if (!heldBack.isEmpty() && stopped.isEmpty() && inbox.peek() == null) {
+      letHeldBackGoOn();
     }
     while (!stopped.isEmpty()
         && !isRestingUntilTick
@@ -96,6 +120,16 @@ final class Outflow {
     }
   }
 
+  private void letHeldBackGoOn() {
+    for (var each = heldBack.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<Reading.Cursor, BooleanSupplier> held = each.next();
+      if (held.getKey().isDropped() || held.getValue().getAsBoolean()) {
+        stopped.add(held.getKey());
+        each.remove();
+      }
+    }
+  }
+
   private boolean hasRoomFor(int bytes) {
     return unacknowledged.hasRoom()
         && (awaitingSaveBytes == 0 || awaitingSaveBytes + bytes < Inbox.MAX_BYTES / 4)
@@ -103,17 +137,30 @@ final class Outflow {
   }
 
   private boolean sendRetained() {
-    StoredMessage stored = retained.peek();
-    if (stored == null || !hasRoomFor(stored.message().weightBytes())) {
+    StoredMessage stored = retained.isEmpty() || !hasRoomFor(0) ? null : retained.peek();
+    if (stored == null) {
+      return false;
+    } else if (!mayRead(stored)) {
+      if (!isRefusalFinal(requireNonNull(retained.page()).isConfirmed)) {
+        return false;
+      }
+      retained.remove();
+      return true;
+    }
+    Interest interest = retained.debt().interest;
+    Reading.Cursor cursor = interest == null ? null : own.cursorBefore(interest, stored);
+    if (interest != null && cursor != null) {
+      retained.leaveTo(cursor, interest, stored);
+      return true;
+    } else if (!hasRoomFor(stored.message().weightBytes())) {
       return false;
     }
-    boolean mayRead = mayRead(stored);
-    if (!mayRead && !isRefusalFinal(retained.removed() < confirmedRetained)) {
-      return false;
-    }
+    Unacknowledged.Sent left = retained.debt().unacknowledged;
     retained.remove();
-    if (mayRead && !own.willBring(retained.interest(), stored)) {
-      offer(stored, null, List.of(retained.interest()));
+    if (interest != null) {
+      offer(stored, null, List.of(interest));
+    } else if (left != null && Unacknowledged.Retained.of(stored).equals(left.retained)) {
+      repeat(left, stored, own.interestsIn(stored.message().topic()).toList());
     }
     return true;
   }
@@ -129,6 +176,10 @@ final class Outflow {
       drop(item);
       return true;
     }
+    if (!isInTurn(cursor, stored.place(), stored.message().topic())) {
+      holdBack(item, stored.place(), stored.message().topic());
+      return true;
+    }
     boolean isNew = stored.offset() >= cursor.sentBelow;
     if (!hasRoomFor(item.weightBytes()) || (isNew && unacknowledged.isOverfull())) {
       return false;
@@ -141,6 +192,7 @@ final class Outflow {
     Unacknowledged.Sent left = isNew ? null : unacknowledged.leftAt(cursor, stored.offset());
     cursor.moveTo(stored.offset() + 1);
     reopening.remove(cursor);
+    retained.onBrought(cursor, stored.offset());
     inbox.remove();
     if (isNew && mayRead) {
       offer(stored, cursor, cursor.interestsIn(stored));
@@ -150,12 +202,28 @@ final class Outflow {
     return true;
   }
 
+  private boolean isInTurn(Reading.Cursor cursor, Destination place, String topic) {
+    return !cursor.reading().equals(own)
+        || (!retained.holdsBack(topic) && keyOrder.allows(cursor.partitionId, place));
+  }
+
+  private void holdBack(Inbox.Item item, Destination place, String topic) {
+    var cursor = (Reading.Cursor) item.tap().owner;
+    drop(item);
+    stopped.remove(cursor);
+    heldBack.put(cursor, () -> isInTurn(cursor, place, topic));
+  }
+
   /** If the message has expired, a later tick ends its exchange. */
   private void repeat(Unacknowledged.Sent left, StoredMessage stored, List<Interest> interests) {
     ApplicationMessage message = unlessExpired(stored);
     if (message != null) {
       unacknowledged.markSent(left);
-      send(left.packetId, message.as(left.qos, keepsFlag(stored, interests)), true, interests);
+      send(
+          left.packetId,
+          message.as(left.qos, left.retained != null || keepsFlag(stored, interests)),
+          true,
+          interests);
     }
   }
 
@@ -176,13 +244,15 @@ final class Outflow {
     if (!isConfirmed && !isConfirming) {
       isConfirming = true;
       long items = inbox.added();
-      long retainedMessages = retained.added();
+      RetainedFetch page = retained.page();
       client.confirmMetadata(
           hasBeen -> {
             isConfirming = false;
             if (hasBeen) {
               confirmedItems = items;
-              confirmedRetained = retainedMessages;
+              if (page != null) {
+                page.isConfirmed = true;
+              }
               sendMore();
             } else {
               isRestingUntilTick = true;
@@ -213,7 +283,10 @@ final class Outflow {
     int packetId =
         qos == 0
             ? 0
-            : unacknowledged.add(qos, cursor, cursor == null ? -1 : stored.offset()).packetId;
+            : (cursor == null
+                    ? unacknowledged.addRetained(qos, stored)
+                    : unacknowledged.add(qos, cursor, stored.offset()))
+                .packetId;
     send(
         packetId,
         message.as(qos, cursor == null || keepsFlag(stored, interests)),
@@ -236,10 +309,10 @@ final class Outflow {
       return;
     }
     int weightBytes = message.weightBytes();
-    awaitingSaveBytes += weightBytes;
+    chargeAwaitingSave(weightBytes);
     client.onceSaved(
         () -> {
-          awaitingSaveBytes -= weightBytes;
+          chargeAwaitingSave(-weightBytes);
           send.run();
           if (awaitingSaveBytes == 0) {
             client.execute(this::sendMore);
@@ -247,12 +320,26 @@ final class Outflow {
         });
   }
 
+  private void chargeAwaitingSave(long bytes) {
+    if (!isClosed) {
+      awaitingSaveBytes += bytes;
+      sources.feeds().memory().charge(bytes);
+    }
+  }
+
   long heldBytes() {
-    return awaitingSaveBytes + retained.heldBytes();
+    return unacknowledged.heldBytes() + retained.heldBytes();
   }
 
   /** A client that takes nothing keeps no memory from others. Its messages are read again later. */
   void tick() {
+    if (unacknowledged.hasLeftovers()) {
+      own.catchUp();
+      unacknowledged.endThoseNotToRepeat(retained::mayRepeat);
+    }
+    retained.tick();
+    keyOrder.forgetAcknowledged(unacknowledged);
+    letHeldBackGoOn();
     reopening.clear();
     isRestingUntilTick = false;
     sendMore();
@@ -263,11 +350,14 @@ final class Outflow {
   }
 
   void close() {
+    chargeAwaitingSave(-awaitingSaveBytes);
     isClosed = true;
+    retained.endTurn();
     emptyInbox();
   }
 
   private void emptyInbox() {
+    retained.dropPage();
     for (Inbox.Item item; (item = inbox.peek()) != null; ) {
       drop(item);
     }

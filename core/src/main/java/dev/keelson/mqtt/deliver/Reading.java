@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.deliver;
 
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.mqtt.feed.Inbox;
 import dev.keelson.mqtt.feed.Tap;
 import dev.keelson.mqtt.topic.StoredMessage;
@@ -7,9 +8,16 @@ import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.ReadHistory;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +30,23 @@ final class Reading {
   /** For each level of each filter, in each partition's tree of filters. */
   private static final int LEVEL_BYTES = 300;
 
+  private static final int START_BYTES = 64;
+
+  /** For the numbers that are saved with a cursor, a start or a filter. */
+  private static final int SAVED_NUMBERS_BYTES = 32;
+
+  /** In place of an offset: wherever the partition is next found to end. */
+  static final long AT_END = -1;
+
   /** The reading of one partition. */
   final class Cursor {
     final long partitionId;
-    private final String stream;
+
+    /** The name for which the filters were chosen. The metadata has the present one. */
+    private String stream;
+
+    /** False while the metadata lacks the partition, which may yet return. */
+    private boolean isLive;
 
     /** Every message before this has been sent, or passed over. */
     long sentBelow;
@@ -48,7 +69,17 @@ final class Reading {
     private Cursor(long partitionId, String stream, long offset) {
       this.stream = stream;
       this.partitionId = partitionId;
-      moveTo(offset);
+      readOffset = offset;
+      sentBelow = offset;
+    }
+
+    /** Until then it is neither read, nor saved, nor reported. */
+    boolean hasOffset() {
+      return readOffset != AT_END;
+    }
+
+    boolean isDropped() {
+      return !equals(cursors.get(partitionId));
     }
 
     Reading reading() {
@@ -74,18 +105,15 @@ final class Reading {
     }
 
     List<Interest> interestsIn(StoredMessage stored) {
-      List<String> topic = TopicFilter.levelsOf(stored.message().topic());
-      return interests.values().stream()
-          .filter(
-              each ->
-                  each.filter().matches(topic)
-                      && starts.getOrDefault(each.text(), 0L) <= stored.offset())
+      return Reading.this
+          .interestsIn(stored.message().topic())
+          .filter(each -> starts.getOrDefault(each.text(), 0L) <= stored.offset())
           .toList();
     }
 
     /** Returns whether it has begun to read. */
     boolean open() {
-      if (tap != null || !isAssigned || filters.isEmpty()) {
+      if (tap != null || !isAssigned || !isLive || !hasOffset() || filters.isEmpty()) {
         return false;
       }
       tap = sources.feeds().open(this, stream, partitionId, readOffset, historyId, filters, inbox);
@@ -101,9 +129,9 @@ final class Reading {
     }
 
     /** Passes over what did not match. The tap's offset is read first, since its feed goes on. */
-    private void catchUp() {
+    void catchUp() {
       long offset = tap == null ? readOffset : tap.offset();
-      if (offset > readOffset && inbox.peek() == null) {
+      if (tap != null && offset > readOffset && !tap.hasItemsInInbox()) {
         moveTo(offset);
       }
       starts.values().removeIf(start -> start <= readOffset);
@@ -112,6 +140,10 @@ final class Reading {
 
   final Map<String, Interest> interests = new TreeMap<>();
   final Map<Long, Cursor> cursors = new TreeMap<>();
+
+  /** Those of ended subscriptions, whose unacknowledged messages may have to be read again. */
+  final Set<String> endedFilters = new TreeSet<>();
+
   private final Sources sources;
   private final Inbox inbox;
   private final boolean isShared;
@@ -122,21 +154,86 @@ final class Reading {
     this.isShared = isShared;
   }
 
-  static long weightBytes(TopicFilter filter, int partitions) {
-    return (1L + partitions) * (CURSOR_BYTES + (long) LEVEL_BYTES * filter.levels().size());
+  /** The weight once it has been retuned. */
+  Weight weight() {
+    return weightWith(null, Map.of(), Map.of());
   }
 
-  long weightBytes() {
-    long bytes =
-        interests.values().stream()
-            .mapToLong(each -> weightBytes(each.filter(), 0) + 2L * each.text().length())
-            .sum();
-    for (Cursor cursor : cursors.values()) {
-      bytes +=
-          CURSOR_BYTES
-              + LEVEL_BYTES * cursor.filters.stream().mapToLong(each -> each.levels().size()).sum();
+  /**
+   * The weight that it would have with cursors in more partitions, and maybe with a new
+   * subscription that begins at {@code offsets}.
+   */
+  Weight weightWith(
+      @Nullable Interest more, Map<Long, String> partitions, Map<Long, Long> offsets) {
+    var filters = new ArrayList<>(allFilters());
+    var texts = new ArrayList<>(interests.keySet());
+    texts.addAll(endedFilters);
+    if (more != null) {
+      filters.add(more.filter());
+      texts.add(more.text());
     }
-    return bytes;
+    long heapBytes = (long) CURSOR_BYTES * filters.size() + treeBytes(filters);
+    long savedBytes = 0;
+    for (String text : texts) {
+      heapBytes += 4L * text.length();
+      savedBytes += 2 * savedBytes(text); // It is named again while it is owed retained messages.
+    }
+    var streams = new HashMap<>(partitions);
+    for (Cursor cursor : cursors.values()) {
+      if (!sources.settled().isGone(cursor.partitionId)) {
+        streams.put(cursor.partitionId, presentName(cursor));
+      }
+      var starts = new ArrayList<>(cursor.starts.keySet());
+      if (more != null && offsets.getOrDefault(cursor.partitionId, AT_END) > cursor.readOffset) {
+        starts.add(more.text());
+      }
+      heapBytes += (long) START_BYTES * starts.size();
+      savedBytes += starts.stream().mapToLong(Reading::savedBytes).sum();
+    }
+    Function<String, List<TopicFilter>> filtersOf = byStream(filters);
+    for (String stream : streams.values()) {
+      heapBytes += CURSOR_BYTES + treeBytes(filtersOf.apply(stream));
+      savedBytes += SAVED_NUMBERS_BYTES + stream.length();
+    }
+    return new Weight(streams.size(), heapBytes, savedBytes);
+  }
+
+  private static long treeBytes(List<TopicFilter> filters) {
+    return LEVEL_BYTES * filters.stream().mapToLong(each -> each.levels().size()).sum();
+  }
+
+  private static long savedBytes(String text) {
+    return SAVED_NUMBERS_BYTES + (long) Utils.utf8Length(text);
+  }
+
+  private List<TopicFilter> allFilters() {
+    return Stream.concat(
+            interests.values().stream().map(Interest::filter),
+            endedFilters.stream().map(TopicFilter::of))
+        .toList();
+  }
+
+  /** Gives those of the filters that a stream's messages may match. */
+  private Function<String, List<TopicFilter>> byStream(List<TopicFilter> filters) {
+    var known = new HashMap<String, List<TopicFilter>>();
+    return stream ->
+        known.computeIfAbsent(
+            stream,
+            _ -> filters.stream().filter(each -> sources.topics().mayMatch(each, stream)).toList());
+  }
+
+  private String presentName(Cursor cursor) {
+    Topic stream = sources.cluster().metadata().topicOf(cursor.partitionId);
+    return stream == null ? cursor.stream : stream.name();
+  }
+
+  Stream<Interest> interestsIn(String topic) {
+    List<String> levels = TopicFilter.levelsOf(topic);
+    return interests.values().stream().filter(each -> each.filter().matches(levels));
+  }
+
+  List<Cursor> cursorsWithOffsets() {
+    return cursors.values().stream().filter(Cursor::hasOffset).toList();
   }
 
   /** The partition's cursor. A new one begins at {@code offset}. */
@@ -144,35 +241,58 @@ final class Reading {
     return cursors.computeIfAbsent(partitionId, _ -> new Cursor(partitionId, stream, offset));
   }
 
-  /** Whether a subscription has yet to get this message from its stream. */
-  boolean willBring(Interest interest, StoredMessage stored) {
+  /** The cursor that will bring a subscription this message, if the stream still has it by then. */
+  @Nullable Cursor cursorBefore(Interest interest, StoredMessage stored) {
     Cursor cursor = cursors.get(stored.partitionId());
     return cursor != null
-        && stored.offset()
-            >= Math.max(cursor.sentBelow, cursor.starts.getOrDefault(interest.text(), 0L));
+            && cursor.hasOffset()
+            && stored.offset()
+                >= Math.max(cursor.sentBelow, cursor.starts.getOrDefault(interest.text(), 0L))
+        ? cursor
+        : null;
   }
 
   /** Has a new subscription begin at this offset of a partition. */
   void begin(Interest interest, long partitionId, String stream, long offset) {
-    cursorAt(partitionId, stream, offset).starts.put(interest.text(), offset);
+    Cursor cursor = cursorAt(partitionId, stream, offset);
+    if (!cursor.hasOffset()) {
+      cursor.moveTo(offset);
+    } else if (offset > cursor.readOffset) {
+      cursor.starts.put(interest.text(), offset);
+    }
+  }
+
+  /** The partitions whose cursors are to begin {@link #AT_END}. */
+  Stream<Long> unknownEnds() {
+    return cursors.values().stream()
+        .filter(each -> !each.hasOffset())
+        .map(each -> each.partitionId);
+  }
+
+  void onEnd(long partitionId, long offset) {
+    Cursor cursor = cursors.get(partitionId);
+    if (cursor != null && !cursor.hasOffset()) {
+      cursor.moveTo(offset);
+      cursor.open();
+    }
   }
 
   /** Has each cursor read what the subscriptions now ask of it, and drops those of no more use. */
   void retune() {
-
+    Function<String, List<TopicFilter>> filtersOf = byStream(allFilters());
     for (Cursor cursor : List.copyOf(cursors.values())) {
-
+      boolean isLive = sources.cluster().metadata().topicOf(cursor.partitionId) != null;
+      String stream = presentName(cursor);
       List<TopicFilter> filters =
-          interests.values().stream()
-              .map(Interest::filter)
-              .filter(
-                  each ->
-                      sources.topics().mayMatch(each, cursor.stream)
-                          && !sources.settled().isDeleted(cursor.partitionId))
-              .toList();
-      if (!filters.equals(cursor.filters)) {
+          sources.settled().isGone(cursor.partitionId) ? List.of() : filtersOf.apply(stream);
+      if (!filters.equals(cursor.filters)
+          || !stream.equals(cursor.stream)
+          || isLive != cursor.isLive) {
         cursor.close();
         cursor.filters = filters;
+        cursor.stream = stream;
+        cursor.isLive = isLive;
+        cursor.starts.keySet().retainAll(interests.keySet());
         cursor.open();
       }
       if (filters.isEmpty()) {
@@ -195,7 +315,7 @@ final class Reading {
   void writeCursors(Encoder out) {
     catchUp();
     out.list(
-        cursors.values(),
+        cursorsWithOffsets(),
         cursor ->
             out.number(cursor.partitionId)
                 .text(cursor.stream)

@@ -76,7 +76,7 @@ final class ShareMember {
   private List<SharePosition> positions() {
     reading.catchUp();
     var positions = new ArrayList<SharePosition>();
-    for (Reading.Cursor cursor : reading.cursors.values()) {
+    for (Reading.Cursor cursor : reading.cursorsWithOffsets()) {
       long doneBelow = unacknowledged.doneBelow(cursor);
       positions.add(
           new SharePosition(

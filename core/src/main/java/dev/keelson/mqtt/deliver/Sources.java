@@ -23,6 +23,7 @@ public record Sources(
     Partitions partitions,
     TopicMap topics,
     Feeds feeds,
+    PageRoom pageRoom,
     MqttState state,
     MemoryAccount.Share memory,
     AtomicInteger wideSubscribers) {}

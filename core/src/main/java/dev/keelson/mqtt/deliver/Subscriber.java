@@ -4,19 +4,25 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.access.Rights;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.state.MqttState;
 import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.state.SettledMetadata;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.mqtt.topic.TopicFilter;
+import dev.keelson.partition.Partitions;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,6 +33,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's subscriptions. Each begins where its partitions ended when it was made, and the
@@ -36,6 +43,13 @@ import org.apache.kafka.common.acl.AclOperation;
 public final class Subscriber {
   public static final int MAX_SUBSCRIPTIONS = 256;
   private static final int MAX_PARTITIONS = 10_000;
+
+  /** A session is saved as one record. The rest of a batch is for what it comes to hold later. */
+  private static final int MAX_SAVED_BYTES = Partitions.MAX_BATCH_BYTES / 2;
+
+  /** The last save of a session up to this size needs no memory beyond its connection's. */
+  private static final int SMALL_SAVED_BYTES = 4 << 10;
+
   private static final int STREAM_VISITS_PER_TICK = 100_000;
 
   /** After a node's death, what was acknowledged at QoS 1 within this time may come again. */
@@ -65,9 +79,6 @@ public final class Subscriber {
   private final Reading own;
   private final Map<String, ShareMember> shares = new TreeMap<>();
 
-  /** The subscriptions whose retained messages are not all acknowledged. */
-  private final Set<String> owedRetained = new TreeSet<>();
-
   /**
    * A partition from this id on is newer than every subscription, and so is read from its start.
    */
@@ -77,34 +88,34 @@ public final class Subscriber {
   private long metadataVersion;
 
   private long reviewedVersion = -1;
-  private long chargedBytes;
+  private Weight charged = Weight.NONE;
+  private @Nullable EndSearch endSearch;
+  private boolean mayLackEnds;
   private long savedNanos;
   private boolean hasNews;
   private boolean isWide;
 
   private boolean isClosed;
 
-  /** {@code window} is how many messages the client lets be unacknowledged. */
+  /**
+   * {@code window} is how many messages the client lets be unacknowledged, or 0 if it cannot say.
+   */
   public Subscriber(
       Sources sources, Recipient client, Rights rights, SessionName name, int window) {
     this.sources = sources;
     this.client = client;
     this.rights = rights;
     this.name = name;
-    outflow = new Outflow(sources, client, rights, mark(), window);
+    outflow = new Outflow(sources, client, rights, name, window);
     own = outflow.own;
     savedNanos = sources.loops().nanos();
-  }
-
-  private String mark() {
-    return Long.toHexString(name.hash());
   }
 
   /** Marks a message of this client's, if one of its subscriptions must pass over those. */
   public ApplicationMessage marked(ApplicationMessage message) {
     for (Interest each : own.interests.values()) {
       if (each.skipsOwn() && each.filter().matches(TopicFilter.levelsOf(message.topic()))) {
-        return message.with(ApplicationMessage.SESSION, mark());
+        return message.with(ApplicationMessage.SESSION, outflow.ownMark);
       }
     }
     return message;
@@ -128,18 +139,13 @@ public final class Subscriber {
 
   /** {@code done} gets the codes for SUBACK, once the subscriptions would outlive this node. */
   public void subscribe(List<Interest> asked, Consumer<List<ReasonCode>> done) {
-    subscribeNext(asked, new ArrayList<>(), new ArrayList<>(), done);
+    subscribeNext(asked, new ArrayList<>(), done);
   }
 
   /** One at a time, so that a long list costs no more at once than a short one. */
   private void subscribeNext(
-      List<Interest> asked,
-      List<ReasonCode> codes,
-      List<Interest> wantRetained,
-      Consumer<List<ReasonCode>> done) {
+      List<Interest> asked, List<ReasonCode> codes, Consumer<List<ReasonCode>> done) {
     if (codes.size() == asked.size()) {
-      wantRetained.forEach(each -> owedRetained.add(each.text()));
-      wantRetained.forEach(outflow.retained::add);
       client.onceSaved(
           () -> {
             done.accept(codes);
@@ -150,55 +156,80 @@ public final class Subscriber {
     }
     outflow.isPaused = true;
     Interest interest = asked.get(codes.size());
-    Set<Long> partitionIds = partitionsOf(interest).keySet();
-    ReasonCode code = judge(interest, partitionIds.size());
-    if (!client.areRightsKnown()) {
-      client.close(RIGHTS_UNKNOWN);
-      return;
-    }
-    codes.add(code);
-    Runnable next = () -> subscribeNext(asked, codes, wantRetained, done);
-    boolean isNew = !has(interest.text());
+    Consumer<ReasonCode> next =
+        code -> {
+          if (client.areRightsKnown()) {
+            codes.add(code);
+            subscribeNext(asked, codes, done);
+          } else {
+            client.close(RIGHTS_UNKNOWN);
+          }
+        };
+    Map<Long, String> partitions = partitionsOf(List.of(interest));
+    ReasonCode code = judge(interest, partitions, Map.of());
     findEnds(
-        isNew && !code.isFailure() ? partitionIds : Set.of(),
+        has(interest.text()) || code.isFailure() ? Set.of() : partitions.keySet(),
         ends -> {
           if (code.isFailure()) {
-            next.run();
-            return;
+            next.accept(code);
+          } else {
+            add(interest, ends, next);
           }
-          if (!interest.isShared()
-              && (interest.retained() == Interest.RetainedWish.ALWAYS
-                  || (isNew && interest.retained() == Interest.RetainedWish.IF_NEW))) {
-            wantRetained.add(interest);
+        });
+  }
+
+  private void findEnds(Set<Long> partitionIds, Consumer<Map<Long, Long>> then) {
+    EndSearch.run(
+        sources,
+        partitionIds,
+        MqttState.PATIENCE_NANOS,
+        client,
+        search -> {
+          Map<Long, Long> ends = search.takeFound();
+          Metadata metadata = sources.cluster().metadata();
+          if (partitionIds.stream()
+              .anyMatch(id -> !ends.containsKey(id) && metadata.topicOf(id) != null)) {
+            client.close(ReasonCode.BUSY);
+          } else if (!isClosed) {
+            then.accept(ends);
           }
-          add(interest, ends, next);
         });
   }
 
   /** One that replaces a subscription with the same filter goes on unbroken [MQTT-3.8.4-4]. */
-  private void add(Interest interest, Map<Long, Long> ends, Runnable then) {
-    review(); // The earlier subscriptions must come first to a new partition, to begin at its
-    // start.
-    NavigableMap<Long, String> partitions = partitionsOf(interest);
+  private void add(Interest interest, Map<Long, Long> ends, Consumer<ReasonCode> then) {
+    // The earlier subscriptions must come first to a new partition, to begin at its start.
+    review();
+    Map<Long, String> partitions = partitionsOf(List.of(interest));
     if (!client.areRightsKnown()) {
       client.close(RIGHTS_UNKNOWN); // It would have been given no partitions.
     }
     if (isClosed) {
       return;
     }
+    own.catchUp();
+    ReasonCode code = judge(interest, partitions, ends);
+    if (code.isFailure()) {
+      then.accept(code);
+      return;
+    }
     ShareMember member = interest.isShared() ? memberFor(interest) : null;
     Reading reading = member == null ? own : member.reading;
-    if (reading.interests.put(interest.text(), interest) == null) {
+    boolean isNew = reading.interests.put(interest.text(), interest) == null;
+    if (isNew) {
       // A partition that has appeared since the ends were asked for is newer than the subscription.
       partitions.forEach(
           (id, stream) -> reading.begin(interest, id, stream, ends.getOrDefault(id, 0L)));
     }
     reading.retune();
     recount();
+    if (interest.wantsRetained(isNew)) {
+      outflow.retained.add(interest, isNew);
+    }
     if (member == null) {
-      then.run();
+      then.accept(code);
     } else {
-      member.report(then);
+      member.report(() -> then.accept(code));
     }
   }
 
@@ -211,35 +242,53 @@ public final class Subscriber {
     return own.interests.containsKey(text) || shares.containsKey(text);
   }
 
-  private ReasonCode judge(Interest interest, int partitions) {
+  private ReasonCode judge(Interest interest, Map<Long, String> partitions, Map<Long, Long> ends) {
     if (interest.text().length() > TopicFilter.MAX_CHARS
         || interest.filter().levels().size() > TopicFilter.MAX_LEVELS) {
       return FILTER_TOO_LONG;
     } else if (!mayRead(interest)) {
       return ReasonCode.NOT_AUTHORIZED;
     }
-    boolean fits =
-        own.interests.size() + shares.size() < MAX_SUBSCRIPTIONS
-            && hasRoomFor(interest, partitions);
-    return (fits || has(interest.text())) && outflow.retained.size() <= MAX_SUBSCRIPTIONS
+    return has(interest.text()) || hasRoomFor(interest, partitions, ends)
         ? new ReasonCode(interest.grantedQos(), "")
         : TOO_MANY;
   }
 
-  private boolean hasRoomFor(Interest interest, int partitions) {
+  private boolean hasRoomFor(
+      Interest interest, Map<Long, String> partitions, Map<Long, Long> ends) {
+    if (own.interests.size() + shares.size() >= MAX_SUBSCRIPTIONS
+        || own.endedFilters.size() > MAX_SUBSCRIPTIONS) {
+      return false;
+    }
+    Reading reading = interest.isShared() ? new Reading(sources, outflow.inbox, true) : own;
+    Weight weight =
+        readings().stream()
+            .filter(each -> !each.equals(reading))
+            .map(Reading::weight)
+            .reduce(reading.weightWith(interest, partitions, ends), Weight::plus);
+    return weight.savedBytes() <= MAX_SAVED_BYTES && hasRoomFor(weight);
+  }
+
+  /** A session grows to half of what is free at most, so there is always room for smaller ones. */
+  private boolean hasRoomFor(Weight weight) {
     MemoryAccount.Share memory = sources.memory();
-    return readings().stream().mapToInt(each -> each.cursors.size()).sum() + partitions
-            <= MAX_PARTITIONS
-        && chargedBytes + Reading.weightBytes(interest.filter(), partitions)
-            <= (memory.limitBytes() - memory.usedBytes()) / 2;
+    return weight.partitions() <= MAX_PARTITIONS
+        && weight.totalBytes()
+            <= Math.max(charged.totalBytes(), (memory.limitBytes() - memory.usedBytes()) / 2);
   }
 
   public List<ReasonCode> unsubscribe(List<String> texts) {
     var codes = new ArrayList<ReasonCode>();
+    outflow.unacknowledged.onUnsubscribed();
+    boolean hasBegunDeliveries = outflow.unacknowledged.mayHaveOrphans();
     for (String text : texts) {
       codes.add(has(text) ? ReasonCode.SUCCESS : NO_SUCH_SUBSCRIPTION);
-      own.interests.remove(text);
-      owedRetained.remove(text);
+      if (own.interests.remove(text) != null) {
+        outflow.retained.cancel(text);
+        if (hasBegunDeliveries) {
+          own.endedFilters.add(text);
+        }
+      }
       ShareMember member = shares.remove(text);
       if (member != null) {
         member.leave(0);
@@ -252,12 +301,18 @@ public final class Subscriber {
 
   // Following the streams.
 
-  /** The partitions that the client may read for a subscription, with their streams' names. */
-  private NavigableMap<Long, String> partitionsOf(Interest interest) {
+  /** The partitions that the client may read for these subscriptions, with their streams' names. */
+  private NavigableMap<Long, String> partitionsOf(Collection<Interest> interests) {
     Metadata metadata = sources.cluster().metadata();
-    Set<String> names = sources.topics().streamsFor(interest.filter());
+    var names = new TreeSet<String>();
+    boolean isAny = false;
+    for (Interest each : interests) {
+      Set<String> named = sources.topics().streamsFor(each.filter());
+      isAny |= named == null;
+      names.addAll(requireNonNullElse(named, Set.of()));
+    }
     Stream<Topic> streams =
-        names == null
+        isAny
             ? metadata.topicsInAnyOrder().stream()
             : names.stream().map(metadata::topic).filter(Objects::nonNull);
     var found = new TreeMap<Long, String>();
@@ -272,62 +327,104 @@ public final class Subscriber {
   }
 
   /**
-   * Gives the subscriptions the partitions that have been created, or opened to the client, since.
+   * Gives the subscriptions the partitions that have been created, brought back or opened to the
+   * client since. All of that is weighed before any of it is read.
    */
   private void review() {
     SettledMetadata.Mark metadata = sources.settled().mark();
     if (metadata.version() < metadataVersion || metadata.contentVersion() == reviewedVersion) {
       return;
     }
+    var missing = new LinkedHashMap<Reading, Map<Long, String>>();
+    Weight weight = Weight.NONE;
+    for (Reading reading : readings()) {
+      Map<Long, String> partitions = partitionsOf(reading.interests.values());
+      partitions.keySet().removeIf(reading.cursors::containsKey);
+      missing.put(reading, partitions);
+      weight = weight.plus(reading.weightWith(null, partitions, Map.of()));
+      if (!hasRoomFor(weight)) {
+        client.close(TOO_MANY);
+        return;
+      }
+    }
+    if (!client.areRightsKnown()) {
+      return;
+    }
+    stopEndSearch();
+    missing.forEach(this::extend);
     reviewedVersion = metadata.contentVersion();
     metadataVersion = metadata.version();
-    for (Reading reading : readings()) {
-      var opened = new TreeMap<Long, String>();
-      for (Interest interest : reading.interests.values()) {
-        NavigableMap<Long, String> missing = partitionsOf(interest);
-        missing.keySet().removeIf(reading.cursors::containsKey);
-        if (!missing.isEmpty() && !hasRoomFor(interest, missing.size())) {
-          client.close(TOO_MANY);
-          return;
-        }
-        missing.tailMap(nextPartitionId).forEach((id, stream) -> reading.cursorAt(id, stream, 0));
-        opened.putAll(missing.headMap(nextPartitionId));
-      }
-      reading.retune();
-      beginAtEnds(reading, opened);
-    }
-    if (client.areRightsKnown()) {
-      nextPartitionId = metadata.nextPartitionId();
-    }
+    nextPartitionId = metadata.nextPartitionId();
+    outflow.unacknowledged.enter(sources.state().historyOf(name));
     recount();
+    mayLackEnds = true;
+    searchForEnds();
   }
 
-  private void beginAtEnds(Reading reading, Map<Long, String> partitions) {
-    if (!partitions.isEmpty()) {
-      findEnds(
-          partitions.keySet(),
-          ends -> {
-            partitions.forEach(
-                (id, stream) -> reading.cursorAt(id, stream, ends.getOrDefault(id, 0L)));
-            reading.retune();
-            recount();
-            hasNews = true;
-          });
-    }
-  }
-
-  private void findEnds(Set<Long> partitionIds, Consumer<Map<Long, Long>> then) {
-    EndSearch.run(
-        sources,
-        partitionIds,
-        client,
-        ends -> {
-          if (ends == null) {
-            client.close(ReasonCode.BUSY);
-          } else if (!isClosed) {
-            then.accept(ends);
+  private void extend(Reading reading, Map<Long, String> partitions) {
+    var fromStart = new ArrayList<Long>();
+    partitions.forEach(
+        (id, stream) -> {
+          if (reading.cursorAt(id, stream, firstOffsetIn(id)).readOffset == 0) {
+            fromStart.add(id);
           }
         });
+    if (reading.equals(own)) {
+      outflow.keyOrder.onAdded(fromStart);
+    }
+    reading.retune();
+  }
+
+  /** Where to begin in a partition that the last review did not give the session. */
+  private long firstOffsetIn(long partitionId) {
+    Metadata metadata = sources.cluster().metadata();
+    Placement placement = metadata.placement(partitionId);
+    if (placement == null || partitionId >= nextPartitionId) {
+      return 0;
+    } else if (placement.recovery().version() > metadataVersion) {
+      return placement.recovery().resumeOffset(); // Its deletion may have been undone.
+    }
+    boolean mayBeMerged =
+        partitionId < History.idOf(metadata) && placement.version() > metadataVersion;
+    return mayBeMerged ? 0 : Reading.AT_END;
+  }
+
+  /** A partition that is down is asked again at each tick, and holds up no other. */
+  private void searchForEnds() {
+    takeEnds();
+    if (mayLackEnds && endSearch == null) {
+      List<Long> unknown =
+          Stream.concat(
+                  readings().stream().flatMap(Reading::unknownEnds), outflow.keyOrder.unknownEnds())
+              .distinct()
+              .toList();
+      mayLackEnds = !unknown.isEmpty();
+      endSearch = mayLackEnds ? EndSearch.run(sources, unknown, 0, client, this::onSearched) : null;
+    }
+  }
+
+  private void onSearched(EndSearch search) {
+    if (search.equals(endSearch)) {
+      stopEndSearch();
+      outflow.sendMore();
+    }
+  }
+
+  private void stopEndSearch() {
+    takeEnds();
+    if (endSearch != null) {
+      endSearch.cancel();
+      endSearch = null;
+    }
+  }
+
+  private void takeEnds() {
+    if (endSearch != null) {
+      Map<Long, Long> ends = endSearch.takeFound();
+      readings().forEach(reading -> ends.forEach(reading::onEnd));
+      ends.forEach(outflow.keyOrder::onEnd);
+      hasNews |= !ends.isEmpty();
+    }
   }
 
   private List<Reading> readings() {
@@ -335,10 +432,16 @@ public final class Subscriber {
         .toList();
   }
 
+  private Weight weight() {
+    return readings().stream().map(Reading::weight).reduce(Weight.NONE, Weight::plus);
+  }
+
   private void recount() {
-    long bytes = isClosed ? 0 : readings().stream().mapToLong(Reading::weightBytes).sum();
-    sources.memory().charge(bytes - chargedBytes);
-    chargedBytes = bytes;
+    Weight weight = isClosed ? Weight.NONE : weight();
+    sources.memory().charge(weight.totalBytes() - charged.totalBytes());
+    charged = weight;
+    outflow.unacknowledged.usesQos2 =
+        own.interests.values().stream().anyMatch(each -> each.qos() == 2);
     boolean wasWide = isWide;
     isWide =
         !isClosed
@@ -356,9 +459,11 @@ public final class Subscriber {
     if (isClosed || isBehind()) {
       return;
     }
-    if (outflow.unacknowledged.hasLeftovers()) {
-      own.catchUp();
-      outflow.unacknowledged.endThoseNotToRepeat();
+    searchForEnds();
+    if (!own.endedFilters.isEmpty() && !outflow.unacknowledged.mayHaveOrphans()) {
+      own.endedFilters.clear();
+      own.retune();
+      recount();
     }
     outflow.tick();
     shares.values().forEach(member -> member.report(() -> {}));
@@ -390,8 +495,12 @@ public final class Subscriber {
   // The client's answers.
 
   /** For PUBACK, for PUBCOMP, and for a PUBREC that refuses the message. */
-  public void onDone(int packetId) {
-    outflow.unacknowledged.remove(packetId);
+  public void onDone(int packetId, boolean isPubcomp) {
+    if (isPubcomp) {
+      outflow.unacknowledged.complete(packetId);
+    } else {
+      outflow.unacknowledged.remove(packetId);
+    }
     hasNews = true;
     outflow.sendMore();
   }
@@ -408,7 +517,7 @@ public final class Subscriber {
     }
   }
 
-  /** The messages that have left the inbox, and are not yet in the socket. */
+  /** For the topics of the retained messages that are under way. */
   public long heldBytes() {
     return outflow.heldBytes();
   }
@@ -416,19 +525,44 @@ public final class Subscriber {
   // The session.
 
   public void write(Encoder out) {
-    if (outflow.retained.isDone() && !outflow.unacknowledged.hasRetained()) {
-      owedRetained.clear();
-    }
     hasNews = false;
     outflow.hasSent = false;
     out.number(nextPartitionId).number(metadataVersion);
     out.list(
         readings().stream().flatMap(each -> each.interests.values().stream()).toList(),
         each -> each.write(out));
-    out.list(owedRetained, out::text);
+    Unacknowledged unacknowledged = outflow.unacknowledged;
+    Collection<Unacknowledged.Retained> begun = unacknowledged.retained().values();
+    List<String> owed =
+        Stream.concat(
+                outflow.retained.creditors(),
+                begun.stream().flatMap(each -> own.interestsIn(each.topic())))
+            .map(Interest::text)
+            .distinct()
+            .toList();
+    out.list(owed, out::text);
     own.writeCursors(out);
-    outflow.unacknowledged.write(out, own);
-    out.end();
+    unacknowledged.write(out, own);
+    out.ignorable(1, owed.isEmpty() && begun.isEmpty(), true, _ -> writeRetained(out))
+        .ignorable(2, outflow.keyOrder.isEmpty(), true, _ -> outflow.keyOrder.write(out))
+        .ignorable(3, own.endedFilters.isEmpty(), true, _ -> out.list(own.endedFilters, out::text))
+        .ignorable(
+            4, unacknowledged.isOfFirstHistory(), true, _ -> unacknowledged.writeHistory(out))
+        .end();
+  }
+
+  private void writeRetained(Encoder out) {
+    outflow.unacknowledged.writeRetained(out);
+    outflow.retained.write(out, List.copyOf(own.interests.keySet()));
+  }
+
+  private RetainedSearch readRetained(Decoder in) {
+    outflow.unacknowledged.readRetained(in);
+    outflow
+        .unacknowledged
+        .retained()
+        .forEach((sent, place) -> outflow.retained.addRepeat(sent, place.topic()));
+    return outflow.retained.read(in, List.copyOf(own.interests.values()));
   }
 
   public Subscriber read(Decoder in) {
@@ -437,15 +571,39 @@ public final class Subscriber {
     for (Interest each : in.list(() -> Interest.read(in))) {
       (each.isShared() ? memberFor(each).reading : own).interests.put(each.text(), each);
     }
-    owedRetained.addAll(in.list(in::text));
-    owedRetained.forEach(text -> outflow.retained.add(requireNonNull(own.interests.get(text))));
+    List<String> owed = in.list(in::text);
     own.readCursors(in);
     outflow.unacknowledged.read(in, own);
+    if (in.tagged(1, () -> readRetained(in)) == null) {
+      owed.forEach(text -> outflow.retained.add(requireNonNull(own.interests.get(text)), true));
+    }
+    var _ = in.tagged(2, () -> outflow.keyOrder.read(in));
+    own.endedFilters.addAll(in.tagged(3, () -> in.list(in::text), List.of()));
+    var _ = in.tagged(4, () -> outflow.unacknowledged.readHistory(in));
     return in.end(this);
+  }
+
+  /**
+   * Takes the memory for a session that has been {@linkplain #read read}, or refuses its client.
+   */
+  public void resume() {
+    if (hasRoomFor(weight())) {
+      recount();
+      review();
+    } else {
+      client.close(TOO_MANY);
+    }
   }
 
   public void close() {
     isClosed = true;
+    stopEndSearch();
+    if (client.expirySeconds() > 0 && charged.savedBytes() > SMALL_SAVED_BYTES) {
+      long bytes = charged.bytesWhileSaving();
+      MemoryAccount.Share memory = sources.memory();
+      memory.charge(bytes);
+      sources.loops().current().schedule(MqttState.PATIENCE_NANOS, () -> memory.charge(-bytes));
+    }
     shares.values().forEach(member -> member.leave(client.expirySeconds()));
     own.close();
     outflow.close();

@@ -1,11 +1,15 @@
 package dev.keelson.mqtt.deliver;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.mqtt.topic.ReasonCode;
+import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +25,20 @@ final class Unacknowledged {
   private static final int MAX_PACKET_ID = 0xffff;
   private static final int MAX_WINDOW = 128;
 
+  /**
+   * Mosquitto, as a bridge, drops what goes beyond this at QoS 2, and cannot say so in MQTT 3.1.1.
+   */
+  private static final int UNSTATED_QOS_2_WINDOW = 20;
+
   /** Each connection can leave a window's worth, for a partition that the next cannot read. */
   private static final int MAX_KEPT = 32 * MAX_WINDOW;
+
+  /** Where a retained message is found again, and what tells it from its topic's next. */
+  record Retained(String topic, long partitionId, long offset) {
+    static Retained of(StoredMessage stored) {
+      return new Retained(stored.message().topic(), stored.partitionId(), stored.offset());
+    }
+  }
 
   static final class Sent {
     final int packetId;
@@ -32,7 +48,14 @@ final class Unacknowledged {
     /** Null for a retained message, and once the client has said that it has the message. */
     Reading.@Nullable Cursor cursor;
 
+    /** Null for a stream's message, and once the client has said that it has the message. */
+    @Nullable Retained retained;
+
     boolean isOnThisConnection;
+    private boolean isReleased;
+
+    /** Whether the subscription that it was sent for may have ended. */
+    private boolean mayBeOrphan;
 
     Sent(int packetId, int qos, Reading.@Nullable Cursor cursor, long offset) {
       this.packetId = packetId;
@@ -43,18 +66,42 @@ final class Unacknowledged {
   }
 
   private final Recipient client;
-  private final int window;
+  private final int clientsWindow;
   private final Map<Integer, Sent> byPacketId = new LinkedHashMap<>();
   private int lastPacketId;
   private int onThisConnection;
+  private long topicBytes;
 
-  Unacknowledged(Recipient client, int clientsWindow) {
+  /** The history of the session's own partition, in which its packet ids were given out. */
+  private long history;
+
+  /** So many of the next packet ids may be in use at the client, unknown to the session. */
+  private int doubtfulIds;
+
+  /** Whether a subscription has QoS 2. */
+  boolean usesQos2;
+
+  Unacknowledged(Recipient client, int clientsWindow, long history) {
     this.client = client;
-    window = Math.min(clientsWindow, MAX_WINDOW);
+    this.clientsWindow = clientsWindow;
+    this.history = history;
   }
 
   boolean hasRoom() {
-    return onThisConnection < window;
+    int unstated = usesQos2 ? UNSTATED_QOS_2_WINDOW : MAX_WINDOW;
+    return onThisConnection < (clientsWindow == 0 ? unstated : Math.min(clientsWindow, MAX_WINDOW));
+  }
+
+  /** A recovery or a restore may have set the session back to before it used any packet id. */
+  void enter(long newHistory) {
+    if (newHistory != history) {
+      history = newHistory;
+      doubtfulIds = MAX_PACKET_ID;
+    }
+  }
+
+  long heldBytes() {
+    return topicBytes;
   }
 
   boolean isOverfull() {
@@ -68,7 +115,26 @@ final class Unacknowledged {
     var sent = new Sent(lastPacketId, qos, cursor, offset);
     byPacketId.put(lastPacketId, sent);
     markSent(sent);
+    if (doubtfulIds > 0) {
+      doubtfulIds--;
+      if (usesQos2) {
+        // A client that still held the id would take the new message for a repeat, and drop it.
+        client.release(sent.packetId, ReasonCode.SUCCESS);
+      }
+    }
     return sent;
+  }
+
+  Sent addRetained(int qos, StoredMessage stored) {
+    Sent sent = add(qos, null, -1);
+    setRetained(sent, Retained.of(stored));
+    return sent;
+  }
+
+  private void setRetained(Sent sent, @Nullable Retained retained) {
+    topicBytes -= sent.retained == null ? 0 : 2L * sent.retained.topic.length();
+    topicBytes += retained == null ? 0 : 2L * retained.topic.length();
+    sent.retained = retained;
   }
 
   void markSent(Sent sent) {
@@ -103,14 +169,42 @@ final class Unacknowledged {
     return onThisConnection < byPacketId.size();
   }
 
-  boolean hasRetained() {
-    return byPacketId.values().stream().anyMatch(each -> each.offset < 0);
+  /** The retained messages that the client may lack, in the order in which they were sent. */
+  Map<Sent, Retained> retained() {
+    var all = new LinkedHashMap<Sent, Retained>();
+    for (Sent each : byPacketId.values()) {
+      if (each.retained != null) {
+        all.put(each, each.retained);
+      }
+    }
+    return all;
   }
 
-  /** For PUBACK, for PUBCOMP, and for a PUBREC that refuses the message. */
+  /** Deliveries that have begun are completed all the same [MQTT-3.10.4-3]. */
+  void onUnsubscribed() {
+    byPacketId.values().forEach(each -> each.mayBeOrphan = true);
+  }
+
+  /** Whether a message of an ended subscription may have to be read again. */
+  boolean mayHaveOrphans() {
+    return byPacketId.values().stream().anyMatch(each -> each.mayBeOrphan && each.cursor != null);
+  }
+
+  /** For PUBACK, and for a PUBREC that refuses the message. */
   void remove(int packetId) {
     Sent sent = byPacketId.remove(packetId);
-    onThisConnection -= sent != null && sent.isOnThisConnection ? 1 : 0;
+    if (sent != null) {
+      onThisConnection -= sent.isOnThisConnection ? 1 : 0;
+      setRetained(sent, null);
+    }
+  }
+
+  /** For PUBCOMP, which may answer the PUBREL that came before a doubtful id's message. */
+  void complete(int packetId) {
+    Sent sent = byPacketId.get(packetId);
+    if (sent != null && sent.isReleased) {
+      remove(packetId);
+    }
   }
 
   /** For PUBREC. */
@@ -118,6 +212,8 @@ final class Unacknowledged {
     Sent sent = byPacketId.get(packetId);
     if (sent != null) {
       sent.cursor = null;
+      sent.isReleased = true;
+      setRetained(sent, null);
       markSent(sent);
     }
     client.onceSaved(
@@ -130,13 +226,13 @@ final class Unacknowledged {
    * Ends the exchanges whose messages are not going to be sent again: the client has them, or they
    * are gone, or are no longer its to read. At QoS 2 the client may be holding the packet id.
    */
-  void endThoseNotToRepeat() {
+  void endThoseNotToRepeat(Predicate<Sent> isBeingSought) {
     for (Sent sent : List.copyOf(byPacketId.values())) {
       Reading.Cursor cursor = sent.cursor;
       boolean isAhead =
-          cursor != null
-              && cursor.readOffset <= sent.offset
-              && cursor.equals(cursor.reading().cursors.get(cursor.partitionId));
+          cursor == null
+              ? sent.retained != null && isBeingSought.test(sent)
+              : cursor.readOffset <= sent.offset && !cursor.isDropped();
       if (sent.isOnThisConnection || isAhead) {
         continue;
       }
@@ -162,13 +258,47 @@ final class Unacknowledged {
                     .number(each.offset));
   }
 
+  void writeRetained(Encoder out) {
+    out.list(
+        retained().entrySet(),
+        each ->
+            out.number(each.getKey().packetId)
+                .text(each.getValue().topic)
+                .number(each.getValue().partitionId)
+                .number(each.getValue().offset));
+  }
+
+  void readRetained(Decoder in) {
+    for (int left = in.integer(); left > 0; left--) {
+      setRetained(
+          requireNonNull(byPacketId.get(in.integer())),
+          new Retained(in.text(), in.number(), in.number()));
+    }
+  }
+
+  boolean isOfFirstHistory() {
+    return history == 0 && doubtfulIds == 0;
+  }
+
+  void writeHistory(Encoder out) {
+    out.number(history).number(doubtfulIds);
+  }
+
+  Unacknowledged readHistory(Decoder in) {
+    history = in.number();
+    doubtfulIds = in.integer();
+    return this;
+  }
+
   void read(Decoder in, Reading own) {
+    history = 0;
     lastPacketId = in.integer();
     for (Sent sent :
         in.list(
             () ->
                 new Sent(in.integer(), in.integer(), own.cursors.get(in.number()), in.number()))) {
       byPacketId.put(sent.packetId, sent);
+      sent.mayBeOrphan = true;
       if (sent.cursor != null) {
         sent.cursor.moveTo(Math.min(sent.cursor.readOffset, sent.offset));
       }

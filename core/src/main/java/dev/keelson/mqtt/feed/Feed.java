@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,10 @@ final class Feed {
   private final PageMaker pages;
   private final String stream;
   private final long partitionId;
+
+  /** If so, the taps stay where they are, until their subscribers have chosen filters anew. */
+  private final BooleanSupplier isRenamed;
+
   private final Runnable onUnused;
   private final NavigableMap<Long, Cohort> cohorts = new TreeMap<>();
   private final Lane front = new Lane();
@@ -91,12 +96,14 @@ final class Feed {
       PageMaker pages,
       String stream,
       long partitionId,
+      BooleanSupplier isRenamed,
       Runnable onUnused) {
     this.stream = stream;
     this.loop = loop;
     this.partitions = partitions;
     this.pages = pages;
     this.partitionId = partitionId;
+    this.isRenamed = isRenamed;
     this.onUnused = onUnused;
   }
 
@@ -132,7 +139,8 @@ final class Feed {
     lane.offset = offset;
     Consumer<@Nullable FeedPage> take =
         page -> {
-          boolean hasMoved = page != null && page.nextOffset() != offset;
+          boolean hasMoved =
+              page != null && page.nextOffset() != offset && !isRenamed.getAsBoolean();
           if (page != null && hasMoved) {
             serve(offset, page);
           }

@@ -1,6 +1,7 @@
 package dev.keelson.mqtt.feed;
 
-import dev.keelson.loop.Loop;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.loop.PerLoop;
@@ -14,20 +15,26 @@ import java.util.concurrent.Executor;
 
 /** A node's readers of the partitions that its clients subscribe to. Any loop may call. */
 public final class Feeds {
+  /** A topic follows from its stream's name, so a partition that is renamed gets a new feed. */
+  private record Source(String stream, long partitionId) {}
+
   private final Loops loops;
+  private final Cluster cluster;
   private final Partitions partitions;
   private final PageMaker pages;
   private final MemoryAccount.Share memory;
-  private final PerLoop<Map<Long, Feed>> feeds;
+  private final PerLoop<Map<Source, Feed>> feeds;
 
   /** {@code memory} is for all the inboxes. */
   public Feeds(
       Loops loops,
+      Cluster cluster,
       Partitions partitions,
       TopicMap topics,
       Executor workers,
       MemoryAccount.Share memory) {
     this.loops = loops;
+    this.cluster = cluster;
     this.partitions = partitions;
     this.memory = memory;
     pages = new PageMaker(topics, workers);
@@ -47,24 +54,28 @@ public final class Feeds {
       long historyId,
       List<TopicFilter> filters,
       Inbox inbox) {
-    var tap = new Tap(owner, partitionId, offset, historyId, filters, inbox);
-    Loop shard = loops.shardOf(partitionId);
-    Map<Long, Feed> ofShard = feeds.of(shard);
-    shard.execute(
-        () ->
-            ofShard
-                .computeIfAbsent(
-                    partitionId,
-                    _ ->
-                        new Feed(
-                            shard,
-                            partitions,
-                            pages,
-                            stream,
-                            partitionId,
-                            () -> ofShard.remove(partitionId)))
-                .add(tap));
+    var tap = new Tap(owner, stream, partitionId, offset, historyId, filters, inbox);
+    var source = new Source(stream, partitionId);
+    loops
+        .shardOf(partitionId)
+        .execute(() -> feeds.get().computeIfAbsent(source, this::newFeed).add(tap));
     return tap;
+  }
+
+  private Feed newFeed(Source source) {
+    return new Feed(
+        loops.current(),
+        partitions,
+        pages,
+        source.stream,
+        source.partitionId,
+        () -> isRenamed(source),
+        () -> feeds.get().remove(source));
+  }
+
+  private boolean isRenamed(Source source) {
+    Topic now = cluster.metadata().topicOf(source.partitionId);
+    return now != null && !now.name().equals(source.stream);
   }
 
   /** A few more of its messages may still reach the inbox. */
@@ -73,7 +84,7 @@ public final class Feeds {
         .shardOf(tap.partitionId)
         .execute(
             () -> {
-              Feed feed = feeds.get().get(tap.partitionId);
+              Feed feed = feeds.get().get(new Source(tap.stream, tap.partitionId));
               if (feed != null) {
                 feed.remove(tap);
               }

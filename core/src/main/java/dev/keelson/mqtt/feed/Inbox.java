@@ -46,6 +46,7 @@ public final class Inbox {
 
   void add(Item item) {
     charge(item.weightBytes());
+    item.tap().itemsInInbox.incrementAndGet();
     items.add(item);
     added.incrementAndGet();
     if (!isWakeDue.getAndSet(true)) {
@@ -58,7 +59,9 @@ public final class Inbox {
   }
 
   public void remove() {
-    charge(-items.remove().weightBytes());
+    Item item = items.remove();
+    item.tap().itemsInInbox.decrementAndGet();
+    charge(-item.weightBytes());
     removed++;
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.mqtt.feed;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.partition.ReadHistory;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ public final class Tap {
   /** What its subscriber knows it by. */
   public final Object owner;
 
+  final String stream;
   final long partitionId;
   final List<TopicFilter> filters;
   final Inbox inbox;
@@ -23,14 +25,18 @@ public final class Tap {
 
   volatile @Nullable ReadHistory newHistory;
 
+  final AtomicInteger itemsInInbox = new AtomicInteger();
+
   Tap(
       Object owner,
+      String stream,
       long partitionId,
       long offset,
       long historyId,
       List<TopicFilter> filters,
       Inbox inbox) {
     this.owner = owner;
+    this.stream = stream;
     this.partitionId = partitionId;
     this.filters = filters;
     this.inbox = inbox;
@@ -41,6 +47,10 @@ public final class Tap {
   /** Not null if the tap has stopped because the partition has been recovered. */
   public @Nullable ReadHistory newHistory() {
     return newHistory;
+  }
+
+  public boolean hasItemsInInbox() {
+    return itemsInInbox.get() > 0;
   }
 
   /** All that matches before this offset has been put in the inbox. Any loop may ask. */

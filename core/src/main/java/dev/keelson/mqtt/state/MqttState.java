@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.StateClock;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class MqttState {
   /** How long a connection waits for a partition to have a leader and a majority again. */
   public static final long PATIENCE_NANOS = Nanos.seconds(10);
+
+  private static final long PAGE_PATIENCE_NANOS = Nanos.millis(500);
 
   /** Fixed, because a session's partition follows from its name. */
   private static final int PARTITIONS = 16;
@@ -156,19 +159,38 @@ public final class MqttState {
     ask(Hash.of(topic), new StateRequest.Retain(id, stored), home, done);
   }
 
-  /** In how many parts a filter's retained messages are kept. */
+  /** The parts in which a filter's retained messages are kept, as a bit for each. */
   public static int partsFor(TopicFilter filter) {
-    return filter.hasWildcard() ? PARTITIONS : 1;
+    return filter.hasWildcard() ? (1 << PARTITIONS) - 1 : 1 << partOf(filter.toString());
   }
 
-  /** Asks for the page of one part that follows a topic, or with an empty one, for the first. */
+  public static int partOf(String topic) {
+    return Math.floorMod(Hash.of(topic), PARTITIONS);
+  }
+
+  /**
+   * Asks for the page of one part that follows a topic, or with an empty one, for the first. The
+   * caller holds {@code roomBytes} for it meanwhile, so this soon gives up.
+   */
   public void findRetained(
-      TopicFilter filter, int part, String after, Executor home, Consumer<StateReply> done) {
-    ask(
-        filter.hasWildcard() ? part : Hash.of(filter.toString()),
-        new StateRequest.FindRetained(filter.toString(), after),
-        home,
-        done);
+      TopicFilter filter,
+      int part,
+      String after,
+      long roomBytes,
+      Executor home,
+      Consumer<StateReply> done) {
+    var request = new StateRequest.FindRetained(filter.toString(), after, roomBytes);
+    ask(part, request, PAGE_PATIENCE_NANOS, home, done);
+  }
+
+  /** Changes when a recovery or a restore may have set the session back. */
+  public long historyOf(SessionName name) {
+    Topic topic = cluster.metadata().topic(Topic.MQTT);
+    return topic != null
+            && cluster.metadata().fateOf(topic.partitionId(Math.floorMod(name.hash(), PARTITIONS)))
+                instanceof PartitionFate.Live live
+        ? live.history()
+        : 0;
   }
 
   /** Says how far a member of a shared subscription has got, and asks what it is to read. */
@@ -189,9 +211,18 @@ public final class MqttState {
   }
 
   private void ask(long hash, StateRequest request, Executor home, Consumer<StateReply> done) {
+    ask(hash, request, PATIENCE_NANOS, home, done);
+  }
+
+  private void ask(
+      long hash,
+      StateRequest request,
+      long patienceNanos,
+      Executor home,
+      Consumer<StateReply> done) {
     StateCalls to = callsFor(hash);
     to.loop.execute(
-        () -> to.call(request, PATIENCE_NANOS, reply -> home.execute(() -> done.accept(reply))));
+        () -> to.call(request, patienceNanos, reply -> home.execute(() -> done.accept(reply))));
   }
 
   /** The heap that the partitions led here take. */

@@ -142,7 +142,7 @@ final class RetainedKeeper {
   /** The subscription began before its first page was asked for, so only that page has to wait. */
   void find(StateRequest.FindRetained request, Consumer<StateReply> reply) {
     TopicFilter filter = TopicFilter.of(request.filter());
-    Runnable answer = () -> reply.accept(page(filter, request.after()));
+    Runnable answer = () -> reply.accept(page(filter, request.after(), request.roomBytes()));
     if (request.after().isEmpty()) {
       announced.catchUp(filter, answer);
     } else {
@@ -150,11 +150,12 @@ final class RetainedKeeper {
     }
   }
 
-  private StateReply page(TopicFilter filter, String after) {
+  private StateReply page(TopicFilter filter, String after, long roomBytes) {
     String prefix = filter.literalPrefix();
     var found = new ArrayList<StoredMessage>();
     long bytes = 0;
     int visits = 0;
+    String last = after;
     for (var each :
         (after.isEmpty() ? byTopic.tailMap(prefix, true) : byTopic.tailMap(after, false))
             .entrySet()) {
@@ -167,14 +168,19 @@ final class RetainedKeeper {
       if (!kept.isRemoval()
           && filter.matches(TopicFilter.levelsOf(each.getKey()))
           && !isDeleted.test(kept.stored().partitionId())) {
+        int weightBytes = kept.stored().message().weightBytes();
+        if (bytes + weightBytes > roomBytes) {
+          return new StateReply.RetainedPage(found, last, weightBytes);
+        }
         found.add(kept.stored());
         bytes += kept.weightBytes();
       }
+      last = each.getKey();
       if (bytes >= PAGE_BYTES || ++visits == MAX_VISITS) {
-        return new StateReply.RetainedPage(found, each.getKey());
+        return new StateReply.RetainedPage(found, last, 0);
       }
     }
-    return new StateReply.RetainedPage(found, "");
+    return new StateReply.RetainedPage(found, "", 0);
   }
 
   void tick() {

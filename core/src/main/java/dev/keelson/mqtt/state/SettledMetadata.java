@@ -28,8 +28,8 @@ public final class SettledMetadata {
     return mark;
   }
 
-  public boolean isDeleted(long partitionId) {
-    return partitionId < mark.nextPartitionId()
-        && cluster.metadata().placement(partitionId) == null;
+  /** Whether what is remembered about the partition may be dropped. */
+  public boolean isGone(long partitionId) {
+    return partitionId < mark.nextPartitionId() && cluster.metadata().isGone(partitionId);
   }
 }

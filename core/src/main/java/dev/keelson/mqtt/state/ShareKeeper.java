@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ final class ShareKeeper {
 
     final NavigableMap<Long, Long> heardMillisByMember = new TreeMap<>();
     final Map<Long, Long> readerByPartition = new HashMap<>();
+    final NavigableMap<Long, Long> namedMillisByPartition = new TreeMap<>();
     long chargedBytes;
   }
 
@@ -147,12 +150,23 @@ final class ShareKeeper {
     return hasMoved;
   }
 
-  private static List<SharePosition> assign(
-      Share share, long member, List<SharePosition> positions) {
+  /**
+   * Deals out the partitions that any member has named lately. A member cannot name one that has
+   * been down since it connected, so their own lists may differ.
+   */
+  private List<SharePosition> assign(Share share, long member, List<SharePosition> positions) {
+    long nowMillis = clock.millis();
+    Set<Long> own = positions.stream().map(SharePosition::partitionId).collect(Collectors.toSet());
+    own.forEach(partitionId -> share.namedMillisByPartition.put(partitionId, nowMillis));
+    share.namedMillisByPartition.values().removeIf(named -> named + LEASE_MILLIS < nowMillis);
+    List<Long> all = List.copyOf(share.namedMillisByPartition.keySet());
     int rank = share.heardMillisByMember.headMap(member).size();
     var assigned = new ArrayList<SharePosition>();
-    for (int i = rank; i < positions.size(); i += share.heardMillisByMember.size()) {
-      long partitionId = positions.get(i).partitionId();
+    for (int i = rank; i < all.size(); i += share.heardMillisByMember.size()) {
+      long partitionId = all.get(i);
+      if (!own.contains(partitionId)) {
+        continue;
+      }
       Long reader = share.readerByPartition.get(partitionId);
       if (reader == null || reader == member || !share.heardMillisByMember.containsKey(reader)) {
         share.readerByPartition.put(partitionId, member);

@@ -54,7 +54,7 @@ final class StateLeader {
     this.room = room;
     log = new ChangeLog(loop, leadership);
     sessions = new SessionKeeper(clock, log, room, wills);
-    retained = new RetainedKeeper(clock, log, room, streams, metadata::isDeleted);
+    retained = new RetainedKeeper(clock, log, room, streams, metadata::isGone);
     shares = new ShareKeeper(clock, log, room);
     log.load(
         this::replay,

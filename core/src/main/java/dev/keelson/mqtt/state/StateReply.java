@@ -20,7 +20,9 @@ public sealed interface StateReply {
           case 1 -> new Granted(in.flag(), in.bytes());
           case 2 -> new ClaimAgain(in.bits(), in.number());
           case 3 -> new Holders(in.list(in::bits));
-          case 4 -> new RetainedPage(in.list(() -> StoredMessage.read(in)), in.text());
+          case 4 ->
+              new RetainedPage(
+                  in.list(() -> StoredMessage.read(in)), in.text(), in.tagged(1, in::integer, 0));
           case 5 -> new Assigned(SharePosition.read(in));
           default -> throw new TooNewException("MQTT reply " + kind);
         });
@@ -66,11 +68,20 @@ public sealed interface StateReply {
     }
   }
 
-  /** The search goes on after the topic {@code last}, or has ended if that is empty. */
-  record RetainedPage(List<StoredMessage> messages, String last) implements StateReply {
+  /**
+   * The search goes on after the topic {@code last}, or has ended if that is empty.
+   *
+   * @param nextBytes the weight of the next message, if the asker's room did not hold it, or else
+   *     0. The search has then not ended. A keeper of release 0.4.0 pays no heed to the room.
+   */
+  record RetainedPage(List<StoredMessage> messages, String last, int nextBytes)
+      implements StateReply {
     @Override
     public Encoder write(Encoder out) {
-      return out.number(4).list(messages, each -> each.write(out)).text(last);
+      return out.number(4)
+          .list(messages, each -> each.write(out))
+          .text(last)
+          .ignorable(1, nextBytes, 0, out::number);
     }
   }
 

@@ -32,7 +32,8 @@ sealed interface StateRequest {
           case 3 -> new Renew(in.bits(), in.bits(), in.list(in::bits));
           case 4 -> Announce.readFields(in);
           case 5 -> new Retain(in.bits(), in.tagged(1, () -> StoredMessage.read(in)));
-          case 6 -> new FindRetained(in.text(), in.text());
+          case 6 ->
+              new FindRetained(in.text(), in.text(), in.tagged(1, in::number, Long.MAX_VALUE));
           case 7 ->
               new Report(
                   SessionName.read(in),
@@ -136,10 +137,13 @@ sealed interface StateRequest {
   }
 
   /** Asks for the retained messages that match, and whose topics come {@code after} this one. */
-  record FindRetained(String filter, String after) implements StateRequest {
+  record FindRetained(String filter, String after, long roomBytes) implements StateRequest {
     @Override
     public Encoder write(Encoder out) {
-      return out.number(6).text(filter).text(after);
+      return out.number(6)
+          .text(filter)
+          .text(after)
+          .ignorable(1, roomBytes, Long.MAX_VALUE, out::number);
     }
   }
 

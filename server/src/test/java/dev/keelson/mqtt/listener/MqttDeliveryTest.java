@@ -90,7 +90,6 @@ class MqttDeliveryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 300})
-  @KnownBug(id = "DE9", failsWith = "the settings")
   void subscribingAgainBringsRetainedMessagesThatTheirStreamHasLost(int topics) {
     cluster.withStream("config");
     truck(1).subscribe(1, "orders/7", "config/#").leave();
@@ -117,7 +116,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "DE15", failsWith = "duplicate")
   void retainedMessagesAtQos2ComeOnceThoughTheConnectionBreaks() {
     IntStream.range(0, 60).forEach(key -> mqtt.retainAtQos2("orders/" + key, "m"));
     var heldIds = new HashSet<Integer>();
@@ -133,7 +131,6 @@ class MqttDeliveryTest {
 
   @ParameterizedTest
   @CsvSource({"1, 4", "2, 6", "2, 3"})
-  @KnownBug(id = "DE12", failsWith = "the commands of")
   void aTopicKeepsItsOrderWhenPartitionsAreAdded(int before, int after) {
     cluster.withTopics(List.of(new Command.NewTopic("doors", before, 3, TopicSettings.DEFAULT)));
     truck(1).subscribe(1, "doors/#").leave();
@@ -158,7 +155,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "LE21", failsWith = "begun")
   void aDeliveryThatHadBegunBeforeAnUnsubscribeIsCompleted() {
     SimMqttClient first = truck(1).subscribe(2, "orders");
     cluster.publish("orders", "begun");
@@ -173,7 +169,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "PU9", failsWith = "Expected size: 20")
   void aClientThatCannotStateItsWindowHasTwentyMessagesAtQos2UnderWay() {
     SimMqttClient bridge =
         mqtt.connect(2, Packets.connect(MQTT_3_1_1, "bridge").build()).subscribe(2, "orders");

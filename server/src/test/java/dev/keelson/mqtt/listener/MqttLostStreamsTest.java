@@ -5,7 +5,6 @@ import static dev.keelson.mqtt.listener.Packets.reply;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
@@ -68,7 +67,6 @@ class MqttLostStreamsTest {
   }
 
   @Test
-  @KnownBug(id = "BU13", failsWith = "after the restore")
   void aSessionThatSawAStreamDeletedGetsWhatFollowsItsRestore() {
     SimMqtt mqtt = withBackup();
     SimMqttClient first = truck(mqtt, 1).subscribe(1, "orders/7");
@@ -84,7 +82,6 @@ class MqttLostStreamsTest {
   }
 
   @Test
-  @KnownBug(id = "DS1", failsWith = "for old")
   void aStreamThatComesBackUnderAnotherNameHasTheTopicsOfThatName() {
     SimMqtt mqtt = withBackup();
     mqtt.publish("orders/7", "first");
@@ -102,7 +99,6 @@ class MqttLostStreamsTest {
   }
 
   @Test
-  @KnownBug(id = "OP11", failsWith = "after the merge")
   void aSessionThatConnectedWhileTheControllerLackedAStreamGetsItAfterTheMerge() {
     Simulation cluster = Simulation.setup(6).start().awaitReady();
     var mqtt = new SimMqtt(cluster);
@@ -137,7 +133,6 @@ class MqttLostStreamsTest {
   }
 
   @Test
-  @KnownBug(id = "RE4", failsWith = "orders new")
   void aRestoredSessionGivesNoNewMessageAPacketIdThatItsClientHolds() {
     SimMqtt old = withBackup();
     SimMqttClient first = truck(old, 1).subscribe(2, "orders");
@@ -171,7 +166,6 @@ class MqttLostStreamsTest {
   }
 
   @Test
-  @KnownBug(id = "DE19", failsWith = "jobs healthy")
   void aSharedSubscriptionGoesOnBesideAPartitionThatIsDown() {
     SimMqtt mqtt = withOnePartitionOnEachSide();
     truck(mqtt, 1).subscribe(1, "$share/workers/jobs/#").leave();
@@ -188,7 +182,6 @@ class MqttLostStreamsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"jobs/#", "other/#"})
-  @KnownBug(id = "LE17", failsWith = "jobs healthy")
   void retainedMessagesThatAreOutOfReachHoldNoOtherMessageBack(String filter) {
     SimMqtt mqtt = withOnePartitionOnEachSide();
     SimMqttClient client = mqtt.connect(1).subscribe(1, "jobs/#");

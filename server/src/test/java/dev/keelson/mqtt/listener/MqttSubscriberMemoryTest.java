@@ -6,7 +6,6 @@ import static dev.keelson.mqtt.listener.Packets.reply;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.MemoryAccount;
@@ -14,13 +13,13 @@ import dev.keelson.mqtt.deliver.Sources;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryUsage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -45,13 +44,26 @@ class MqttSubscriberMemoryTest {
     return IntStream.range(0, count).mapToObj(each).toArray(String[]::new);
   }
 
+  /** Of the whole simulation. The collector's padding does not count. */
   private static long liveBytes() {
-    ManagementFactory.getMemoryMXBean().gc();
-    return ManagementFactory.getMemoryPoolMXBeans().stream()
-        .map(MemoryPoolMXBean::getCollectionUsage)
-        .filter(Objects::nonNull)
-        .mapToLong(MemoryUsage::getUsed)
-        .sum();
+    try {
+      var histogram =
+          (String)
+              ManagementFactory.getPlatformMBeanServer()
+                  .invoke(
+                      new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                      "gcClassHistogram",
+                      new Object[] {new String[0]},
+                      new String[] {String[].class.getName()});
+      return Pattern.compile("\\d+: +\\d+ +(\\d+) +(\\S+)")
+          .matcher(histogram)
+          .results()
+          .filter(row -> !row.group(2).contains("Filler"))
+          .mapToLong(row -> Long.parseLong(row.group(1)))
+          .sum();
+    } catch (JMException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static void assertWithin(MemoryAccount.Share budget, long liveBeforeBytes) {
@@ -62,7 +74,6 @@ class MqttSubscriberMemoryTest {
   }
 
   @Test
-  @KnownBug(id = "DE1", failsWith = "the charge")
   void aSessionWhoseFiltersHaveComeToCoverTooMuchIsRefused() {
     mqtt.resume(1, "office", 5).subscribe(1, filters(250, i -> "+/truck-" + i + "/scan/#")).leave();
     create("depots", 100);
@@ -75,7 +86,6 @@ class MqttSubscriberMemoryTest {
   }
 
   @Test
-  @KnownBug(id = "GU5", failsWith = "the charge")
   void sessionsThatWereMadeOneAtATimeAreResumedOnlyWhileTheyFit() {
     create("depots", 10);
     for (int i = 0; i < 12; i++) {
@@ -97,7 +107,6 @@ class MqttSubscriberMemoryTest {
   }
 
   @Test
-  @KnownBug(id = "GU7", failsWith = "the heap's growth")
   void longFiltersOnManyPartitionsThatAreBehindCountWithAllThatIsSavedOfThem() {
     create("depots", 100);
     SimMqttClient client = mqtt.resume(2, "office", 1).subscribe(1, "depots/#");
@@ -117,12 +126,13 @@ class MqttSubscriberMemoryTest {
   }
 
   @Test
-  @KnownBug(id = "DE2", failsWith = "the heap's growth")
   void aCrowdThatAsksForOneLargeRetainedMessageGetsItInTurn() {
     mqtt.retainAtQos2("orders/first", "fills the window");
     mqtt.retainAtQos2("orders/routes", "x".repeat(900_000));
     List<SimMqttClient> crowd =
         IntStream.range(0, 40).mapToObj(i -> mqtt.resume(2, "truck-" + i, 1)).toList();
+    cluster.runFor(
+        seconds(90)); // The simulated disks, which are on the heap too, get their copies.
     long beforeBytes = liveBytes();
 
     crowd.forEach(each -> each.send(Packets.subscribe(1, "orders/first", "orders/routes")));
@@ -133,6 +143,7 @@ class MqttSubscriberMemoryTest {
     crowd.forEach(each -> assertThat(each.received()).hasSize(2));
     crowd.forEach(each -> each.send(reply(MqttMessageType.PUBACK, 1)));
     assertThat(cluster.runUntil(() -> inboxes.usedBytes() > 900_000, seconds(1))).isTrue();
+    assertWithin(inboxes, beforeBytes);
     assertThat(cluster.runUntil(inboxes::isFull, seconds(5))).isFalse();
     crowd.forEach(each -> assertThat(each.received()).hasSize(1));
     assertThat(inboxes.usedBytes()).isZero();

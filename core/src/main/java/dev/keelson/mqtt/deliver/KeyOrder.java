@@ -1,0 +1,199 @@
+package dev.keelson.mqtt.deliver;
+
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.door.Home;
+import dev.keelson.mqtt.topic.Destination;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each key's messages in order across the adding of partitions. A stream's <i>spread</i> is
+ * the number of partitions over which its keys are spread. A message that a later spread has placed
+ * waits until its key's earlier partitions have been read past all that earlier spreads put there.
+ *
+ * <p>Nothing records that offset. So a partition counts as read past it at the end that it had when
+ * the session learned of the new spread. Keys also move between old partitions, which would then
+ * wait for each other. For those it is enough to have reached a message of the later spread.
+ */
+final class KeyOrder {
+  /** Of a partition that may still have messages of an earlier spread for the session. */
+  private static final class Backlog {
+    /** No message that is yet to be acknowledged is of a spread below this. */
+    final int firstSpread;
+
+    /** Nor is one that is yet to be sent of a spread below this. */
+    int spread;
+
+    long endOffset = UNKNOWN;
+
+    Backlog(int firstSpread) {
+      this.firstSpread = firstSpread;
+      spread = firstSpread;
+    }
+  }
+
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final Sources sources;
+  private final Reading reading;
+  private final Map<Long, Backlog> backlogs = new TreeMap<>();
+
+  KeyOrder(Sources sources, Reading reading) {
+    this.sources = sources;
+    this.reading = reading;
+  }
+
+  /** The session has begun on these partitions, from their start. They come in order. */
+  void onAdded(List<Long> partitionIds) {
+    var seen = new TreeSet<String>();
+    for (long added : partitionIds) {
+      Topic stream = metadata().topicOf(added);
+      if (stream == null || !seen.add(stream.name())) {
+        continue;
+      }
+      int knownSpread = Math.max(1, stream.numberOf(added));
+      Integer previous = spreadsOf(stream).lower(stream.partitions());
+      for (long id : stream.partitionIds().subList(0, previous == null ? 0 : previous)) {
+        backlogs.compute(id, (_, old) -> new Backlog(old == null ? knownSpread : old.firstSpread));
+      }
+    }
+  }
+
+  Stream<Long> unknownEnds() {
+    return backlogs.entrySet().stream()
+        .filter(each -> each.getValue().endOffset == UNKNOWN)
+        .map(Map.Entry::getKey);
+  }
+
+  void onEnd(long partitionId, long offset) {
+    Backlog backlog = backlogs.get(partitionId);
+    if (backlog != null) {
+      backlog.endOffset = Math.min(backlog.endOffset, offset);
+    }
+  }
+
+  /** Whether the next message of a partition, which has this key, may be sent now. */
+  boolean allows(long partitionId, Destination place) {
+    Topic stream = backlogs.isEmpty() ? null : metadata().topicOf(partitionId);
+    if (stream == null) {
+      return true;
+    }
+    byte[] key = Utils.toNullableArray(place.keyBytes());
+    int number = stream.numberOf(partitionId);
+    NavigableSet<Integer> spreads = spreadsOf(stream);
+    Backlog own = unsentBacklogOf(partitionId);
+    // A producer that chooses partitions in its own way fits no spread, and is promised no order.
+    int spread =
+        spreads.tailSet(own == null ? stream.partitions() : own.spread).stream()
+            .filter(each -> Home.of(key, each).partition() == number)
+            .findFirst()
+            .orElse(0);
+    if (own != null) {
+      own.spread = Math.max(own.spread, spread);
+    }
+    NavigableSet<Integer> earlier = spreads.headSet(spread, false);
+    for (int each : earlier) {
+      int home = Home.of(key, each).partition();
+      Backlog other = home == number ? null : unsentBacklogOf(stream.partitionId(home));
+      int enough = number < earlier.last() ? spread : spread + 1;
+      if (other != null && other.firstSpread <= each && other.spread < enough) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Backlog unsentBacklogOf(long partitionId) {
+    Backlog backlog = backlogs.get(partitionId);
+    Reading.Cursor cursor = reading.cursors.get(partitionId);
+    if (backlog == null || cursor == null) {
+      return null;
+    }
+    cursor.catchUp();
+    return cursor.readOffset < backlog.endOffset ? backlog : null;
+  }
+
+  private NavigableSet<Integer> spreadsOf(Topic stream) {
+    var spreads = new TreeSet<>(stream.earlierCounts());
+    spreads.add(stream.partitions());
+    if (!wereCreatedTogether(stream.partitionId(0), stream.partitionId(1))) {
+      spreads.add(1); // The metadata does not list that one.
+    }
+    return spreads;
+  }
+
+  /** False if a recovery has left no way to tell. */
+  private boolean wereCreatedTogether(long oneId, long otherId) {
+    Placement one = metadata().placement(oneId);
+    Placement other = metadata().placement(otherId);
+    return one != null
+        && other != null
+        && one.recovery().version() == 0
+        && !Collections.disjoint(firstGenerationsOf(one), firstGenerationsOf(other));
+  }
+
+  /** A member id is its slot's generation, added to what its node's incarnation gives. */
+  private List<Integer> firstGenerationsOf(Placement placement) {
+    var generations = new ArrayList<Integer>();
+    for (long member : placement.initialVoters()) {
+      Node node = metadata().node(ReplicaSlot.nodeOf(member));
+      if (node != null) {
+        generations.add((int) member - node.incarnation());
+      }
+    }
+    return generations;
+  }
+
+  private Metadata metadata() {
+    return sources.cluster().metadata();
+  }
+
+  /** A later connection sends again what is unacknowledged, and must keep the order too. */
+  void forgetAcknowledged(Unacknowledged unacknowledged) {
+    backlogs
+        .entrySet()
+        .removeIf(
+            each -> {
+              Reading.Cursor cursor = reading.cursors.get(each.getKey());
+              return cursor == null
+                  || (unsentBacklogOf(each.getKey()) == null
+                      && unacknowledged.doneBelow(cursor) >= each.getValue().endOffset);
+            });
+  }
+
+  boolean isEmpty() {
+    return backlogs.isEmpty();
+  }
+
+  void write(Encoder out) {
+    out.list(
+        backlogs.entrySet(),
+        each ->
+            out.number(each.getKey().longValue())
+                .number(each.getValue().firstSpread)
+                .number(each.getValue().endOffset));
+  }
+
+  KeyOrder read(Decoder in) {
+    for (int left = in.integer(); left > 0; left--) {
+      long partitionId = in.number();
+      backlogs.put(partitionId, new Backlog(in.integer()));
+      onEnd(partitionId, in.number());
+    }
+    return this;
+  }
+}
