@@ -381,12 +381,13 @@ public final class Subscriber {
     Placement placement = metadata.placement(partitionId);
     if (placement == null || partitionId >= nextPartitionId) {
       return 0;
-    } else if (placement.recovery().version() > metadataVersion) {
-      return placement.recovery().resumeOffset(); // Its deletion may have been undone.
+    } else if (placement.version() <= metadataVersion) {
+      return Reading.AT_END;
     }
-    boolean mayBeMerged =
-        partitionId < History.idOf(metadata) && placement.version() > metadataVersion;
-    return mayBeMerged ? 0 : Reading.AT_END;
+    // A restore or a merge may have brought it back since. If it has only moved, and has also been
+    // opened to the client, the session gets older messages too, which is better than to miss some.
+    long resumeOffset = placement.recovery().resumeOffset();
+    return resumeOffset > 0 || partitionId < History.idOf(metadata) ? resumeOffset : Reading.AT_END;
   }
 
   /** A partition that is down is asked again at each tick, and holds up no other. */
