@@ -11,11 +11,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Outcome;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimBatches;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -113,6 +117,23 @@ class MqttDeliveryTest {
         .as("the settings")
         .hasSize(topics + 1)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anOpenTransactionHidesNoRetainedMessage() {
+    SimNode leader = cluster.leaderOf("orders");
+    long partitionId = cluster.partitionOf("orders");
+    ByteBuffer open = SimBatches.transactional(7, (short) 0, 0, cluster.wallMillis(), "open");
+    var outcomes = new ArrayList<Outcome>();
+    leader
+        .loop()
+        .execute(() -> leader.core().partitions().publish(partitionId, 0, open, outcomes::add));
+    cluster.await("an outcome", () -> !outcomes.isEmpty());
+    assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Saved.class);
+    mqtt.retainAtQos2("orders/7", "limit 60");
+
+    assertThat(truck(2).subscribe(1, "orders/7").soon())
+        .containsExactly("PUBLISH orders/7 limit 60");
   }
 
   @Test
