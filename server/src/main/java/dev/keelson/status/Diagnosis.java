@@ -113,7 +113,7 @@ final class Diagnosis {
             notice -> find(notice.degrades() ? Health.DEGRADED : Health.HEALTHY, notice.text()));
     long untold = notices.stream().distinct().count() - MAX_NOTICES;
     if (untold > 0) {
-      find(Health.HEALTHY, "and " + count((int) untold, "more notice"));
+      find(Health.HEALTHY, "and " + count(untold, "more notice"));
     }
     findLittleRoom(room.metadataPercent(), "the metadata's room");
     findLittleRoom(room.replicasPercent(), "the nodes' room for replicas");
