@@ -2,7 +2,7 @@
 
 An outside audit of that commit found 70 bugs: losses (L), attacks (X), wrong answers (W), and crashes or hangs (F). [Its other suspicions](../leads.md) gave eight more (N). Searches of seeds, the check of the promises and testers of the running system found the rest.
 Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Relatives that were found while a fix was attacked are on that bug's page.
-What is left of those that are *open* or fixed *in part* is in the [known issues](../../docs/known-issues.md).
+What is left of those that are *open* or fixed *in part* is in the [known issues](../../README.md#known-issues).
 
 ## What the fixes cost together
 
@@ -230,3 +230,81 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N77 | [Recent noise hides a leader that loses many packets](n77-noise-hides-a-lossy-leader.md) | **open** |
 | MQ2 | [A node that was paused stores a message that is not retained](mq2-paused-node-stores-unretained.md) | **in part** |
 | TX4 | [A late batch of the older protocol joins the next transaction](tx4-late-batch-joins-the-next.md) | undecidable in part |
+
+## The bugs of 0.4.0
+
+Models found these, as testers.
+
+- [BU13: A session skips what follows a stream's restore](bu13-session-skips-restored-stream.md)
+- [CO1: After one long freeze, the next frozen disk was never handed off](co1-long-freeze-ends-hand-offs.md)
+- [CO2: One cut link stops transactions](co2-cut-link-stops-transactions.md)
+- [CO6: Many descriptions showed healthy partitions with no leader](co6-descriptions-fake-an-outage.md)
+- [CO7: A retry got 503 when its leader's disk froze](co7-retry-refused-at-hand-off.md)
+- [DE1: One returning subscriber kills the nodes](de1-returning-subscriber-kills-nodes.md)
+- [DE12: Adding partitions reorders a topic](de12-more-partitions-reorder-topic.md)
+- [DE14: An expired command arrives as fresh](de14-expired-command-sent-again.md)
+- [DE15: Retained messages at QoS 2 come twice](de15-retained-qos2-twice.md)
+- [DE16: An open transaction hides retained messages](de16-transaction-hides-retained.md)
+- [DE19: One dead partition stops a shared subscription](de19-dead-partition-stops-share.md)
+- [DE2, GU13: A crowd that asks for a large retained message kills a node](de2-retained-crowd-kills-node.md)
+- [DE4: A subscriber catches up on only 16 partitions a second](de4-wide-subscriber-crawls.md)
+- [DE9: A device that subscribes again misses the retained message](de9-resubscriber-misses-retained.md)
+- [DS1: A renamed stream keeps its old topics](ds1-renamed-stream-keeps-old-topic.md)
+- [GU1: A pattern in ListTransactions stops a node](gu1-pattern-stops-nodes.md)
+- [GU10: A name that begins with its fleet's could not be revoked](gu10-name-cannot-be-revoked.md)
+- [GU11: A revocation by time missed a token from a fast clock](gu11-revocation-misses-fast-clock.md)
+- [GU12: A rule by key refuses librdkafka's transactions](gu12-key-rule-refuses-transactions.md)
+- [GU14: Refused batches hold readers back](gu14-refused-batches-hold-readers.md)
+- [GU2: Internal streams gave away denied ones](gu2-internal-streams-give-away.md)
+- [GU3: A pattern in ListTransactions holds a node up](gu3-pattern-freezes-nodes.md)
+- [GU5: Resumed sessions pass the limit on subscriptions](gu5-resumed-sessions-pass-the-limit.md)
+- [GU6: One user stops everyone's transactions](gu6-one-user-stops-transactions.md)
+- [GU7, LE15: One SUBSCRIBE fills the heap, or breaks the links between nodes](gu7-subscribe-fills-heap.md)
+- [GU9: One slow issuer stopped every fleet's keys](gu9-slow-issuer-holds-others.md)
+- [J24: A fenced producer's batch is stored](j24-fenced-batch-is-stored.md)
+- [KA1: Aborted transactions fill the heap](ka1-aborts-fill-heap.md)
+- [KA2: A late offset takes an acknowledged transaction back](ka2-late-offset-rewinds-transaction.md)
+- [KA3: A compacted stream cannot be read up to an open transaction](ka3-compacted-read-before-open-transaction.md)
+- [KA5: A cut swaps a committed message for an aborted one](ka5-cut-swaps-committed-message.md)
+- [KA7: A search by time finds a marker](ka7-time-search-finds-marker.md)
+- [KA8: One read_committed replay fills the heap](ka8-replay-fills-heap.md)
+- [KA9: A partition that is down holds back another stream's readers](ka9-timed-out-transaction-holds-readers.md)
+- [LE1: MQTT used up a full disk's reserve](le1-state-eats-the-reserve.md)
+- [LE10, LE11: A merge tears a committed transaction](le10-merge-tears-transaction.md)
+- [LE12: Dropping a returned stream takes messages that nobody has seen](le12-drop-takes-unread.md)
+- [LE17: One dead partition of `__mqtt` stops clients that repeat a wildcard](le17-wildcard-holds-back-backlog.md)
+- [LE21: UNSUBSCRIBE drops deliveries that had begun](le21-unsubscribe-drops-begun-delivery.md)
+- [LE23: An abort of nothing ends librdkafka's producer](le23-abort-of-nothing-is-fatal.md)
+- [LE9: One odd record hides the rest of its batch](le9-odd-record-hides-its-batch.md)
+- [OP1: A removed node makes sessions skip messages](op1-removed-node-skips-messages.md)
+- [OP10: Commands stayed with a paused first address](op10-commands-stay-with-paused-node.md)
+- [OP11: A session skips a stream that a merge brings back](op11-session-skips-merged-stream.md)
+- [OP12: A merge loses MQTT's sessions and retained messages](op12-merge-displaces-mqtt.md)
+- [OP13: `keelson train` overwrote a file under a path with a space](op13-train-under-a-space.md)
+- [OP14: An internal stream could not be unpinned](op14-internal-streams-stay-pinned.md)
+- [OP15: The status dropped its fourth notice](op15-status-drops-notices.md)
+- [OP3: Committed messages that a recovery aborted never come back](op3-committed-never-returns.md)
+- [OP3b: A transaction that commits after its disks have returned is lost](op3b-commit-after-return.md)
+- [OP4: A returned replica believes in numbers that were lost](op4-replica-believes-lost-numbers.md)
+- [OP7, RE1: A device is not told of its loss](op7-node-remembers-lost-numbers.md)
+- [OP7b, RE2: Lost messages cannot be sent again](op7b-resend-stalls.md)
+- [OP8: A reset takes a group back to an open transaction](op8-reset-rewinds-to-open-transaction.md)
+- [PU1: A starting node refused good certificates for good](pu1-starting-node-refuses-certificates.md)
+- [PU13: A negative serial number could not be revoked](pu13-negative-serial.md)
+- [PU14: A chain in another order was refused](pu14-chain-in-another-order.md)
+- [PU15: A subject with two attributes in one part named no device](pu15-subject-with-two-attributes.md)
+- [PU16: A token with white space was taken for a password](pu16-token-with-white-space.md)
+- [PU17: A token of 6.5 KB got 431 as a Basic password](pu17-long-token-as-password.md)
+- [PU4: A renewed authority shut its fleet out](pu4-renewed-authority.md)
+- [PU5: An authority with an earlier one's name was ignored](pu5-authority-of-same-name.md)
+- [PU6: One odd key spoiled an issuer's set](pu6-odd-key-spoils-set.md)
+- [PU7: 250 fleets locked out every Java client](pu7-many-fleets-lock-java-out.md)
+- [PU8: A long certificate was loaded, and then no node could rejoin](pu8-long-certificate.md)
+- [PU9: A Mosquitto bridge drops most of a burst at QoS 2](pu9-bridge-drops-burst.md)
+- [RE10: A lost number is called reused](re10-resend-called-reused.md)
+- [RE4: A restored session uses a packet id that its client holds](re4-restored-session-reuses-packet-id.md)
+- [RE7: A group skips the first messages of a stream that was made again](re7-group-skips-in-namesake.md)
+- [ST2: With no healthy majority, the sound node ran out of heap](st2-uncommitted-entries-fill-heap.md)
+- [ST4: Producers and partitions, each within its limit, killed nodes](st4-checkpoint-copies-producers.md)
+- [ST7: Idle IDs keep out the transactions of known producers](st7-known-transactional-id-refused.md)
+- [ST8: The status never warns of the room for transactional IDs](st8-status-omits-transactional-ids.md)
