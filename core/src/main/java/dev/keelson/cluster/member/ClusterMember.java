@@ -461,10 +461,10 @@ public final class ClusterMember implements Cluster {
               idClaims,
               new RollCall(loop, peers, cache, gossip.health()),
               survey,
-              partitionId ->
-                  gossip.leaders().announced(partitionId) instanceof LeaderAndEpoch leader
-                      ? leader.epoch()
-                      : -1,
+              partitionId -> {
+                LeaderAndEpoch leader = gossip.leaders().announced(partitionId);
+                return leader == null ? -1 : leader.epoch();
+              },
               lastLeaders(),
               strayHistory::contribute,
               peers.absences(),
