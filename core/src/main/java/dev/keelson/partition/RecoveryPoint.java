@@ -140,7 +140,7 @@ public record RecoveryPoint(
 
   /** Without the list, only the last recovery is known, and a saved offset of 0 says nothing. */
   public List<Cut> knownCuts() {
-    return cuts.isEmpty() && term > 0
+    return cuts.isEmpty() && epoch > 0 && !equals(beginningIn(epoch))
         ? List.of(new Cut(epoch, savedOffset == 0 ? Long.MAX_VALUE : savedOffset, resumeOffset))
         : cuts;
   }
