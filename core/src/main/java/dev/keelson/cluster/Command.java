@@ -1,7 +1,6 @@
 package dev.keelson.cluster;
 
 import dev.keelson.cluster.metadata.Quota;
-import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;

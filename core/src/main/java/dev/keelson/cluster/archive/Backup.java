@@ -4,7 +4,6 @@ import dev.keelson.archive.Bucket;
 import dev.keelson.archive.Origin;
 import dev.keelson.cluster.archive.MetadataFolder.Mark;
 import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.cluster.metadata.UsedName;
 import dev.keelson.cluster.metadata.ValueFamily;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -98,8 +97,7 @@ record Backup(
     long unusedId = Math.max(claimed, metadata.nextPartitionId()) + (1L << 30);
     values.put(
         ValueFamily.CLAIMED_IDS.key(ValueFamily.ONLY), ValueFamily.CLAIMED_IDS.encode(unusedId));
-    values.put(
-        ValueFamily.USED_NAMES.key("any"), ValueFamily.USED_NAMES.encode(UsedName.unknown()));
+    values.put(ValueFamily.USED_NAMES.key("any"), ByteBuffer.allocate(0));
     return values;
   }
 }

@@ -115,7 +115,7 @@ public final class ChangeFormat {
     out.ignorable(4, placement.origin(), List.<Integer>of(), nodes -> out.list(nodes, out::number));
   }
 
-  static void writeSlots(Encoder out, List<ReplicaSlot> slots) {
+  public static void writeSlots(Encoder out, List<ReplicaSlot> slots) {
     out.list(slots, slot -> out.number(slot.node()).number(slot.generation()));
   }
 
@@ -248,7 +248,7 @@ public final class ChangeFormat {
     return placement;
   }
 
-  static List<ReplicaSlot> readSlots(Decoder in) {
+  public static List<ReplicaSlot> readSlots(Decoder in) {
     return in.shared(in.list(() -> new ReplicaSlot(in.integer(), in.number())));
   }
 }

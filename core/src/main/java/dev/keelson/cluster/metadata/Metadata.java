@@ -49,6 +49,8 @@ public final class Metadata implements ValueFamily.Values {
    */
   public static final int MAX_REMOVED_NODES = 4_096;
 
+  private static final int USED_NAME_HASHES = 1_024;
+
   private static final int SAMPLED_PARTITIONS = 4_096;
 
   private final long clusterId;
@@ -404,14 +406,18 @@ public final class Metadata implements ValueFamily.Values {
   }
 
   /**
-   * False only if no stream that is gone had this name. Names share each {@link UsedName}, and a
-   * recovery of the controller may have lost any stream.
+   * False only if no stream that is gone had this name. Names share {@link #USED_NAME_HASHES}
+   * marks, and a recovery of the controller may have lost any stream.
    */
   public boolean mayHaveUsed(String name) {
     Placement controller = placements.get(ReplicaManager.CONTROLLER_PARTITION);
     return (controller != null && controller.recovery().version() > 0)
         || ValueFamily.USED_NAMES.has(this, "any")
-        || ValueFamily.USED_NAMES.has(this, UsedName.hashOf(name));
+        || ValueFamily.USED_NAMES.has(this, usedNameHash(name));
+  }
+
+  public static int usedNameHash(String name) {
+    return Math.floorMod(Hash.of(name), USED_NAME_HASHES);
   }
 
   /** About what the topics and values take up in a snapshot. */

@@ -104,8 +104,7 @@ public final class ValueFamily<V> {
       of("lone-runs", Codec.IDS, MergeRule.OF_ONE_HISTORY);
 
   /** Hashes of deleted streams' names: see {@link Metadata#mayHaveUsed}. */
-  public static final ValueFamily<UsedName> USED_NAMES =
-      of("used/", new Codec<>(UsedName::encode, UsedName::decode), MergeRule.NOTE);
+  public static final ValueFamily<ByteBuffer> USED_NAMES = of("used/", Codec.BYTES, MergeRule.NOTE);
 
   /** A name whose creation was last refused, or a prefix of such names and a star. */
   public static final ValueFamily<Boolean> REFUSED_TOPICS =

@@ -5,6 +5,7 @@ import static dev.keelson.partition.LogSummary.UP_TO_DATE;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.RecoveryOrder;
 import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.cluster.RecoveryPlan.Obstacle;
@@ -12,7 +13,6 @@ import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LogSummary;

@@ -6,10 +6,10 @@ import static dev.keelson.cluster.metadata.ValueFamily.ONLY;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.RecoveryOrder;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.peer.identity.LoneRuns;

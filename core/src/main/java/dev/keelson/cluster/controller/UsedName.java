@@ -1,5 +1,11 @@
-package dev.keelson.cluster.metadata;
+package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import java.nio.ByteBuffer;
@@ -11,8 +17,7 @@ import java.util.function.LongToIntFunction;
  *
  * @param nextEpoch above every leader epoch that those streams are known to have had
  */
-public record UsedName(int nextEpoch) {
-  private static final int HASHES = 1_024;
+record UsedName(int nextEpoch) {
 
   /** For leaders of which the controller has not heard. */
   private static final int EPOCH_MARGIN = 100;
@@ -20,12 +25,8 @@ public record UsedName(int nextEpoch) {
   /** Epochs have 31 bits, so after ten million deletions of one name they begin again. */
   private static final int MAX_EPOCH = 1 << 30;
 
-  static int hashOf(String name) {
-    return Math.floorMod(Hash.of(name), HASHES);
-  }
-
   /** What goes with a stream's deletion. */
-  public static Change after(Topic deleted, LongToIntFunction announcedEpoch, MetadataDelta delta) {
+  static Change after(Topic deleted, LongToIntFunction announcedEpoch, MetadataDelta delta) {
     int highest = firstEpochFor(deleted.name(), delta);
     for (long partitionId : deleted.partitionIds()) {
       highest =
@@ -35,25 +36,26 @@ public record UsedName(int nextEpoch) {
                   announcedEpoch.applyAsInt(partitionId), recoveryEpochOf(partitionId, delta)));
     }
     return ValueFamily.USED_NAMES.put(
-        hashOf(deleted.name()), new UsedName((highest + EPOCH_MARGIN) % MAX_EPOCH));
+        Metadata.usedNameHash(deleted.name()),
+        new UsedName((highest + EPOCH_MARGIN) % MAX_EPOCH).encode());
   }
 
   /** Where a new partition of this stream begins. */
-  public static RecoveryPoint beginningOf(Topic topic, MetadataDelta delta) {
+  static RecoveryPoint beginningOf(Topic topic, MetadataDelta delta) {
     int epoch = topic.settings().internal() ? 0 : firstEpochFor(topic.name(), delta);
     return epoch == 0 ? RecoveryPoint.NONE : RecoveryPoint.beginningIn(epoch);
   }
 
   /** A recovery of the controller or a restore may have lost a stream of any name. */
   private static int firstEpochFor(String name, MetadataDelta delta) {
-    return nextEpochOf(hashOf(name), delta)
+    return nextEpochOf(Metadata.usedNameHash(name), delta)
         + nextEpochOf("any", delta)
         + recoveryEpochOf(ReplicaManager.CONTROLLER_PARTITION, delta);
   }
 
   private static int nextEpochOf(Object key, MetadataDelta delta) {
-    UsedName used = ValueFamily.USED_NAMES.get(delta, key);
-    return used == null ? 0 : used.nextEpoch;
+    ByteBuffer used = ValueFamily.USED_NAMES.get(delta, key);
+    return used == null ? 0 : decode(used).nextEpoch;
   }
 
   private static int recoveryEpochOf(long partitionId, MetadataDelta delta) {
@@ -61,17 +63,12 @@ public record UsedName(int nextEpoch) {
     return placement == null ? 0 : placement.recovery().epoch();
   }
 
-  /** For streams whose epochs are not known. */
-  public static UsedName unknown() {
-    return new UsedName(RecoveryPoint.EPOCH_GAP);
-  }
-
   ByteBuffer encode() {
     return ByteBuffer.allocate(Integer.BYTES).putInt(0, nextEpoch);
   }
 
-  /** Up to release 0.4.0 the value is written empty, and is never read. */
+  /** A restore knows no epochs, and writes an empty value. So did release 0.4.0. */
   static UsedName decode(ByteBuffer value) {
-    return value.hasRemaining() ? new UsedName(value.getInt()) : unknown();
+    return new UsedName(value.hasRemaining() ? value.getInt() : RecoveryPoint.EPOCH_GAP);
   }
 }

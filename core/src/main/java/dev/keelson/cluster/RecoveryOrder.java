@@ -1,7 +1,9 @@
-package dev.keelson.cluster.metadata;
+package dev.keelson.cluster;
 
 import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
 
+import dev.keelson.cluster.metadata.ChangeFormat;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.schema.Decoder;
