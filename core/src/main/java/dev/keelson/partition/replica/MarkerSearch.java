@@ -3,6 +3,7 @@ package dev.keelson.partition.replica;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.archive.TieredLog;
+import dev.keelson.partition.state.EndingsRoom;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.RecentAborts;

@@ -13,6 +13,7 @@ import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.TieredLog;
 import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.EndingsRoom;
 import dev.keelson.partition.state.ForgottenBelow;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;

@@ -1,10 +1,10 @@
-package dev.keelson.partition.replica;
+package dev.keelson.partition.state;
 
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * Bounds the endings that all of a shard's {@link MarkerSearch}es keep. The one that has been idle
+ * Bounds the endings that all of a shard's searches for markers keep. The one that has been idle
  * for longest forgets first.
  */
 public final class EndingsRoom {
@@ -24,21 +24,21 @@ public final class EndingsRoom {
   }
 
   /** What one partition's searches hold. */
-  final class Share {
+  public final class Share {
     private final Runnable forget;
     private int held;
 
-    Share(Runnable forget) {
+    public Share(Runnable forget) {
       this.forget = forget;
     }
 
     /** Nothing is forgotten from now until {@link #onIdle}. */
-    void onSearch() {
+    public void onSearch() {
       idle.remove(this);
     }
 
     /** Counts one more ending, and returns whether there is room for yet another. */
-    boolean take() {
+    public boolean take() {
       hold(held + 1);
       while (used >= limit && !idle.isEmpty()) {
         Share oldest = idle.removeFirst();
@@ -48,7 +48,7 @@ public final class EndingsRoom {
       return used < limit;
     }
 
-    void onIdle(int kept) {
+    public void onIdle(int kept) {
       hold(kept);
       if (kept > 0) {
         idle.add(this);

@@ -1,4 +1,4 @@
-package dev.keelson.partition.replica;
+package dev.keelson.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
