@@ -15,7 +15,7 @@ public final class EndingsRoom {
   private final SequencedSet<Share> idle = new LinkedHashSet<>();
   private int used;
 
-  EndingsRoom(int limit) {
+  public EndingsRoom(int limit) {
     this.limit = limit;
   }
 
