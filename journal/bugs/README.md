@@ -308,3 +308,14 @@ Models found these, as testers.
 - [ST4: Producers and partitions, each within its limit, killed nodes](st4-checkpoint-copies-producers.md)
 - [ST7: Idle IDs keep out the transactions of known producers](st7-known-transactional-id-refused.md)
 - [ST8: The status never warns of the room for transactional IDs](st8-status-omits-transactional-ids.md)
+- [BU1: A cut names a point that has been deleted](bu1-cut-names-deleted-point.md)
+- [LE2: Stalled cuts lose their points](le2-stalled-cuts-lose-points.md)
+- [LE3: A backup that is unmounted is restored as empty](le3-unmounted-backup-is-empty.md)
+- [BU2: A size limit counts values that compaction has replaced](bu2-size-limit-counts-replaced.md)
+- [BU3: Turning uploads off erases a compacted stream's backup](bu3-uploads-off-erases-backup.md)
+- [BU15: With uploads off, a restore forgets producers](bu15-uploads-off-forgets-producer.md)
+- [BU5: A node with the old URL goes unnoticed](bu5-old-url-unnoticed.md)
+- [BU6: A restart makes a mistaken retention final](bu6-restart-ends-undo.md)
+- [BU8: A first transaction sets a stream's backup back](bu8-first-transaction-sets-back.md)
+- [BU9: The status is healthy while the backup is 90 s behind](bu9-healthy-beyond-a-minute.md)
+- [LE6: A new leader hides a stale backup](le6-new-leader-hides-backlog.md)

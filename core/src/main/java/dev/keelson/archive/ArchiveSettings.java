@@ -32,6 +32,11 @@ public record ArchiveSettings(
 
   private static final int MAX_OBJECT_BYTES = 32 << 20;
 
+  /** How far the backup may be behind: a minute, in production. */
+  public long maxBehindNanos() {
+    return intervalNanos * 4 / 3;
+  }
+
   /** How much has one checksum. */
   public int blockBytes() {
     return Math.clamp(memory.ceilingBytes() / 64, 1, MAX_BLOCK_BYTES);

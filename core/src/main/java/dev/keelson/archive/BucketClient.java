@@ -30,12 +30,14 @@ public final class BucketClient {
   private final ArchiveSettings settings;
   private final AtomicLong failures = new AtomicLong();
   private final AtomicLong badReads = new AtomicLong();
+  private final AtomicLong losses = new AtomicLong();
   private final Map<String, Bucket> otherBuckets = new ConcurrentHashMap<>();
   private volatile Bucket bucket;
   private volatile String clusterFolder = "";
   private volatile String markerKey = "";
   private volatile String firstUrl = "";
   private volatile boolean isTrusted;
+  private volatile boolean isAbandoned;
   private volatile long trustedUntilNanos = Long.MIN_VALUE;
   private volatile @Nullable Trouble lastFailure;
   private volatile @Nullable Trouble lastDamage;
@@ -107,6 +109,24 @@ public final class BucketClient {
 
   public boolean hasBeenTrusted() {
     return isTrusted || trustedUntilNanos != Long.MIN_VALUE;
+  }
+
+  /** How often the bucket has turned out to lack what this node had stored there. */
+  public long losses() {
+    return losses.get();
+  }
+
+  public void noteLoss() {
+    losses.incrementAndGet();
+  }
+
+  /** Whether the controller seems to use another copy of the bucket than this node. */
+  public boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  public void setAbandoned(boolean abandoned) {
+    isAbandoned = abandoned;
   }
 
   public void trust() {

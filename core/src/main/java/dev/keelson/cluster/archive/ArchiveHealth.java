@@ -25,12 +25,15 @@ public record ArchiveHealth(Loop loop, Cluster cluster, @Nullable Archive archiv
     }
     BucketClient client = archive.client();
     BucketClient.Trouble failure = client.lastFailure();
-    long lateNanos = 2 * client.settings().intervalNanos();
+    long lateNanos = client.settings().maxBehindNanos();
     boolean isLate = Nanos.millis(behindMillis()) > lateNanos;
     if (failure != null
         && (client.isDistrustedFor(RETRIES_BEFORE_REPORT * client.settings().retryNanos())
             || (isLate && loop.nanos() - failure.atNanos() < lateNanos))) {
       return failure.what();
+    }
+    if (client.isAbandoned()) {
+      return "the controller does not keep the metadata there up to date. Give every node the same --archive";
     }
     return isLate ? "its uploads have yet to catch up" : null;
   }

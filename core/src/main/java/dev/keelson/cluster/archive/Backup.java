@@ -45,7 +45,7 @@ record Backup(
                 new Origin(url, name),
                 folder.read(newest).toMetadata(),
                 folder.currentUntilMillis(newest),
-                folder.newestCut()));
+                new MetadataFolder(new MountedBackup(bucket, name), name).newestCut()));
       }
     }
     List<Backup> latest =

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Each node keeps rewriting one small object. If it finds another writer's bytes there, a
  *       copy of the cluster is running, and each would delete what the other needs.
  *   <li>A copy that ran while this cluster was down has left newer metadata there.
+ *   <li>A copy of the bucket has the marker too, but the controller does not write there.
  * </ol>
  */
 public final class BucketWatch {
@@ -56,8 +57,15 @@ public final class BucketWatch {
           (marker, out) -> out.bits(marker.id).text(marker.url).end(),
           in -> in.end(new Marker(in.bits(), in.text())));
 
-  /** What a check has found: the version of the newest metadata, and another's signature. */
-  private record Finding(long storedVersion, boolean sawACopy) {}
+  /** Whose signature a node has found where it had left its own. */
+  private enum Signer {
+    SELF,
+    ANOTHER,
+    NOBODY
+  }
+
+  /** What a check has found: the newest metadata's version, and until when that was current. */
+  private record Finding(long storedVersion, long currentUntilMillis, Signer signer) {}
 
   /** The bucket has newer metadata than this node, which may only be behind its controller. */
   private record Suspicion(long storedVersion, BooleanSupplier isCurrent) {}
@@ -72,6 +80,8 @@ public final class BucketWatch {
   private long ticks;
   private long checkAtTick;
   private long trustAtTick;
+  private long currentUntilMillis;
+  private long refreshedAtTick;
   private BucketClient.@Nullable Trouble warnedOf;
   private boolean isWarningOpen;
   private @Nullable Suspicion suspicion;
@@ -152,8 +162,10 @@ public final class BucketWatch {
         bucket -> {
           client.requireMarker(bucket);
           var folder = new MetadataFolder(bucket, client.clusterFolder());
+          MetadataFolder.Mark newest = folder.newest().orElse(new MetadataFolder.Mark(0, 0));
           return new Finding(
-              folder.newest().map(MetadataFolder.Mark::version).orElse(0L),
+              newest.version(),
+              folder.currentUntilMillis(newest),
               sign(bucket, signatureKey, expectsOwn));
         },
         this::onSigned);
@@ -202,13 +214,15 @@ public final class BucketWatch {
     return "marker-" + HexFormat.of().toHexDigits(marker.id);
   }
 
-  /** Returns whether another process has signed since this one did. */
-  private boolean sign(Bucket bucket, String key, boolean expectsOwn) throws IOException {
+  private Signer sign(Bucket bucket, String key, boolean expectsOwn) throws IOException {
     var found = ByteBuffer.wrap(expectsOwn ? readSignature(bucket, key) : signature());
     bucket.put(key, List.of(signature()));
     boolean isSound =
         found.remaining() == SIGNATURE_BYTES && found.getLong(0) == ~found.getLong(Long.BYTES);
-    return isSound && found.getLong(0) != process;
+    if (!found.hasRemaining()) {
+      return Signer.NOBODY;
+    }
+    return isSound && found.getLong(0) != process ? Signer.ANOTHER : Signer.SELF;
   }
 
   private byte[] signature() {
@@ -235,10 +249,27 @@ public final class BucketWatch {
     return suspicion != null && suspicion.isCurrent.getAsBoolean();
   }
 
+  /** The controller writes twice between two checks, unless it or the bucket is down. */
+  private void noteFreshness(Finding finding) {
+    if (finding.currentUntilMillis != currentUntilMillis
+        || !client.isTrusted()
+        || cluster.isRestoring()
+        || !cluster.isSyncedWithController()) {
+      currentUntilMillis = finding.currentUntilMillis;
+      refreshedAtTick = ticks;
+    }
+    client.setAbandoned(ticks - refreshedAtTick >= 2 * TICKS_PER_CHECK);
+    checkAtTick = client.isAbandoned() ? ticks + 2 : checkAtTick;
+  }
+
   private void onSigned(Finding finding) {
     hasSigned = true;
     checkAtTick = ticks + TICKS_PER_CHECK;
-    trustAtTick = finding.sawACopy ? ticks + TICKS_AFTER_A_COPY : trustAtTick;
+    noteFreshness(finding);
+    if (finding.signer == Signer.NOBODY) {
+      client.noteLoss();
+    }
+    trustAtTick = finding.signer == Signer.ANOTHER ? ticks + TICKS_AFTER_A_COPY : trustAtTick;
     if (ticks < trustAtTick) {
       client.distrust(
           "another process writes there as node %d of this cluster. Stop the nodes that were started from copies of this cluster's disks"

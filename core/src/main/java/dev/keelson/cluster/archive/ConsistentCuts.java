@@ -1,5 +1,6 @@
 package dev.keelson.cluster.archive;
 
+import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.archive.CutSteps.Step;
@@ -12,10 +13,12 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.Stamp;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -39,6 +42,9 @@ public final class ConsistentCuts {
   private long dueAtNanos;
   private boolean isBusy;
 
+  /** False while {@link #lastCutNanos} only says when this node began to lead. */
+  private boolean knowsLastCut;
+
   public ConsistentCuts(
       Loop loop,
       Cluster cluster,
@@ -53,6 +59,7 @@ public final class ConsistentCuts {
     this.steps = steps;
     this.metadataBackup = metadataBackup;
     intervalNanos = archive.client().settings().intervalNanos();
+    archive.setCuts(bucket -> newestIn(bucket).map(ConsistentCut::points).orElse(null));
     noteTopics();
     cluster.onChange(this::noteTopics);
     loop.every(archive.client().settings().retryNanos(), this::tick);
@@ -84,6 +91,7 @@ public final class ConsistentCuts {
     LeaderHandle leadership = partitions.leadership(Cluster.CONTROLLER_PARTITION);
     if (leadership == null || coordinatorsIn(cluster.metadata()) == 0) {
       lastCutNanos = loop.nanos();
+      knowsLastCut = false;
       dueAtNanos = loop.nanos();
     } else if (!isBusy && loop.nanos() >= dueAtNanos && archive.client().isTrusted()) {
       isBusy = true;
@@ -91,6 +99,34 @@ public final class ConsistentCuts {
     }
     long ageNanos = loop.nanos() - lastCutNanos;
     archive.setBacklogAge(Archive.CUTS, ageNanos > intervalNanos ? Nanos.toMillis(ageNanos) : -1);
+  }
+
+  private Optional<ConsistentCut> newestIn(Bucket bucket) throws IOException {
+    String folder = archive.client().clusterFolder();
+    return Optional.ofNullable(
+        new MetadataFolder(new MountedBackup(bucket, folder), folder).newestCut());
+  }
+
+  /** Cuts may have been failing since long before this node began to lead. */
+  private void lookUpLastCut() {
+    if (knowsLastCut) {
+      return;
+    }
+    archive
+        .client()
+        .call(
+            bucket ->
+                Optional.ofNullable(
+                    new MetadataFolder(bucket, archive.client().clusterFolder()).newestCut()),
+            found -> {
+              if (found != null && !knowsLastCut) {
+                knowsLastCut = true;
+                found
+                    .filter(cut -> !cut.points().isEmpty())
+                    .map(cut -> loop.nanos() - Nanos.millis(loop.wallMillis() - cut.wallMillis()))
+                    .ifPresent(nanos -> lastCutNanos = Math.min(lastCutNanos, nanos));
+              }
+            });
   }
 
   private final class Attempt {
@@ -175,6 +211,7 @@ public final class ConsistentCuts {
                   () -> {
                     isBusy = false;
                     lastCutNanos = beganNanos;
+                    knowsLastCut = true;
                     dueAtNanos = beganNanos + intervalNanos * 8 / 9;
                   }));
     }
@@ -186,6 +223,7 @@ public final class ConsistentCuts {
       } else {
         isBusy = false;
         dueAtNanos = loop.nanos() + intervalNanos / 15;
+        lookUpLastCut();
       }
     }
 

@@ -112,7 +112,9 @@ public final class MetadataBackup {
     client.call(
         bucket -> {
           var folder = new MetadataFolder(bucket, client.clusterFolder());
-          if (isNew) {
+          if (folder.newest().isEmpty()) {
+            replace(folder, null, snapshot, mark); // The folder has been lost, or deleted.
+          } else if (isNew) {
             replace(folder, before, snapshot, mark);
           } else {
             folder.confirm(mark);

@@ -13,7 +13,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Slices;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.archive.RestorePoint;
-import dev.keelson.partition.archive.Stamp;
 import dev.keelson.partition.state.PartitionState;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -140,14 +139,15 @@ final class RestorePlan {
   private Planted plant(Task task, Bucket own, RandomGenerator random) throws IOException {
     long id = task.partitionId;
     RecoveryPoint before = requireNonNull(old.placement(id)).recovery();
-    Bucket source = origin == null ? own : client.bucketAt(origin.url());
+    Bucket source =
+        origin == null
+            ? new MountedBackup(own, client.clusterFolder())
+            : new MountedBackup(client.bucketAt(origin.url()), origin.folder());
     String folder =
         origin == null ? client.folderOf(id) : BucketClient.folderOf(origin.folder(), id);
-    Stamp inCut = transactions == null ? null : transactions.points().get(id);
     Optional<RestorePoint.Stored> found =
-        inCut == null
-            ? RestorePoint.newest(before, transactions != null, source, folder)
-            : Optional.of(RestorePoint.at(inCut, source, folder));
+        RestorePoint.toRestore(
+            id, before, transactions == null ? null : transactions.points(), source, folder);
     PartitionState state =
         found.map(stored -> stored.point().leadersState()).orElseGet(PartitionState::new);
     long term =

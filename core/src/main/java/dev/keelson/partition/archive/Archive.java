@@ -3,16 +3,20 @@ package dev.keelson.partition.archive;
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.ArchivedObject;
+import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.SetAsideFiles;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
+import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +34,11 @@ public final class Archive {
   /** Stands in place of a partition, for the backlog of consistent cuts. */
   public static final long CUTS = -1;
 
+  /** Reads the points of the bucket's newest cut. Gives null if it has none. */
+  public interface Cuts {
+    @Nullable Map<Long, Stamp> newestIn(Bucket bucket) throws IOException;
+  }
+
   private record Untrim(long order, OptionalLong startOffset) {}
 
   final BucketClient client;
@@ -45,6 +54,7 @@ public final class Archive {
   private final Map<Long, Untrim> untrims = new ConcurrentHashMap<>();
   private final Map<Long, CutMember> led = new ConcurrentHashMap<>();
   private volatile @Nullable Set<Long> groupsIfTransactional;
+  private volatile Cuts cuts = _ -> null;
   private final AtomicLong returnsOfNodes = new AtomicLong();
   private final Loop control;
   private final Store store;
@@ -210,6 +220,17 @@ public final class Archive {
   /** Names the partitions of consumer groups, or with null says that there are no transactions. */
   public void setTransactional(@Nullable Set<Long> groups) {
     groupsIfTransactional = groups;
+  }
+
+  public void setCuts(Cuts stored) {
+    cuts = stored;
+  }
+
+  /** Blocks. What a restore of the cluster would now start the partition from. */
+  public Optional<RestorePoint.Stored> pointToRestore(
+      long partitionId, RecoveryPoint recovery, Bucket bucket) throws IOException {
+    return RestorePoint.toRestore(
+        partitionId, recovery, cuts.newestIn(bucket), bucket, client.folderOf(partitionId));
   }
 
   /** See {@link RestorePoint#needsCut}. A group's part in a transaction is in no batch's header. */

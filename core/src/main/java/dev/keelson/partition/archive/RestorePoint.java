@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One instant of a partition, from which it can start again: its state, and the objects that hold
@@ -41,7 +43,11 @@ public record RestorePoint(
   static final String NONE_YET = Stamp.POINT + "none";
 
   /** A point, and a term that is no lower than that of any of its entries. */
-  public record Stored(long term, RestorePoint point) {}
+  public record Stored(String name, long term, RestorePoint point) {
+    public boolean isBefore(Stamp stamp) {
+      return name.startsWith(SEED) || stamp.isAfter(name);
+    }
+  }
 
   /** Blocks. */
   public void put(Bucket bucket, String folder, Stamp stamp) throws IOException {
@@ -61,7 +67,7 @@ public record RestorePoint(
 
   /** Blocks. */
   public static RestorePoint seed(Bucket bucket, String folder, long term) throws IOException {
-    return Sealed.get(bucket, folder + SEED + term, RestorePoint::read).point;
+    return read(bucket, folder, SEED + term).point;
   }
 
   /** Blocks. The newest point that a leader has written since the recovery or restore. */
@@ -72,7 +78,7 @@ public record RestorePoint(
   }
 
   /** Blocks. As {@link #newestSince}, or else the seed, or else an earlier history's last point. */
-  public static Optional<Stored> newest(
+  private static Optional<Stored> newest(
       RecoveryPoint recovery, boolean mustStandAlone, Bucket bucket, String folder)
       throws IOException {
     long seedTerm = recovery.seedTerm();
@@ -91,7 +97,7 @@ public record RestorePoint(
         && names.getFirst().startsWith(Stamp.POINT)
         && !names.getFirst().equals(NONE_YET)) {
       String name = names.removeFirst();
-      Stored found = Sealed.get(bucket, folder + name, RestorePoint::read);
+      Stored found = read(bucket, folder, name);
       if (found.term <= seedTerm) {
         break;
       } else if (!(mustStandAlone && found.point.needsCut)) {
@@ -109,19 +115,34 @@ public record RestorePoint(
             : recovery.version() > 0 ? bucket.first(folder, SEED) : Optional.empty());
   }
 
-  /** Blocks. */
-  public static Stored at(Stamp stamp, Bucket bucket, String folder) throws IOException {
-    return Sealed.get(bucket, folder + Stamp.POINT + stamp, RestorePoint::read);
+  /**
+   * Blocks. The point from which a restore starts the partition.
+   *
+   * @param cut the points of the newest cut, or null to do without one
+   */
+  public static Optional<Stored> toRestore(
+      long partitionId,
+      RecoveryPoint recovery,
+      @Nullable Map<Long, Stamp> cut,
+      Bucket bucket,
+      String folder)
+      throws IOException {
+    Stamp inCut = cut == null ? null : cut.get(partitionId);
+    return inCut == null
+        ? newest(recovery, cut != null, bucket, folder)
+        : get(bucket, folder, Optional.of(Stamp.POINT + inCut));
   }
 
   private static Optional<Stored> get(Bucket bucket, String folder, Optional<String> name)
       throws IOException {
-    return name.isEmpty()
-        ? Optional.empty()
-        : Optional.of(Sealed.get(bucket, folder + name.get(), RestorePoint::read));
+    return name.isEmpty() ? Optional.empty() : Optional.of(read(bucket, folder, name.get()));
   }
 
-  private static Stored read(Decoder in) {
+  private static Stored read(Bucket bucket, String folder, String name) throws IOException {
+    return Sealed.get(bucket, folder + name, in -> read(name, in));
+  }
+
+  private static Stored read(String name, Decoder in) {
     long term = in.format(FORMAT).number();
     var point =
         new RestorePoint(
@@ -132,7 +153,7 @@ public record RestorePoint(
             Chain.read(in),
             in.bytes(),
             in.flag());
-    return in.end(new Stored(term, point));
+    return in.end(new Stored(name, term, point));
   }
 
   /** Blocks. Deletes the seeds, and the points and copies from before a stamp, but for some. */
@@ -152,6 +173,11 @@ public record RestorePoint(
         bucket.delete(keys);
       }
     }
+  }
+
+  /** The same instant, with another start, which is below its end. */
+  public RestorePoint startingAt(long offset) {
+    return new RestorePoint(index, offset, endOffset, objects, chain.from(offset), state, needsCut);
   }
 
   /** The state as its leader had it. */

@@ -56,6 +56,7 @@ public final class TieredLog {
     this.log = log;
     this.partitionId = log.id();
     this.state = state;
+    awaitsUploads = archive != null;
   }
 
   /** What was found by searches holds only while the start does not go back. */
@@ -343,10 +344,13 @@ public final class TieredLog {
     return limit + limit / EXPIRY_PRECISION;
   }
 
-  private static boolean hasExpired(
+  /** The objects' sizes say nothing about a log that has been compacted since their upload. */
+  private boolean hasExpired(
       ArchiveIndex index, long serviceMillis, ArchivedObject object, long ageMillis, long bytes) {
     return (ageMillis >= 0 && index.clockAt(serviceMillis) - object.storedMillis() > ageMillis)
-        || (bytes >= 0 && index.last().endBytes() - object.endBytes() >= bytes);
+        || (bytes >= 0
+            && state.get().cleanup().compactBelow() <= state.get().startOffset()
+            && index.last().endBytes() - object.endBytes() >= bytes);
   }
 
   /** Puts a question to the node's reader. The answer is null if the bucket cannot give one. */

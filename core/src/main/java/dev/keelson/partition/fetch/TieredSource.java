@@ -47,7 +47,16 @@ final class TieredSource implements BatchSource {
   }
 
   private void readBucket(long offset, int maxBytes, Consumer<@Nullable List<ByteBuffer>> done) {
-    onShard(then -> replica.tiered().readArchived(offset, maxBytes, then), done);
+    onShard(
+        then -> {
+          if (offset >= replica.log().startOffset()
+              && offset < replica.state().cleanup().compactBelow()) {
+            then.accept(new Read.Gone()); // The bucket has values whose tombstones may have gone.
+          } else {
+            replica.tiered().readArchived(offset, maxBytes, then);
+          }
+        },
+        done);
   }
 
   @Override

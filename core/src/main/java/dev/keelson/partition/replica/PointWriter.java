@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -16,10 +17,14 @@ import dev.keelson.partition.archive.CutMember;
 import dev.keelson.partition.archive.RestorePoint;
 import dev.keelson.partition.archive.Stamp;
 import dev.keelson.partition.state.PartitionState;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +36,7 @@ import org.jspecify.annotations.Nullable;
  * partition, compacted or internal, gets a {@link Chain} of copies.
  */
 final class PointWriter implements CutMember {
-  /**
-   * A new leader cannot tell how old the last point is, so it waits only this part of an interval.
-   */
+  /** A new leader relies on no earlier point, so it waits only this part of an interval. */
   private static final double PATIENCE_OF_NEW_LEADER = 0.1;
 
   /** A restore reads copies one by one, so a chain with this many more than it needs is renewed. */
@@ -52,20 +55,18 @@ final class PointWriter implements CutMember {
       boolean needsCut,
       long atNanos) {}
 
-  /** A point that is stored. It outlives the term, so that an idle partition needs no new one. */
+  /** A point that is stored. Once its term is over, another leader may delete it. */
   static final class Written {
     private final Stamp stamp;
+
     private final Extent extent;
     private final Chain chain;
 
-    private Written(Stamp stamp, Extent extent, Chain chain) {
+    private Written(Stamp stamp, Extent extent, RestorePoint point) {
       this.stamp = stamp;
       this.extent = extent;
-      this.chain = chain;
-    }
 
-    long startOffset() {
-      return extent.startOffset;
+      chain = point.chain();
     }
   }
 
@@ -75,6 +76,7 @@ final class PointWriter implements CutMember {
   private final Replica replica;
   private final RecoveryPoint recovery;
   private final long member;
+  private final long termStartOffset;
   private final Runnable onStep;
   private Stamp stamp;
   private @Nullable Written written;
@@ -95,12 +97,18 @@ final class PointWriter implements CutMember {
   private Part part = new Lost();
 
   private boolean isTakingOver = true;
+  private long bucketLosses;
+  private boolean hasLookedUp;
+  private boolean hasFailed;
+
+  /** Whether the last leader's point lacked messages from before this term. */
+  private boolean hasInheritedBacklog;
+
   private boolean isBusy;
   private long retryAtNanos;
 
   /** {@code onStep} asks for the next {@link #review}, sooner than it would come. */
-  PointWriter(
-      Loop loop, Archive archive, Replica replica, @Nullable Written earlier, Runnable onStep) {
+  PointWriter(Loop loop, Archive archive, Replica replica, Runnable onStep) {
     this.loop = loop;
     this.archive = archive;
     this.replica = replica;
@@ -108,8 +116,10 @@ final class PointWriter implements CutMember {
     settings = archive.client().settings();
     recovery = requireNonNull(replica.assignment()).recovery();
     member = replica.member();
+    termStartOffset = replica.state().endOffset();
+    bucketLosses = archive.client().losses();
     stamp = new Stamp(recovery.version(), replica.raft().term(), 0);
-    written = earlier != null && earlier.stamp.history() == stamp.history() ? earlier : null;
+
     patience = loop.random().nextDouble(0.1, 1);
   }
 
@@ -138,29 +148,43 @@ final class PointWriter implements CutMember {
   void review(CleanupPolicy policy, boolean isTiered) {
     Extent now = extentBy(policy);
     if (changedAtNanos == UNCHANGED) {
-      boolean isCurrent = written == null ? now.endOffset == 0 : now.equals(written.extent);
+      boolean isCurrent = isCurrent(now);
       changedAtNanos = isCurrent ? UNCHANGED : loop.nanos();
       isTakingOver &= !isCurrent;
     }
     if (isBusy || !archive.client().isTrusted() || loop.nanos() < retryAtNanos) {
       return;
     }
+    if (bucketLosses != archive.client().losses()) {
+      bucketLosses = archive.client().losses();
+      written = null;
+      chain = null;
+      renewal = null;
+      part = new Lost();
+      isTakingOver = true;
+    }
     if (capture == null && isDue()) {
       capture(now);
     }
-    if (isTiered || !policy.isBackedUp()) {
+    boolean hasCopies = !isTiered && policy.isBackedUp();
+    if ((hasCopies && chain == null) || (hasFailed && !hasLookedUp)) {
+      lookUpLastPoint();
+    } else if (!hasCopies) {
       chain = Chain.startingAt(0, false);
       renewal = null;
       if (capture != null) {
         writeIfArchived(capture, now);
       }
-    } else if (chain == null) {
-      lookUpChain();
+
     } else if (capture != null) {
-      copyOrWrite(capture, chain);
+      copyOrWrite(capture, requireNonNull(chain));
     } else if (renewal != null) {
-      renew(renewal, chain);
+      renew(renewal, requireNonNull(chain));
     }
+  }
+
+  private boolean isCurrent(Extent now) {
+    return written == null ? now.endOffset == 0 : now.equals(written.extent);
   }
 
   private Extent extentBy(CleanupPolicy policy) {
@@ -176,7 +200,7 @@ final class PointWriter implements CutMember {
             state.stableOffset(),
             state.appliedIndex(),
             state.encode(0, 0).flip(),
-            archive.needsCut(replica.partitionId(), state),
+            needsCut(),
             loop.nanos());
   }
 
@@ -186,8 +210,13 @@ final class PointWriter implements CutMember {
     cut = id;
     if (isOver()) {
       part = new Lost();
-    } else if (now.endOffset == 0 || !archive.needsCut(replica.partitionId(), replica.state())) {
+    } else if (now.endOffset == 0 || !needsCut()) {
       part = new NotNeeded();
+      // If a first transaction follows, no later point is of use before the next cut.
+      if (capture == null && !isCurrent(now)) {
+        patience = 0;
+        capture(now);
+      }
     } else if (written != null && now.equals(written.extent)) {
       part = new Stored(written.stamp);
     } else {
@@ -228,13 +257,40 @@ final class PointWriter implements CutMember {
     }
   }
 
-  private void lookUpChain() {
+  private void lookUpLastPoint() {
     String folder = folder();
     run(
         0,
-        bucket -> RestorePoint.newestSince(recovery, bucket, folder),
-        found ->
-            chain = found.map(last -> last.point().chain()).orElse(Chain.startingAt(0, false)));
+        bucket -> lastSoundPoint(bucket, folder),
+        found -> {
+          hasLookedUp = true;
+          chain = found.map(last -> last.point().chain()).orElse(Chain.startingAt(0, false));
+          dateBacklogFrom(Math.max(chain.endOffset(), recovery.resumeOffset()));
+        });
+  }
+
+  /** A message that the last point lacks has waited since it was stored, whoever led then. */
+  private void dateBacklogFrom(long backedUpOffset) {
+    long offset = Math.max(backedUpOffset, replica.startOffset());
+    if (!isOver()
+        && offset < termStartOffset
+        && requireNonNull(replica.assignment()).policy().isBackedUp()) {
+      hasInheritedBacklog = true;
+      long nowMillis = replica.log().serviceMillis();
+      long ageMillis =
+          nowMillis - Math.min(nowMillis, replica.log().ages().storedMillis(offset + 1));
+      changedAtNanos = loop.nanos() - Nanos.millis(Math.max(ageMillis, behindMillis()));
+    }
+  }
+
+  /** Blocks. A damaged point must not keep the next from being written. */
+  private Optional<RestorePoint.Stored> lastSoundPoint(Bucket bucket, String folder)
+      throws IOException {
+    try {
+      return RestorePoint.newestSince(recovery, bucket, folder);
+    } catch (Bucket.BadObjectException _) {
+      return Optional.empty();
+    }
   }
 
   private void copyOrWrite(Capture captured, Chain before) {
@@ -321,14 +377,15 @@ final class PointWriter implements CutMember {
             captured.state,
             captured.needsCut);
     stamp = stamp.next();
-    var attempt = new Written(stamp, extent, copies);
+    Stamp attempt = stamp;
     String folder = folder();
     run(
         captured.state.remaining(),
         bucket -> {
-          point.put(bucket, folder, attempt.stamp);
+          RestorePoint best = extent.isBackedUp ? point : keepingTheLast(point, bucket, folder);
+          best.put(bucket, folder, attempt);
           archive.client().requireMarker(bucket);
-          return attempt;
+          return new Written(attempt, extent, best);
         },
         stored -> {
           written = stored;
@@ -345,24 +402,75 @@ final class PointWriter implements CutMember {
   }
 
   /**
-   * Deletes what is older than a point that has been stored for the whole period of grace. Every
-   * later leader goes on from that point or a newer one. False if it is too early to tell which
-   * copies are in use.
+   * Blocks. With uploads off, the last point stays the backup: it has the copies of a compacted
+   * log, and the producers as they were at its end. Only its start moves.
+   */
+  private RestorePoint keepingTheLast(RestorePoint next, Bucket bucket, String folder)
+      throws IOException {
+    Optional<RestorePoint.Stored> found = RestorePoint.newestSince(recovery, bucket, folder);
+    archive.client().requireMarker(bucket);
+    return found
+        .map(RestorePoint.Stored::point)
+        .filter(
+            last -> last.endOffset() >= next.endOffset() && last.endOffset() > next.startOffset())
+        .map(last -> last.startingAt(next.startOffset()))
+        .orElse(next);
+  }
+
+  /**
+   * Gives the offset below which no restore needs an object: neither from this term's last point,
+   * nor from the one in the newest cut. It is 0 if that cannot be told.
+   */
+  void findUnneededOffset(LongConsumer done) {
+    long ownStart = written == null ? 0 : written.extent.startOffset;
+    if (ownStart == 0 || !needsCut()) {
+      done.accept(ownStart);
+      return;
+    }
+    archive.transfer(
+        0,
+        bucket -> pointToRestore(bucket).map(found -> found.point().startOffset()).orElse(0L),
+        (start, release) -> {
+          release.run();
+          done.accept(start == null ? 0 : Math.min(start, ownStart));
+        });
+  }
+
+  private boolean needsCut() {
+    return archive.needsCut(replica.partitionId(), replica.state());
+  }
+
+  private Optional<RestorePoint.Stored> pointToRestore(Bucket bucket) throws IOException {
+    return archive.pointToRestore(replica.partitionId(), recovery, bucket);
+  }
+
+  /**
+   * Deletes what is older than a point that has been stored for the whole period of grace, unless a
+   * restore would still start from an older one. Every later leader goes on from that point or a
+   * newer one. False if it is too early to tell which copies are in use.
    */
   boolean deleteBefore(Written kept) {
-    if (chain == null) {
+    if (written == null) {
       return false;
     }
     Set<String> inUse =
-        Stream.of(kept.chain, chain, renewal, written == null ? null : written.chain)
+        Stream.of(kept.chain, chain, renewal, written.chain)
             .filter(Objects::nonNull)
             .flatMap(each -> each.copies().stream())
             .map(Chain.Copy::name)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
     String folder = folder();
+    boolean needsCut = needsCut();
     archive.transfer(
         0,
         bucket -> {
+          if (needsCut) {
+            RestorePoint.Stored needed = pointToRestore(bucket).orElse(null);
+            if (needed == null || needed.isBefore(kept.stamp)) {
+              return false;
+            }
+            needed.point().chain().copies().forEach(copy -> inUse.add(copy.name()));
+          }
           RestorePoint.deleteBefore(kept.stamp, inUse, bucket, folder);
           return true;
         },
@@ -384,7 +492,12 @@ final class PointWriter implements CutMember {
         });
   }
 
+  /** A log cannot date all its messages, so an inherited backlog that stays counts as overdue. */
   private void endStep(boolean hasSucceeded) {
+    hasFailed = written == null && (hasFailed || !hasSucceeded);
+    if (hasFailed && hasInheritedBacklog) {
+      changedAtNanos = Math.min(changedAtNanos, loop.nanos() - settings.maxBehindNanos());
+    }
     isBusy = false;
     retryAtNanos = hasSucceeded ? retryAtNanos : loop.nanos() + settings.retryNanos();
     onStep.run();

@@ -112,7 +112,6 @@ public final class Tiering {
         .tiered()
         .setAwaitsUploads(
             local != null
-                && isTrusted
                 && waitedMillis < 2 * Nanos.toMillis(settings.intervalNanos())
                 && !links.health().report().isFull());
     long unsavedMillis = backUp(policy, local != null);
@@ -155,7 +154,7 @@ public final class Tiering {
     if (!replica.raft().isEstablished() || replica.isController()) {
       return -1;
     } else if (points == null) {
-      points = new PointWriter(loop, archive, replica, lastPoint, this::review);
+      points = new PointWriter(loop, archive, replica, this::review);
       archive.led().put(replica.partitionId(), points);
     }
     points.review(policy, isTiered);
@@ -369,37 +368,49 @@ public final class Tiering {
 
   private void sweepIfDue(long history) {
     boolean isRecovered = mayHaveGivenUpObjects(history);
-    // The newest restore point must not need the objects that are to go.
-    boolean isPointCurrent = expiredOffset <= (lastPoint == null ? 0 : lastPoint.startOffset());
+
     if (!(isSweepDue || isRecovered)
         || isSweeping
         || isUntrimming
         || awaitsCommit()
-        || !isPointCurrent) {
+        || (expiredOffset > 0 && points != null && points.written() == null)) {
       return;
     }
     isSweepDue = false;
-    PartitionState state = replica.state();
-    long offsets = expiredOffset + state.archive().endOffset();
+    long offsets = expiredOffset + replica.state().archive().endOffset();
     boolean isWhole = isRecovered || periodsUntilWholeSweep <= 0;
     if ((offsets > 0 || history > 0) && (isWhole || offsets != sweptOffsets)) {
       isSweeping = true;
-      long returns = archive.returnsOfNodes();
-      archive.collect(
-          replica.partitionId(),
-          state,
-          history,
-          expiredOffset,
-          isWhole,
-          isDone -> {
-            isSweeping = false;
-            sweptOffsets = isDone ? offsets : 0;
-            if (isDone && isWhole) {
-              periodsUntilWholeSweep = isRecovered ? 1 : PERIODS_PER_WHOLE_SWEEP;
-              sweptHistory = history;
-              sweptReturns = returns;
-            }
-          });
+      if (points == null) {
+        sweep(history, 0, isWhole, isRecovered); // The controller's log has no points.
+      } else {
+        points.findUnneededOffset(
+            unneeded -> sweep(history, Math.min(expiredOffset, unneeded), isWhole, isRecovered));
+      }
     }
+  }
+
+  private void sweep(long history, long belowOffset, boolean isWhole, boolean isRecovered) {
+    if (!mayPropose() || requireNonNull(replica.assignment()).recovery().version() != history) {
+      isSweeping = false;
+      return;
+    }
+    long offsets = belowOffset + replica.state().archive().endOffset();
+    long returns = archive.returnsOfNodes();
+    archive.collect(
+        replica.partitionId(),
+        replica.state(),
+        history,
+        belowOffset,
+        isWhole,
+        isDone -> {
+          isSweeping = false;
+          sweptOffsets = isDone ? offsets : 0;
+          if (isDone && isWhole) {
+            periodsUntilWholeSweep = isRecovered ? 1 : PERIODS_PER_WHOLE_SWEEP;
+            sweptHistory = history;
+            sweptReturns = returns;
+          }
+        });
   }
 }

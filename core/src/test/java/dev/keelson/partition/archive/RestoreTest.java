@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.Sealed;
+import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
@@ -35,11 +36,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters and streams come back from the bucket. */
 class RestoreTest {
-  private static Simulation emptyNodesAfter(Simulation old) {
+  static Simulation emptyNodesAfter(Simulation old) {
     return Simulation.setup(3).startInPlaceOf(old);
   }
 
-  private static Simulation restored(Simulation old) {
+  static Simulation restored(Simulation old) {
     Simulation cluster = emptyNodesAfter(old);
     assertThat(cluster.restore()).isInstanceOf(RestoreResult.Done.class);
     return cluster;
@@ -59,16 +60,16 @@ class RestoreTest {
     return ((RestoreResult.Refused) result).reason();
   }
 
-  private static TieredStream withLongGrace() {
+  static TieredStream withLongGrace() {
     return new TieredStream(Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(60)));
   }
 
-  private static RestoreResult undelete(TieredStream stream, String newName) {
+  static RestoreResult undelete(TieredStream stream, String newName) {
     return stream.cluster.restore(
         (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, NAME, newName, reply));
   }
 
-  private static RestoreResult unexpire(TieredStream stream) {
+  static RestoreResult unexpire(TieredStream stream) {
     Topic topic = requireNonNull(stream.cluster.metadata().topic(NAME));
     return stream.cluster.restore((restores, reply) -> restores.restoreExpired(topic, reply));
   }
@@ -245,12 +246,12 @@ class RestoreTest {
     var stream = compacted();
     stream.cluster.runFor(seconds(3));
     String folder = "/" + stream.partitionId + "/";
-    refusePuts(stream, folder);
+    refusePuts(stream.bucket, folder);
     IntStream.range(0, 3).forEach(i -> put(stream, "key" + i, "x"));
     stream.cluster.trimBefore(stream.partitionId, 1);
     stream.cluster.runFor(seconds(1));
     stream.leader().crash(); // Its successor begins a chain at the new start.
-    refusePuts(stream, folder + "point-f");
+    refusePuts(stream.bucket, folder + "point-f");
     stream.cluster.await(
         "a copy",
         () ->
@@ -260,8 +261,8 @@ class RestoreTest {
     assertThat(emptyNodesAfter(stream.cluster).restore()).isInstanceOf(RestoreResult.Done.class);
   }
 
-  private static void refusePuts(TieredStream stream, String partOfKey) {
-    stream.bucket.beforePut =
+  static void refusePuts(SimBucket bucket, String partOfKey) {
+    bucket.beforePut =
         key -> {
           if (key.contains(partOfKey)) {
             throw new UncheckedIOException(new IOException("refused"));
@@ -332,7 +333,7 @@ class RestoreTest {
         .isLessThan(100_000);
   }
 
-  private static TieredStream compacted() {
+  static TieredStream compacted() {
     var stream = new TieredStream(3);
     stream.set(TopicSetting.CLEANUP_POLICY, "compact");
     stream.set(TopicSetting.SEGMENT_MS, 100);
@@ -340,7 +341,7 @@ class RestoreTest {
     return stream;
   }
 
-  private static void put(TieredStream stream, String key, String value) {
+  static void put(TieredStream stream, String key, String value) {
     assertThat(stream.publish(null, stream.cluster.wallMillis(), SimBatches.keyed(key) + value))
         .isInstanceOf(Outcome.Saved.class);
   }

@@ -1,0 +1,218 @@
+package dev.keelson.partition.archive;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.partition.archive.RestoreTest.compacted;
+import static dev.keelson.partition.archive.RestoreTest.emptyNodesAfter;
+import static dev.keelson.partition.archive.RestoreTest.put;
+import static dev.keelson.partition.archive.RestoreTest.refusePuts;
+import static dev.keelson.partition.archive.RestoreTest.restored;
+import static dev.keelson.partition.archive.RestoreTest.unexpire;
+import static dev.keelson.partition.archive.TieredStream.NAME;
+import static dev.keelson.partition.archive.TieredStream.healthOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.PartitionReader.Isolation;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.transactions.TransactionWorkload;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** A healthy status means that the backup restores, and nothing deletes the only copy. */
+class SoundBackupTest {
+  static TieredStream atProductionPace() {
+    return new TieredStream(
+        Simulation.setup(3)
+            .archive(
+                bucket -> {
+                  bucket.intervalNanos = ArchiveSettings.INTERVAL_NANOS;
+                  bucket.graceNanos = seconds(3_600);
+                }));
+  }
+
+  static boolean isHealthy(Simulation cluster) {
+    return cluster.nodes().stream()
+        .filter(SimNode::isRunning)
+        .map(TieredStream::healthOf)
+        .allMatch(health -> health.problem() == null && health.damage() == null);
+  }
+
+  private static Simulation forTransactions() {
+    Simulation cluster = Simulation.setup(3).archive(true).start();
+    cluster.isolation = Isolation.STORED;
+    return cluster;
+  }
+
+  @Test
+  void aLeaderThatReturnsAfterTheGraceGivesCutsAPointThatExists() {
+    Simulation cluster = forTransactions();
+    var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
+    cluster.runFor(seconds(1));
+    workload.finish();
+    cluster.runFor(seconds(2));
+    cluster.cutOff(List.of(cluster.node(2)));
+    cluster.runFor(seconds(10));
+    cluster.network().heal();
+    cluster.runFor(seconds(60));
+
+    assertThat(emptyNodesAfter(cluster).restore()).isInstanceOf(RestoreResult.Done.class);
+  }
+
+  @Test
+  void theLastCutKeepsItsPointsWhileNoOtherIsMade() {
+    Simulation cluster = forTransactions();
+    var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
+    cluster.runFor(seconds(3));
+    refusePuts(cluster.bucket(), "/cut-");
+    cluster.runFor(seconds(10));
+    workload.finish();
+    cluster.bucket().beforePut = _ -> {};
+
+    assertThat(emptyNodesAfter(cluster).restore()).isInstanceOf(RestoreResult.Done.class);
+  }
+
+  @Test
+  void aSizeLimitDoesNotCountValuesThatCompactionHasReplaced() {
+    var stream = new TieredStream(3);
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    put(stream, "depot", "open");
+    for (int i = 0; i < 400; i++) {
+      put(stream, "truck", "x".repeat(500));
+    }
+    stream.cluster.runFor(seconds(3));
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact,delete");
+    stream.set(TopicSetting.SEGMENT_MS, 100);
+    put(stream, "truck", "last");
+    stream.cluster.await("compaction", () -> stream.logOf(stream.leader()).sizeBytes() < 20_000);
+
+    stream.set(TopicSetting.RETENTION_BYTES, 100_000);
+    stream.cluster.runFor(seconds(5));
+
+    assertThat(stream.startOffset()).isZero();
+  }
+
+  @Test
+  void aCompactedStreamKeepsItsBackupWhenUploadsAreTurnedOff() {
+    var stream = compacted();
+    put(stream, "depot", "open");
+    stream.cluster.runFor(seconds(2));
+    stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
+    put(stream, "later", "unsaved");
+    stream.cluster.runFor(seconds(10));
+
+    assertThat(restored(stream.cluster).readAll(NAME)).isEqualTo(stream.texts.subList(0, 1));
+  }
+
+  @Test
+  void aBackupKeepsItsProducersWhenUploadsAreTurnedOff() {
+    var stream = new TieredStream(3);
+    var first = new Publish.Sequence(7, 0, 0);
+    stream.publish(first, 1_000, "numbered");
+    stream.cluster.runFor(seconds(2));
+    stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
+    for (int i = 1; i < 20; i++) {
+      stream.publish(new Publish.Sequence(7, 0, i), 1_000, "later");
+      stream.publish(1);
+    }
+    stream.cluster.runFor(seconds(2));
+
+    Simulation cluster = restored(stream.cluster);
+    var retry = new Publish(cluster, stream.partitionId, first, 1);
+    retry.isSelfNamed = true;
+    retry.send(cluster.leaderOf(NAME), List.of("numbered".getBytes(UTF_8)));
+    cluster.await("an answer", retry::isAnswered);
+
+    assertThat(retry.outcome()).isInstanceOf(Outcome.Duplicate.class);
+  }
+
+  @Test
+  void aLostBucketGetsTheMetadataAndCompactedStreamsAgain() {
+    var stream = compacted();
+    put(stream, "depot", "open");
+    stream.cluster.runFor(seconds(3));
+    stream.bucket.objects.keySet().removeIf(key -> !key.contains("/marker-"));
+    stream.cluster.runFor(seconds(3));
+
+    assertThat(restored(stream.cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void aBucketInWhichTheMetadataStandsStillIsReported() {
+    var stream = new TieredStream(3).withHistory(10);
+    stream.bucket.hidden.add(
+        "%016x/metadata/confirmed".formatted(stream.cluster.metadata().clusterId()));
+    stream.cluster.runFor(seconds(4));
+
+    assertThat(healthOf(stream.leader()).problem()).contains("the same --archive");
+    stream.bucket.hidden.clear();
+    stream.cluster.runFor(seconds(1));
+    assertThat(isHealthy(stream.cluster)).isTrue();
+  }
+
+  @Test
+  void noMessageExpiresUnuploadedWhileRestartedNodesCheckTheBucket() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.set(TopicSetting.RETENTION_MS, 2_000);
+    stream.publish(10);
+    stream.bucket.stall();
+    stream.cluster.nodes().forEach(SimNode::restart);
+    stream.cluster.runFor(seconds(15));
+    stream.bucket.heal();
+    stream.cluster.await("all to expire", () -> stream.startOffset() == 10);
+    stream.set(TopicSetting.RETENTION_MS, -1);
+
+    assertThat(unexpire(stream)).isEqualTo(new RestoreResult.Untrimmed(List.of(0L)));
+  }
+
+  @Test
+  void aBackupThatIsOverAMinuteBehindIsReported() {
+    var stream = atProductionPace();
+    stream.cluster.runFor(seconds(5));
+    stream.bucket.stall();
+    stream.publish(1);
+    stream.cluster.runFor(seconds(61));
+
+    assertThat(healthOf(stream.leader()).problem()).isNotNull();
+  }
+
+  @Test
+  void aNewLeaderDoesNotHideAStaleBackup() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact");
+    refusePuts(stream.bucket, "/copy-");
+    put(stream, "depot", "open");
+    stream.cluster.runFor(seconds(100));
+    stream.leader().crash();
+    stream.cluster.runFor(seconds(8));
+
+    assertThat(healthOf(stream.leader()).behindMillis()).isGreaterThan(60_000);
+  }
+
+  @Test
+  void aRestoreWaitsWhileItsBackupIsUnmounted() {
+    var stream = new TieredStream(3).withHistory(10);
+    Simulation cluster = emptyNodesAfter(stream.cluster);
+    var backup = new TreeMap<>(cluster.bucket().objects);
+    cluster.bucket().beforePut =
+        key -> {
+          if (key.contains("/marker-")) {
+            cluster.bucket().objects.keySet().removeAll(backup.keySet());
+            cluster.after(millis(1_000), () -> cluster.bucket().objects.putAll(backup));
+          }
+        };
+    cluster.restore();
+    cluster.runFor(seconds(2));
+
+    assertThat(cluster.restore()).isInstanceOf(RestoreResult.Done.class);
+    assertThat(cluster.readAll(NAME)).isEqualTo(stream.texts);
+  }
+}
