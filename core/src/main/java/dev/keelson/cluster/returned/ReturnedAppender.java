@@ -2,6 +2,7 @@ package dev.keelson.cluster.returned;
 
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.record.RecordBatches;
@@ -27,6 +28,9 @@ record ReturnedAppender(
     Runnable done) {
 
   private static final Logger LOG = LoggerFactory.getLogger(ReturnedAppender.class);
+
+  /** An open transaction hides the retries behind it, so the origin is read again until it ends. */
+  private static final long AWAIT_TRANSACTION_NANOS = Nanos.millis(100);
 
   private record Chunk(List<ByteBuffer> batches, long nextOffset) {}
 
@@ -101,6 +105,9 @@ record ReturnedAppender(
     if (offset >= endOffset) {
       then.run();
       return;
+    } else if (origin.isOver()) {
+      attempt.fail("The stream has another leader.");
+      return;
     }
     long unrecordedOffset = ledger.originOffset;
     attempt.read(
@@ -110,8 +117,11 @@ record ReturnedAppender(
             onWorker(
                 () -> page.batches().forEach(batch -> filter.see(batch, unrecordedOffset)),
                 () ->
-                    readOrigin(
-                        filter, page.nextOffset(), Math.min(endOffset, page.endOffset()), then)));
+                    attempt
+                        .loop()
+                        .schedule(
+                            page.nextOffset() > offset ? 0 : AWAIT_TRANSACTION_NANOS,
+                            () -> readOrigin(filter, page.nextOffset(), endOffset, then))));
   }
 
   private void appendUpTo(AppendFilter filter, long windowEndOffset) {

@@ -343,6 +343,22 @@ class ReturnedMessagesTest {
   }
 
   @Test
+  void appendLeavesOutARetryThatLiesBehindAnOpenTransaction() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveAsProducer(7, 0, "retried"));
+    bringBack();
+    saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "open"));
+    saveAsProducer(7, 0, "retried");
+    cluster.submit(ReturnedStreams.append(returned()));
+    cluster.runFor(seconds(5));
+
+    endTransaction(0, true);
+    cluster.await("the append", () -> ReturnedStreams.allIn(cluster.metadata()).isEmpty());
+
+    assertThat(operator.readAll(origin().partitionId(0))).containsOnlyOnce("open", "retried");
+  }
+
+  @Test
   void appendFindsRetriesAmongMoreMessagesThanItRemembersAtOnce() {
     create(TopicSettings.DEFAULT);
     String[] thousand = IntStream.range(0, 1_000).mapToObj(String::valueOf).toArray(String[]::new);
