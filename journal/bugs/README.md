@@ -261,6 +261,7 @@ Models found these, as testers.
 - [GU6: One user stops everyone's transactions](gu6-one-user-stops-transactions.md)
 - [GU7, LE15: One SUBSCRIBE fills the heap, or breaks the links between nodes](gu7-subscribe-fills-heap.md)
 - [GU9: One slow issuer stopped every fleet's keys](gu9-slow-issuer-holds-others.md)
+- [J11: Dropping a recovered returned stream drops what it had lost](j11-drop-of-recovered-returned-stream.md)
 - [J24: A fenced producer's batch is stored](j24-fenced-batch-is-stored.md)
 - [KA1: Aborted transactions fill the heap](ka1-aborts-fill-heap.md)
 - [KA2: A late offset takes an acknowledged transaction back](ka2-late-offset-rewinds-transaction.md)
@@ -286,9 +287,11 @@ Models found these, as testers.
 - [OP3: Committed messages that a recovery aborted never come back](op3-committed-never-returns.md)
 - [OP3b: A transaction that commits after its disks have returned is lost](op3b-commit-after-return.md)
 - [OP4: A returned replica believes in numbers that were lost](op4-replica-believes-lost-numbers.md)
+- [OP5: An append doubles keyed messages that were retried](op5-append-doubles-keyed-retry.md)
 - [OP7, RE1: A device is not told of its loss](op7-node-remembers-lost-numbers.md)
 - [OP7b, RE2: Lost messages cannot be sent again](op7b-resend-stalls.md)
 - [OP8: A reset takes a group back to an open transaction](op8-reset-rewinds-to-open-transaction.md)
+- [OP9: `recover --read` prints aborted messages](op9-read-prints-aborted.md)
 - [PU1: A starting node refused good certificates for good](pu1-starting-node-refuses-certificates.md)
 - [PU13: A negative serial number could not be revoked](pu13-negative-serial.md)
 - [PU14: A chain in another order was refused](pu14-chain-in-another-order.md)

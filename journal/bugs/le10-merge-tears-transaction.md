@@ -6,10 +6,8 @@
 
 **Cause.** A displaced `__transaction_state` had no coordinators. A marker also skipped a partition that could yet return.
 
-**Fix.** Displaced topics keep their coordinators, and a transaction is an orphan only if every topic says so. A marker is owed until its partition is gone.
+**Fix.** Displaced topics keep their coordinators, and a transaction is an orphan only if every topic says so, and none may yet return. A marker is owed until its partition is gone.
 
-**Cost.** A marker for an older stream that is deleted while cleanup is paused stays owed until cleanup resumes.
+**Cost.** A marker for an older stream that is deleted while cleanup is paused stays owed until cleanup resumes. If the recovery lacks the coordinators' topic, an orphan holds its readers back until then too.
 
-**What is left.** A surviving partition still aborts a transaction whose coordinators' topic has yet to return.
-
-**Test.** `TransactionsTest.aCommitStaysWholeThoughARecoveryLackedItsCoordinatorAndAnotherWasMade`.
+**Test.** `TransactionsTest.aCommitStaysWholeThoughARecoveryLackedItsCoordinatorAndAnotherWasMade` and `aSurvivingPartitionAbortsNothingWhileItsCoordinatorsTopicMayReturn`.

@@ -10,6 +10,6 @@
 
 **Cost.** An append can wait for a transaction's timeout.
 
-**What is left.** OP5 and J20.
+**What is left.** OP5b and J20.
 
 **Test.** `ReturnedMessagesTest.appendLeavesOutARetryThatLiesBehindAnOpenTransaction`.

@@ -64,7 +64,7 @@ class ArchitectureTest {
       transaction coordinator
       door quota access
       group group.pending group.assignor group.state group.packed
-      cluster.archive cluster.returned cluster.member cluster.recovery cluster.controller cluster.audit cluster.balance
+      cluster.archive cluster.member cluster.recovery cluster.controller cluster.returned cluster.audit cluster.balance
         cluster.gossip cluster.transfer cluster.placement
         cluster cluster.metadata cluster.table
       record

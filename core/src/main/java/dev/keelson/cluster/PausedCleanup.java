@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A recovery of the controller may bring back settings that had been replaced, and a deletion
@@ -56,6 +57,15 @@ public final class PausedCleanup {
 
   public static boolean isOn(Metadata metadata) {
     return PAUSE.has(metadata, ONLY);
+  }
+
+  /** Whether a recovery lacks any older topic of this name, and a merge may still bring one. */
+  public static boolean mayYetReturn(String name, Metadata metadata) {
+    Long firstNewId = PAUSE.get(metadata, ONLY);
+    return firstNewId != null
+        && Stream.concat(
+                Stream.ofNullable(metadata.topic(name)), metadata.displacedFrom(name).stream())
+            .allMatch(topic -> topic.partitionId(0) >= firstNewId);
   }
 
   /** Whether an earlier release has recovered the controller, and no value says so yet. */

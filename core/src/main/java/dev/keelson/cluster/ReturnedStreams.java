@@ -12,7 +12,6 @@ import dev.keelson.cluster.metadata.TopicSettings.Origin;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.ValueFamily.Values;
 import dev.keelson.schema.Decoder;
-import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -114,39 +113,17 @@ public final class ReturnedStreams {
         .findFirst();
   }
 
-  /**
-   * Removes the values that end with a stream. A ledger that is on its way for a returned stream
-   * becomes stale, so messages that nobody can have read are returned again.
-   */
+  /** Removes the values that end with a stream. */
   public static void onDeletion(Topic topic, MetadataDelta delta) {
     topic.partitionIds().stream()
         .filter(id -> LEDGERS.has(delta, id))
         .forEach(id -> delta.add(LEDGERS.delete(id)));
-    Origin returnedFrom = topic.settings().returnedFrom();
-    Topic origin = returnedFrom == null ? null : delta.topic(returnedFrom.id());
-    if (origin != null) {
-      origin
-          .partitionIds()
-          .forEach(id -> delta.add(LEDGERS.put(id, revised(LEDGERS.get(delta, id)))));
-    }
     if (APPENDED.has(delta, topic.name())) {
       delta.add(APPENDED.delete(topic.name()));
     }
     if (isBeingAppended(topic, delta)) {
       delta.add(APPEND_ORDERS.delete(requireNonNull(topic.settings().returnedFrom()).name()));
     }
-  }
-
-  /** The same ledger in its next revision. An empty one has no loss, copy, batch or partition. */
-  private static ByteBuffer revised(@Nullable ByteBuffer ledger) {
-    if (ledger == null) {
-      return ByteBuffer.wrap(
-          new Encoder().number(1).number(0).number(0).number(0).number(0).toArray());
-    }
-    var in = new Decoder(ledger);
-    byte[] revision = new Encoder().number(in.number() + 1).toArray();
-    ByteBuffer rest = in.rest();
-    return ByteBuffer.allocate(revision.length + rest.remaining()).put(revision).put(rest).flip();
   }
 
   private static long revisionOf(@Nullable ByteBuffer ledger) {

@@ -43,6 +43,9 @@ public interface LeaderHandle {
    */
   void lastOffsetsOfProducers(int most, Consumer<List<Long>> done);
 
+  /** Those of these producer IDs that the partition knows as self-named, as a device's are. */
+  void selfNamedAmong(List<Long> producerIds, Consumer<List<Long>> done);
+
   /** The oldest first. */
   void openTransactions(Consumer<List<Transaction.Open>> done);
 

@@ -3,6 +3,7 @@ package dev.keelson.transaction;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.archive.ConsistentCuts;
 import dev.keelson.cluster.archive.CutSteps;
 import dev.keelson.cluster.metadata.Hash;
@@ -267,7 +268,10 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
         reply -> done.accept(reply.error() == Errors.INVALID_TXN_STATE));
   }
 
-  /** A transaction is unknown only if the coordinators of every topic say so. */
+  /**
+   * A transaction is unknown only if the coordinators of every topic say so, even of one that has
+   * yet to return.
+   */
   private void inquire(TransactionRequest.Inquire inquiry, Consumer<TransactionReply> done) {
     prepare(() -> ask(inquiry, reply -> inquireOfDisplaced(0, inquiry, reply, done)));
   }
@@ -278,7 +282,10 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
       TransactionReply soFar,
       Consumer<TransactionReply> done) {
     List<Topic> displaced = cluster.metadata().displacedFrom(Topic.TRANSACTIONS);
-    if (soFar.error() != Errors.INVALID_TXN_STATE || index >= displaced.size()) {
+    if (PausedCleanup.mayYetReturn(Topic.TRANSACTIONS, cluster.metadata())) {
+      done.accept(TransactionReply.NOT_HERE);
+      return;
+    } else if (soFar.error() != Errors.INVALID_TXN_STATE || index >= displaced.size()) {
       done.accept(soFar);
       return;
     }

@@ -4,10 +4,13 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.Outcome;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,6 +53,28 @@ class PublishAfterLossTest {
   }
 
   @Test
+  void appendLeavesOutKeyedRetriesThatWereCutIntoOtherBatches() {
+    lose(() -> IntStream.range(0, 10).forEach(i -> device.publish(2 * i, keyed(2 * i, 2))));
+    device.publish(0, keyed(0, 20));
+
+    appendWhatReturns();
+
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(keyed(0, 20));
+  }
+
+  @Test
+  @KnownBug(id = "OP5b", failsWith = "each message once")
+  void appendLeavesOutKeyedRetriesFromAfterPartitionsWereAdded() {
+    lose(() -> device.publish(0, keyed(0, 20)));
+    stream.growTo(3);
+    assertThat(device.publish(0, keyed(0, 20))).isInstanceOf(Outcome.Saved.class);
+
+    appendWhatReturns();
+
+    assertThat(stream.readAll()).as("each message once").containsExactlyInAnyOrder(keyed(0, 20));
+  }
+
+  @Test
   void lostNumberIsNotCalledReusedThoughALaterOneWasKept() {
     device.publish(0, "truck=0");
     lose(
@@ -61,6 +86,20 @@ class PublishAfterLossTest {
 
     assertThat(stream.connect(2).publish(1, "truck=1")).isEqualTo(new Outcome.Used(3));
     assertThat(stream.connect(2).publish(2, "truck=other")).isEqualTo(new Outcome.Reused(2, 3));
+  }
+
+  private static String[] keyed(int first, int count) {
+    return IntStream.range(first, first + count)
+        .mapToObj(i -> "parcel-" + i + "=" + i)
+        .toArray(String[]::new);
+  }
+
+  private void appendWhatReturns() {
+    cluster.nodes().forEach(SimNode::start);
+    operator.awaitWhole();
+    operator.awaitReturns();
+    cluster.submit(ReturnedStreams.append(ReturnedStreams.allIn(cluster.metadata()).getFirst()));
+    cluster.await("the append", () -> ReturnedStreams.allIn(cluster.metadata()).isEmpty());
   }
 
   private void moveTheKeyToANewPartition() {

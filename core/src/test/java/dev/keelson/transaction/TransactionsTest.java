@@ -11,6 +11,7 @@ import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.Transaction;
@@ -433,6 +434,53 @@ class TransactionsTest {
     cluster.runFor(seconds(30));
 
     assertThat(read()).containsExactly("credit");
+  }
+
+  @Test
+  void aSurvivingPartitionAbortsNothingWhileItsCoordinatorsTopicMayReturn() {
+    use(Simulation.ofNodes(5));
+    placeOrdersOn(List.of(4));
+    var begun = SimBatches.transactional(16, (short) 0, 0, 0, "credit");
+    assertThat(publishAtOnce(begun)).isInstanceOf(Outcome.Saved.class);
+    List.of(1, 2, 3).forEach(node -> cluster.node(node).crash());
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recoverWithoutResuming(cluster.node(4), Recoveries.Scope.ALL);
+    via = nodes.connect(cluster.node(4));
+    init("other", TIMEOUT_MILLIS);
+
+    cluster.runFor(seconds(40));
+    assertThat(isHeldBackOn(4)).as("the transaction is still open").isTrue();
+
+    operator.resumeCleanup(cluster.node(4));
+    cluster.runFor(seconds(40));
+    assertThat(isHeldBackOn(4)).isFalse();
+  }
+
+  private Outcome publishAtOnce(ByteBuffer batch) {
+    return await(
+        done ->
+            cluster
+                .leaderOf(orders)
+                .<Outcome>request(
+                    (core, reply) -> core.partitions().publish(orders, 0, batch, reply),
+                    new Outcome.Unknown(),
+                    done));
+  }
+
+  private boolean isHeldBackOn(int node) {
+    return this.<List<Transaction.Open>>await(
+                done ->
+                    cluster
+                        .node(node)
+                        .<List<Transaction.Open>>request(
+                            (core, reply) ->
+                                requireNonNull(core.partitions().leadership(orders))
+                                    .openTransactions(reply),
+                            List.of(),
+                            done))
+            .size()
+        == 1;
   }
 
   @Test

@@ -310,6 +310,11 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
+    public void selfNamedAmong(List<Long> producerIds, Consumer<List<Long>> done) {
+      done.accept(List.of());
+    }
+
+    @Override
     public void openTransactions(Consumer<List<Transaction.Open>> done) {
       done.accept(List.of());
     }

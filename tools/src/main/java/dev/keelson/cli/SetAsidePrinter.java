@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.command.CommandFailure;
+import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.decode.DecodeLimits;
 import dev.keelson.record.decode.RecordReader;
@@ -22,9 +24,18 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +46,18 @@ final class SetAsidePrinter {
       new PrintStream(new BufferedOutputStream(System.out), false, UTF_8);
   private boolean sound = true;
 
+  /** A transaction in the files that one recovery has made of one partition. */
+  private record Part(long log, long recoveryVersion, Transaction transaction) {
+    Part(SetAsideFile file, ByteBuffer payload) {
+      this(file.log(), file.recoveryVersion(), TransactionalBatches.transactionOf(payload));
+    }
+  }
+
+  /** Whether each marker commits, by its offset. */
+  private final Map<Part, NavigableMap<Long, Boolean>> markers = new HashMap<>();
+
+  private final LongSummaryStatistics undecidedOffsets = new LongSummaryStatistics();
+
   SetAsidePrinter(ApiOptions api) {
     this.api = api;
   }
@@ -43,7 +66,29 @@ final class SetAsidePrinter {
    * Returns false if a file is damaged or a batch is unreadable. The rest is printed all the same.
    */
   boolean print(List<Path> paths) throws IOException {
-    var printed = new HashSet<>();
+    List<Path> files = withMessages(paths);
+    for (Path path : files) {
+      visit(path, this::noteMarker);
+    }
+    for (Path path : files) {
+      long damagedBytes = visit(path, this::printUnlessAborted);
+      out.flush();
+      if (damagedBytes > 0) {
+        complain(damagedBytes + " bytes of " + path + " are damaged");
+      }
+    }
+    if (undecidedOffsets.getCount() > 0) {
+      api.err()
+          .printf(
+              "keelson: %d of these messages, the first at offset %d, may have been aborted: their transactions do not end in these files.%n",
+              undecidedOffsets.getCount(), undecidedOffsets.getMin());
+    }
+    return sound;
+  }
+
+  private List<Path> withMessages(List<Path> paths) throws IOException {
+    var files = new ArrayList<Path>();
+    var seen = new HashSet<>();
     for (Path path :
         paths.stream().sorted(Comparator.comparing(this::fileAt, SetAsideFile.ORDER)).toList()) {
       if (fileAt(path).log() == Cluster.CONTROLLER_PARTITION) {
@@ -53,39 +98,70 @@ final class SetAsidePrinter {
       }
       // A node that crashes while it sets a segment aside may give it a second name.
       Object file = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
-      if (file != null && !printed.add(List.of(file, fileAt(path).fromOffset()))) {
-        continue;
-      }
-      try (var channel = FileChannel.open(path)) {
-        ByteBuffer contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
-        long damagedBytes =
-            fileAt(path).read(contents, entry -> print(Payload.batch(entry.payload())));
-        out.flush();
-        if (damagedBytes > 0) {
-          complain(damagedBytes + " bytes of " + path + " are damaged");
-        }
+      if (file == null || seen.add(List.of(file, fileAt(path).fromOffset()))) {
+        files.add(path);
       }
     }
-    return sound;
+    return files;
   }
 
-  private void print(ByteBuffer batch) {
+  /** Gives each entry's payload, and returns how many bytes were damaged. */
+  private long visit(Path path, BiConsumer<SetAsideFile, ByteBuffer> visitor) throws IOException {
+    SetAsideFile file = fileAt(path);
+    try (var channel = FileChannel.open(path)) {
+      ByteBuffer contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
+      return file.read(contents, entry -> visitor.accept(file, entry.payload()));
+    }
+  }
+
+  /** Past damage, a message of any length may pose as an entry. */
+  private static boolean isTransactional(ByteBuffer payload) {
+    return Payload.batch(payload).remaining() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD
+        && Payload.isTransactional(payload);
+  }
+
+  private void noteMarker(SetAsideFile file, ByteBuffer payload) {
+    if (isTransactional(payload) && Payload.isMarker(payload)) {
+      markers
+          .computeIfAbsent(new Part(file, payload), _ -> new TreeMap<>())
+          .put(Payload.baseOffset(payload), TransactionalBatches.commits(payload));
+    }
+  }
+
+  private void printUnlessAborted(SetAsideFile file, ByteBuffer payload) {
+    if (!isTransactional(payload)) {
+      print(Payload.batch(payload), false);
+    } else if (!Payload.isMarker(payload)) {
+      Map.Entry<Long, Boolean> marker =
+          markers
+              .getOrDefault(new Part(file, payload), Collections.emptyNavigableMap())
+              .higherEntry(Payload.baseOffset(payload));
+      if (marker == null || marker.getValue()) {
+        print(Payload.batch(payload), marker == null);
+      }
+    }
+  }
+
+  private void print(ByteBuffer batch, boolean isUndecided) {
     long offset = RecordBatches.view(batch).baseOffset();
     try (RecordReader records = RecordReader.ofStored(batch)) {
       while (records.next()) {
-        print(records);
+        print(records, isUndecided);
       }
     } catch (IOException e) {
       complain("the batch at offset " + offset + " cannot be read: " + e.getMessage());
     }
   }
 
-  private void print(RecordReader message) throws IOException {
+  private void print(RecordReader message, boolean isUndecided) throws IOException {
     if (message.recordBytes() > DecodeLimits.MAX_UNPACKED_BYTES) {
       throw new IOException("a record has a wrong length");
     }
     RecordReader.Fields fields = message.fields();
     byte[] value = Utils.toNullableArray(fields.value());
+    if (isUndecided) {
+      undecidedOffsets.accept(message.offset());
+    }
     if (api.json) {
       ObjectNode json = JsonNodeFactory.instance.objectNode();
       json.put("offset", message.offset()).put("timestamp", message.timeMillis());
@@ -98,7 +174,7 @@ final class SetAsidePrinter {
             "value",
             Utils.toNullableArray(header.value()));
       }
-      out.print(json);
+      out.print(isUndecided ? json.put("undecided", true) : json);
     } else if (value != null) {
       out.writeBytes(value);
     }

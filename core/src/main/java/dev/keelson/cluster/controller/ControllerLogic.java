@@ -29,6 +29,7 @@ import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Capacity;
 import dev.keelson.cluster.placement.Placer;
+import dev.keelson.cluster.returned.Ledger;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.schema.Feature;
@@ -476,6 +477,7 @@ final class ControllerLogic {
       return Verdict.NOT_FOUND;
     }
     Change usedName = UsedName.after(topic, announcedEpoch, delta);
+    Ledger.beforeDeletionOf(topic, delta);
     deletions.delete(topic);
     delta.add(usedName);
     ReturnedStreams.onDeletion(topic, delta);

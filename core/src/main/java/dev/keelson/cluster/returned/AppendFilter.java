@@ -7,10 +7,14 @@ import dev.keelson.record.decode.RecordReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2LongHashMap;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,7 @@ final class AppendFilter {
   private final Long2LongHashMap epochs = new Long2LongHashMap(ABSENT);
   private final Long2LongCounterMap copiesByTime = new Long2LongCounterMap(0);
 
+  private final Set<Long> devices = new HashSet<>();
   private int messages;
   private long oldestMillis = Long.MAX_VALUE;
 
@@ -63,6 +68,11 @@ final class AppendFilter {
 
   long oldestMillis() {
     return Math.max(0, oldestMillis);
+  }
+
+  /** Takes the IDs of self-named producers, before their batches are added. */
+  void noteDevices(List<Long> producerIds) {
+    devices.addAll(producerIds);
   }
 
   /** Adds a batch to the window. */
@@ -149,29 +159,42 @@ final class AppendFilter {
     if (!header.hasProducerId()) {
       return;
     }
-    long epoch = header.producerEpoch();
+    boolean isOfDevice = devices.contains(header.producerId());
     try (RecordReader records = RecordReader.ofStored(batch)) {
       for (int index = 0; records.next(); index++) {
-        if (records.recordBytes() <= MAX_DECODED_BYTES) {
-          RecordReader.Fields fields = records.fields();
-          long key = hash(seed, fields.key());
-          long content = hash(Hash.of(key, header.producerId()), fields.value());
-          for (RecordReader.Header each : fields.headers()) {
-            content = hash(hash(content, each.name()), each.value());
-          }
-          int sequence = (header.baseSequence() + records.offsetDelta()) & Integer.MAX_VALUE;
-          visitor.accept(
-              new Message(
-                  index,
-                  Hash.of(content, epoch << 32 | sequence),
-                  Hash.of(content, records.timeMillis()),
-                  epoch,
-                  records.timeMillis()));
+        if (isOfDevice) {
+          visitor.accept(ofDevice(index, header.producerId(), records));
+        } else if (records.recordBytes() <= MAX_DECODED_BYTES) {
+          visitor.accept(ofKafkaClient(index, header, records));
         }
       }
     } catch (IOException _) {
       // The rest of the batch matches nothing.
     }
+  }
+
+  /** A device's epoch only tells how its request was cut, so it counts as 0. */
+  private Message ofDevice(int index, long producerId, RecordReader record) throws IOException {
+    long content = Hash.of(Hash.of(seed, producerId), record.contentDigest());
+    long identity = Hash.of(content, record.sequence());
+    return new Message(index, identity, identity, 0, record.timeMillis());
+  }
+
+  private Message ofKafkaClient(int index, DefaultRecordBatch header, RecordReader record)
+      throws IOException {
+    RecordReader.Fields fields = record.fields();
+    long content = hash(Hash.of(hash(seed, fields.key()), header.producerId()), fields.value());
+    for (RecordReader.Header each : fields.headers()) {
+      content = hash(hash(content, each.name()), each.value());
+    }
+    long epoch = header.producerEpoch();
+    int sequence = (header.baseSequence() + record.offsetDelta()) & Integer.MAX_VALUE;
+    return new Message(
+        index,
+        Hash.of(content, epoch << 32 | sequence),
+        Hash.of(content, record.timeMillis()),
+        epoch,
+        record.timeMillis());
   }
 
   private static long hash(long before, @Nullable ByteBuffer field) {

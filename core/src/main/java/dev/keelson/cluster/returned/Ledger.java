@@ -2,7 +2,10 @@ package dev.keelson.cluster.returned;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.RecoveryPoint.Cut;
@@ -13,6 +16,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which messages of one partition have been returned. It outlives the returned stream, so a replica
@@ -21,7 +26,7 @@ import java.util.Optional;
  * <p>This is a working copy of a value in the metadata. The controller takes it back only if the
  * value has not changed meanwhile.
  */
-final class Ledger {
+public final class Ledger {
   static final long NOT_APPENDING = -1;
 
   /** These keep a ledger within a value's size. What it forgets may be returned twice. */
@@ -83,9 +88,17 @@ final class Ledger {
   long originOffset;
 
   Ledger(Metadata metadata, long originPartitionId, long returnedPartitionId) {
+    this(metadata, metadata::placement, originPartitionId, returnedPartitionId);
+  }
+
+  private Ledger(
+      ValueFamily.Values values,
+      LongFunction<@Nullable Placement> placements,
+      long originPartitionId,
+      long returnedPartitionId) {
     this.key = ValueFamily.LEDGERS.key(originPartitionId);
     this.returnedPartitionId = returnedPartitionId;
-    ByteBuffer stored = metadata.value(key);
+    ByteBuffer stored = values.value(key);
     if (stored == null) {
       return;
     }
@@ -100,8 +113,8 @@ final class Ledger {
       originOffset = in.number();
       in.end();
     }
-    copies.replaceAll(copy -> after(recoveryOf(copy.to().partitionId(), metadata), copy));
-    for (Cut cut : recoveryOf(returnedPartitionId, metadata).cuts()) {
+    copies.replaceAll(copy -> after(recoveryOf(placements.apply(copy.to().partitionId())), copy));
+    for (Cut cut : recoveryOf(placements.apply(returnedPartitionId)).cuts()) {
       if (cut.savedOffset() < endOffset && endOffset < cut.resumeOffset()) {
         // What the survivor had beyond this is found by catchUp, and claimed as it comes again.
         unclaimed.clear();
@@ -110,8 +123,21 @@ final class Ledger {
     }
   }
 
-  private static RecoveryPoint recoveryOf(long partitionId, Metadata metadata) {
-    Placement placement = metadata.placement(partitionId);
+  /**
+   * Revises the ledgers of a returned stream, so that messages that nobody can have read there are
+   * returned again. Those are what its recoveries have given up, which only its placements tell,
+   * and what a ledger on its way would add, which now becomes stale.
+   */
+  public static void beforeDeletionOf(Topic topic, MetadataDelta delta) {
+    TopicSettings.Origin returnedFrom = topic.settings().returnedFrom();
+    Topic origin = returnedFrom == null ? null : delta.topic(returnedFrom.id());
+    for (int i = 0; origin != null && i < origin.partitions(); i++) {
+      var ledger = new Ledger(delta, delta::placement, origin.partitionId(i), topic.partitionId(i));
+      delta.add(ValueFamily.LEDGERS.put(origin.partitionId(i), ledger.nextRevision().value()));
+    }
+  }
+
+  private static RecoveryPoint recoveryOf(@Nullable Placement placement) {
     return placement == null ? RecoveryPoint.NONE : placement.recovery();
   }
 
@@ -126,7 +152,7 @@ final class Ledger {
   }
 
   /** The command that stores this as the next revision. */
-  Command nextRevision() {
+  Command.PutValue nextRevision() {
     var out = new Encoder().number(++revision).number(lossVersion);
     out.list(copies, copy -> copy.write(out)).list(unclaimed, out::bits);
     out.number(returnedPartitionId).number(endOffset).number(appendedOffset).number(originOffset);

@@ -32,7 +32,15 @@ record ReturnedAppender(
   /** An open transaction hides the retries behind it, so the origin is read again until it ends. */
   private static final long AWAIT_TRANSACTION_NANOS = Nanos.millis(100);
 
-  private record Chunk(List<ByteBuffer> batches, long nextOffset) {}
+  private record Chunk(List<ByteBuffer> batches, long nextOffset) {
+    List<Long> producerIds() {
+      return batches.stream()
+          .map(batch -> RecordBatches.view(batch).producerId())
+          .filter(id -> id >= 0)
+          .distinct()
+          .toList();
+    }
+  }
 
   /**
    * The first revision fixes what is to be appended, and shuts out the returned stream's writer.
@@ -70,9 +78,15 @@ record ReturnedAppender(
         offset,
         new ArrayList<>(),
         chunk ->
-            onWorker(
-                () -> chunk.batches.forEach(batch -> filter.expect(batch, isFirst)),
-                () -> readWindow(filter, chunk.nextOffset)));
+            origin.selfNamedAmong(
+                chunk.producerIds(),
+                devices ->
+                    onWorker(
+                        () -> {
+                          filter.noteDevices(devices);
+                          chunk.batches.forEach(batch -> filter.expect(batch, isFirst));
+                        },
+                        () -> readWindow(filter, chunk.nextOffset))));
   }
 
   /** A retry is no older than its message, unless clocks differ, and follows what was kept. */

@@ -115,6 +115,14 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
   }
 
   @Override
+  public void selfNamedAmong(List<Long> producerIds, Consumer<List<Long>> done) {
+    onShard(
+        reply ->
+            reply.accept(producerIds.stream().filter(replica.state()::knowsAsSelfNamed).toList()),
+        done);
+  }
+
+  @Override
   public void openTransactions(Consumer<List<Transaction.Open>> done) {
     onShard(reply -> reply.accept(replica.state().openTransactions()), done);
   }

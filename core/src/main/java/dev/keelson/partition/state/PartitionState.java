@@ -748,6 +748,12 @@ public final class PartitionState {
     return checkSequence(payload, null);
   }
 
+  /** A self-named producer's ID is its key, less the sign. */
+  public boolean knowsAsSelfNamed(long producerId) {
+    return producers().get(producerId) != null
+        || producers().get(producerId | Long.MIN_VALUE) != null;
+  }
+
   /** {@code recalled} is the last batch of a producer that is in the log, but not in memory. */
   public SequenceCheck checkSequence(ByteBuffer payload, @Nullable ByteBuffer recalled) {
     long key = Payload.producerKey(payload);

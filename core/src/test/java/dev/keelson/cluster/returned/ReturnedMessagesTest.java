@@ -455,6 +455,28 @@ class ReturnedMessagesTest {
   }
 
   @Test
+  void dropOfARecoveredReturnedStreamSparesWhatThatHadLost() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveVia(4, "lost"));
+    bringBack();
+    var move = new Command.Reassignment(returned().partitionId(0), List.of(2));
+    cluster.submit(new Command.Reassign(List.of(move)));
+    cluster.runFor(seconds(10));
+    old().forEach(SimNode::crash);
+    cluster.node(2).wipe();
+    cluster.node(2).start();
+    recover();
+    assertThat(cluster.readAll("scans.returned")).isEmpty();
+
+    cluster.submit(new Command.DeleteTopics(List.of(returned().id())));
+    bringBack();
+
+    assertThat(ReturnedStreams.allIn(cluster.metadata()))
+        .flatExtracting(topic -> operator.readAll(topic.partitionId(0)))
+        .containsExactly("lost");
+  }
+
+  @Test
   void setAsideFileBringsAgainOnlyWhatTheReturnedStreamsSurvivorLacks() {
     create(TopicSettings.DEFAULT);
     giveUp(() -> saveVia(4, "lost"));

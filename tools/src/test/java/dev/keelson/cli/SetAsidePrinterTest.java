@@ -1,0 +1,78 @@
+package dev.keelson.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.partition.Transaction;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.raft.Entry;
+import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.FileDisk;
+import dev.keelson.store.segment.Bodies;
+import dev.keelson.store.segment.EntryBody;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.segment.SetAsideFile;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SetAsidePrinterTest {
+  private final List<ByteBuffer> bodies = new ArrayList<>();
+
+  @Test
+  void leavesOutMarkersAndAbortedMessagesAndNamesTheUndecided(@TempDir Path folder)
+      throws IOException {
+    addMessage(0, "committed");
+    addMessage(1, "aborted");
+    addMessage(2, "undecided");
+    add(1, TransactionalBatches.marker(new Transaction(16, 1), false, 0));
+    add(0, TransactionalBatches.marker(new Transaction(16, 0), true, 0));
+    addMessage(0, "late");
+    add(0, TransactionalBatches.marker(new Transaction(16, 0), false, 0));
+
+    var printed = new ByteArrayOutputStream();
+    PrintStream console = System.out;
+    System.setOut(new PrintStream(printed, true, UTF_8));
+    Ran ran;
+    try {
+      ran = Ran.keelson("recover", "--read", writeIn(folder).toString());
+    } finally {
+      System.setOut(console);
+    }
+
+    assertThat(printed.toString(UTF_8)).isEqualTo("committed\nundecided\n");
+    assertThat(ran.err()).contains("1 of these messages, the first at offset 2,");
+  }
+
+  private void addMessage(long serial, String text) {
+    add(serial, SimBatches.transactional(16, (short) 0, bodies.size(), 0, text));
+  }
+
+  private void add(long serial, ByteBuffer batch) {
+    long offset = bodies.size();
+    ByteBuffer payload = Payload.of(serial, batch);
+    Payload.stamp(payload, offset, 1);
+    bodies.add(EntryBody.encode(new Entry(offset + 1, 1, Entry.Kind.DATA, 1, 0, payload), offset));
+  }
+
+  private Path writeIn(Path folder) throws IOException {
+    var start = new Segment.Point(0, 1, 0, 0);
+    var segment = new Segment(7, 1, start, start, 0, 0);
+    try (FileDisk disk = FileDisk.lock(folder)) {
+      new SegmentFiles(disk, StoreSettings.of(1, 256 << 20))
+          .append(segment, Bodies.of(bodies), ByteBuffer.allocate(4_096), 0);
+    }
+    return Files.move(
+        folder.resolve(segment.fileName()), folder.resolve(new SetAsideFile(7, 1, 1, 0, 0).name()));
+  }
+}
