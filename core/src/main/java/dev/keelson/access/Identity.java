@@ -56,6 +56,11 @@ public final class Identity implements Rights {
   }
 
   @Override
+  public boolean areKnown() {
+    return accounts.areConfirmed();
+  }
+
+  @Override
   public @Nullable String stamp() {
     return stamp;
   }

@@ -28,6 +28,11 @@ public interface Rights {
     return false;
   }
 
+  /** If not, a refusal says nothing of the client: this node is starting, or has been removed. */
+  default boolean areKnown() {
+    return true;
+  }
+
   /** The name with which the client's messages are stamped. Null unless it is a device. */
   default @Nullable String stamp() {
     return null;

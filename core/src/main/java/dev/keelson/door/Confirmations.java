@@ -52,7 +52,10 @@ public final class Confirmations {
 
   /** As {@link #await}, but ends as soon as what the request looks for {@code hasArrived}. */
   public void awaitUnless(BooleanSupplier hasArrived, Consumer<Boolean> isConfirmed) {
-    BooleanSupplier round = cluster.confirmMetadata();
+    BooleanSupplier answered = cluster.confirmMetadata();
+    // A node that has been removed still gets answers, but grants no rights.
+    BooleanSupplier round =
+        () -> answered.getAsBoolean() && cluster.metadata().node(cluster.self()) != null;
     if (waitsOncePerOutage && !(cluster.isSyncedWithController() && isOutageOver.getAsBoolean())) {
       isConfirmed.accept(round.getAsBoolean());
     } else {

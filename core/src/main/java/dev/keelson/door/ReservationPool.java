@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.agrona.collections.MutableBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,14 @@ import org.jspecify.annotations.Nullable;
  * involved only when there is no room: it then serves those that wait, and picks whom to evict.
  */
 public final class ReservationPool {
-  /** How long a client may keep memory from others by sending or reading slowly. */
+  /** How long a holder that makes no progress may keep memory from others. */
   public static final long GRACE_NANOS = Nanos.seconds(2);
+
+  /** A client that sends or reads this fast is never evicted. GPRS is faster. */
+  private static final long LEAST_BYTES_PER_SECOND = 1_000;
+
+  /** A transfer may pause for as long as it has lasted, up to this, beyond the grace. */
+  private static final long MAX_CREDIT_NANOS = Nanos.seconds(8);
 
   private static final int GRANTS_PER_CYCLE = 32;
 
@@ -31,7 +38,8 @@ public final class ReservationPool {
   private static final long RECHECK_NANOS = Nanos.millis(1);
 
   private static final Waiter BEFORE_ALL = new Waiter("", -1, 0);
-  private static final Comparator<Mark> OLDEST_FIRST = Comparator.comparingLong(Mark::number);
+  private static final Comparator<Mark> OLDEST_FIRST =
+      Comparator.comparingLong(Mark::sinceNanos).thenComparingLong(Mark::number);
 
   /** Which of one user's waiting requests is served next. */
   public enum Order {
@@ -50,6 +58,30 @@ public final class ReservationPool {
   /** A reservation that may be taken from its holder, and the means to do so from any loop. */
   private record Mark(long number, long sinceNanos, Runnable take) {}
 
+  /** Up to when a client's progress has paid for its memory, at the least rate. */
+  private static final class Pace {
+    private final LongSupplier movedBytes;
+    private final long beganNanos;
+    private long countedBytes;
+    private long paidNanos;
+
+    Pace(LongSupplier movedBytes, long nowNanos) {
+      this.movedBytes = movedBytes;
+      countedBytes = movedBytes.getAsLong();
+      beganNanos = nowNanos;
+      paidNanos = nowNanos;
+    }
+
+    void update(long nowNanos) {
+      long bytes = Math.max(0, movedBytes.getAsLong() - countedBytes);
+      countedBytes += bytes;
+      paidNanos =
+          Math.min(
+              paidNanos + bytes * Nanos.seconds(1) / LEAST_BYTES_PER_SECOND,
+              nowNanos + Math.min(nowNanos - beganNanos, MAX_CREDIT_NANOS));
+    }
+  }
+
   private final Loop control;
   private final List<MemoryAccount.Share> shares;
   private final LongPredicate hasRoomFor;
@@ -64,8 +96,9 @@ public final class ReservationPool {
   private final NavigableSet<Mark> spares = new ConcurrentSkipListSet<>(OLDEST_FIRST);
   private final AtomicBoolean serveDue = new AtomicBoolean();
 
+  private volatile boolean evicted;
+
   // These belong to the control loop.
-  private boolean evicted;
   private String lastServed = "";
   private Loop.Timer recheck = () -> {};
 
@@ -134,6 +167,7 @@ public final class ReservationPool {
   public final class Reservation {
     private final AtomicLong bytes;
     private @Nullable Mark stall;
+    private @Nullable Pace pace;
     private @Nullable Mark spare;
 
     private Reservation(long bytes) {
@@ -151,18 +185,44 @@ public final class ReservationPool {
      * memory's release.
      */
     public void markStalled(Runnable evict) {
-      if (stall == null) {
-        Loop holder = control.loops().current();
-        long number = numbers.getAndIncrement();
-        Runnable ifStillStalled =
-            () -> {
-              if (stall != null && stall.number() == number) {
-                evict.run();
-              }
-            };
-        stall = new Mark(number, control.nanos(), () -> holder.execute(ifStillStalled));
-        stalled.add(stall);
+      markTransferring(() -> 0, evict);
+    }
+
+    /**
+     * As {@link #markStalled}, but the holder is spared while {@code movedBytes} grows at the least
+     * rate.
+     */
+    public void markTransferring(LongSupplier movedBytes, Runnable evict) {
+      if (pace == null) {
+        pace = new Pace(movedBytes, control.nanos());
+        watch(pace, evict);
       }
+    }
+
+    /** Dates the progress so far, which otherwise counts as made when the pool looks. */
+    public void noteProgress() {
+      if (pace != null) {
+        pace.update(control.nanos());
+      }
+    }
+
+    private void watch(Pace watched, Runnable evict) {
+      Loop holder = control.loops().current();
+      Runnable judge =
+          () -> {
+            if (watched.equals(pace)) {
+              noteProgress();
+              if (control.nanos() - watched.paidNanos > GRACE_NANOS) {
+                evicted = true;
+                evict.run();
+              } else {
+                watch(watched, evict);
+                serveSoon();
+              }
+            }
+          };
+      stall = new Mark(numbers.getAndIncrement(), watched.paidNanos, () -> holder.execute(judge));
+      stalled.add(stall);
     }
 
     /**
@@ -189,6 +249,7 @@ public final class ReservationPool {
       }
       boolean isKept = spare == null || spares.remove(spare);
       stall = null;
+      pace = null;
       spare = null;
       return isKept;
     }

@@ -53,6 +53,7 @@ public final class Conversation {
 
   private static final long RECHECK_MEMORY_NANOS = Nanos.millis(10);
   private static final long ORDINARY_BYTES = 1 << 10;
+  private static final long LEVEL_BYTES = 56;
 
   /** A subscription is charged to a quota as a request of this size is. */
   private static final int SUBSCRIPTION_WORK_BYTES = 32 << 10;
@@ -63,6 +64,10 @@ public final class Conversation {
   private static final ReasonCode UNMAPPED =
       ReasonCode.TOPIC_INVALID.because(
           "No rule maps this topic, and its first level cannot be the name of a stream.");
+
+  private static final ReasonCode UNPRINTABLE =
+      ReasonCode.REFUSED.because(
+          "A property has a control character, such as a tab or a line break.");
 
   private enum Phase {
     NEW,
@@ -97,6 +102,9 @@ public final class Conversation {
   /** Whether a packet must be dealt with before the next is taken. */
   private boolean isBusy;
 
+  /** What the filters of the SUBSCRIBE that is being carried out hold. */
+  private long askedFilterBytes;
+
   private long stoodStillNanos;
   private boolean willResume;
   private boolean hasPublished;
@@ -119,6 +127,7 @@ public final class Conversation {
   /** What the connection's fixed cost does not cover. */
   public long heldBytes() {
     return Math.max(0, unreleased.weightBytes() - ORDINARY_BYTES)
+        + askedFilterBytes
         + (subscriber == null ? 0 : subscriber.heldBytes());
   }
 
@@ -189,6 +198,8 @@ public final class Conversation {
       close(ReasonCode.UNAVAILABLE.because(Verdict.FEATURE_OFF.explanation()));
     } else if (will != null && to == null) {
       close(UNMAPPED);
+    } else if (will != null && !will.arePropertiesPrintable()) {
+      close(UNPRINTABLE);
     } else if (isWillForbidden.getAsBoolean()) {
       door.confirmations()
           .ofRefusal(
@@ -368,6 +379,9 @@ public final class Conversation {
     if (to == null || numbering == null) {
       inflow.refuse(packetId, sent, to == null ? UNMAPPED : ProducerProperties.INVALID);
       return;
+    } else if (!sent.arePropertiesPrintable()) {
+      inflow.refuse(packetId, sent, UNPRINTABLE);
+      return;
     }
     ApplicationMessage message =
         broker.topics.withTopic(subscriber == null ? sent : subscriber.marked(sent), to);
@@ -383,11 +397,13 @@ public final class Conversation {
   private void publishWithState(int packetId, ApplicationMessage sent) {
     isBusy = true;
     withState(
-        () -> {
-          isBusy = false;
-          publish(packetId, sent, 0);
-          peer.resume();
-        });
+        inflow.setAside(
+            sent,
+            () -> {
+              isBusy = false;
+              publish(packetId, sent, 0);
+              peer.resume();
+            }));
   }
 
   /** These go one at a time, so that a refusal leaves no gap in the numbers of later ones. */
@@ -411,7 +427,9 @@ public final class Conversation {
     Topic stream = broker.metadata().topic(to.stream());
     Unreleased.Numbered numbered =
         unreleased.number(packetId, message, stream, user.name(), broker.loop().random());
-    onceSaved(() -> inflow.add(packetId, numbered.message(), to, numbered.numbering()));
+    onceSaved(
+        inflow.setAside(
+            message, () -> inflow.add(packetId, numbered.message(), to, numbered.numbering())));
   }
 
   /** The client may use the packet id again after PUBCOMP, so its release is saved first. */
@@ -498,6 +516,11 @@ public final class Conversation {
 
   public void subscribe(int packetId, List<Interest> asked) {
     isBusy = true;
+    askedFilterBytes =
+        asked.stream()
+            .mapToLong(
+                each -> 2L * each.text().length() + LEVEL_BYTES * each.filter().levels().size())
+            .sum();
     door.quota().chargeRequest((long) SUBSCRIPTION_WORK_BYTES * asked.size());
     Runnable carryOut =
         () ->
@@ -506,6 +529,7 @@ public final class Conversation {
                     asked,
                     reasons -> {
                       isBusy = false;
+                      askedFilterBytes = 0;
                       peer.answerFilters(true, packetId, reasons);
                       peer.resume();
                     });

@@ -40,7 +40,7 @@ public record Interest(
               ? text.substring(slash + 1)
               : "";
     }
-    return TopicFilter.isValid(filter) ? TopicFilter.of(filter) : null;
+    return TopicFilter.isValid(filter) ? TopicFilter.ofClient(filter) : null;
   }
 
   public boolean isShared() {

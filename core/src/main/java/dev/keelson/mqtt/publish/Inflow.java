@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,9 @@ import org.jspecify.annotations.Nullable;
  * refused. So a message is kept here and tried again while its partition changes leaders, and is
  * refused only if that is final. When patience runs out, the connection must end with no answer.
  *
- * <p>A retry must not put a message behind a later one of its topic [MQTT-4.6.0-5]. Numbered
- * messages are safe from that. Of the others, each topic has one batch under way at a time, and
- * what arrives meanwhile makes the next batch.
+ * <p>A retry must not put a message behind a later one of its topic [MQTT-4.6.0-5]. One producer's
+ * numbered messages are safe from that among themselves. Of the others, each topic has one batch
+ * under way at a time, and what arrives meanwhile makes the next batch.
  */
 public final class Inflow {
   /** The most messages that may await their answers. */
@@ -81,6 +82,8 @@ public final class Inflow {
     @Nullable ReasonCode answer;
     boolean mayBeStored;
     boolean goesAlone;
+    boolean wasSent;
+    boolean wasStreamRefused;
 
     /** A numbered message that is tried again once those before it are answered. */
     boolean isParked;
@@ -105,12 +108,17 @@ public final class Inflow {
     }
   }
 
+  private record Aside(int bytes, Runnable then) {
+    static final Aside NOTHING = new Aside(0, () -> {});
+  }
+
   private final Shared shared;
   private final ClientSession door;
   private final MqttUser user;
   private final Owner owner;
   private final ArrayDeque<Pending> unanswered = new ArrayDeque<>(1);
   private final Map<String, Pending> lastOfTopic = HashMap.newHashMap(1);
+  private Aside aside = Aside.NOTHING;
   private long heldBytes;
   private long lastPartitionId = -1;
 
@@ -149,14 +157,32 @@ public final class Inflow {
 
   public void add(int packetId, ApplicationMessage message, Destination to, Numbering numbering) {
     Pending pending = enqueue(packetId, message, to, numbering);
-    Pending previous = pending.isNumbered() ? null : lastOfTopic.put(message.topic(), pending);
-    if (previous != null) {
-      previous.nextOfTopic = pending;
-    } else if (shared.creator().wouldCreate(user.rights(), to.stream())) {
-      createStreamFor(pending);
-    } else {
+    Pending previous = lastOfTopic.put(message.topic(), pending);
+    if (previous == null
+        || (previous.wasSent
+            && pending.isNumbered()
+            && previous.numbering.key() == numbering.key())) {
       send(pending);
+    } else {
+      previous.nextOfTopic = pending;
     }
+  }
+
+  /**
+   * Charges for a message that must wait before it is added. The task that is returned ends the
+   * wait. It does not refer to the message, which {@link #close} lets go.
+   */
+  public Runnable setAside(ApplicationMessage message, Runnable then) {
+    aside = new Aside(message.weightBytes(), then);
+    charge(message.weightBytes());
+    return () -> takeAside().run();
+  }
+
+  private Runnable takeAside() {
+    Aside taken = aside;
+    aside = Aside.NOTHING;
+    charge(-taken.bytes());
+    return taken.then();
   }
 
   /** Answers a message that goes nowhere, in its turn. */
@@ -168,6 +194,7 @@ public final class Inflow {
   /** What has been added still gets one attempt, as long as those before it succeed. */
   public void close() {
     isClosed = true;
+    takeAside();
   }
 
   private Pending enqueue(
@@ -183,15 +210,22 @@ public final class Inflow {
     shared.memory().charge(bytes);
   }
 
-  private void createStreamFor(Pending pending) {
+  private void send(Pending first) {
+    if (!shared.creator().wouldCreate(user.rights(), first.to.stream())) {
+      sendBatch(first);
+      return;
+    }
     holds++;
-    Runnable goOn =
-        () -> {
+    Consumer<Boolean> goOn =
+        isRefused -> {
           holds--;
-          send(pending);
+          first.wasStreamRefused = isRefused;
+          sendBatch(first);
           owner.onRoom();
         };
-    shared.creator().create(user, pending.to.stream(), () -> owner.execute(goOn));
+    shared
+        .creator()
+        .create(user, first.to.stream(), isRefused -> owner.execute(() -> goOn.accept(isRefused)));
   }
 
   /** Answers a batch, and lets the next of its topic go. */
@@ -199,13 +233,18 @@ public final class Inflow {
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).answer = reason;
     }
-    Pending last = batch.getLast();
-    if (last.nextOfTopic == null) {
-      lastOfTopic.remove(last.message.topic(), last);
-    } else {
-      send(last.nextOfTopic);
+    if (!batch.getLast().isNumbered()) {
+      sendNextAfter(batch.getLast());
     }
     giveAnswers();
+  }
+
+  private void sendNextAfter(Pending last) {
+    if (last.nextOfTopic == null) {
+      lastOfTopic.remove(last.message.topic(), last);
+    } else if (last.nextOfTopic.answer == null) {
+      send(last.nextOfTopic);
+    }
   }
 
   private void giveUp(Pending first, ReasonCode reason) {
@@ -216,7 +255,8 @@ public final class Inflow {
     abandon(first);
   }
 
-  private void send(Pending first) {
+  private void sendBatch(Pending first) {
+    first.wasSent = true;
     var batch = new ArrayList<Pending>(1);
     batch.add(first);
     long bytes = first.weightBytes;
@@ -246,6 +286,9 @@ public final class Inflow {
       charge(-head.weightBytes);
       if (!isClosed) {
         owner.onAnswer(head.packetId, head.message, head.answer);
+      }
+      if (head.isNumbered()) { // Those that went side by side with it have their answers too.
+        sendNextAfter(head);
       }
     }
     owner.onRoom();
@@ -411,10 +454,16 @@ public final class Inflow {
         case NOT_LEADER_OR_FOLLOWER, NOT_ENOUGH_REPLICAS ->
             tryAgain(ReasonCode.BUSY.because(refusal.message()));
         case TOPIC_AUTHORIZATION_FAILED -> refuse(ReasonCode.NOT_AUTHORIZED);
-        case UNKNOWN_TOPIC_OR_PARTITION ->
+        case UNKNOWN_TOPIC_OR_PARTITION -> {
+          if (!first.wasStreamRefused
+              && shared.creator().mayMake(user.rights(), first.to.stream())) {
+            tryAgain(ReasonCode.BUSY);
+          } else {
             refuse(
                 ReasonCode.TOPIC_INVALID.because(
                     "There is no stream named " + first.to.stream() + "."));
+          }
+        }
         case INVALID_TOPIC_EXCEPTION -> refuse(ReasonCode.TOPIC_INVALID.because(refusal.message()));
         default -> {
           if (batch.size() == 1) {

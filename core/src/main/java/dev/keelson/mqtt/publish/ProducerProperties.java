@@ -3,6 +3,7 @@ package dev.keelson.mqtt.publish;
 import dev.keelson.door.Numbering;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.ReasonCode;
+import dev.keelson.record.decode.RecordReader;
 import org.jspecify.annotations.Nullable;
 
 /** The user properties with which a client numbers its messages, as it would over HTTP. */
@@ -15,7 +16,9 @@ public final class ProducerProperties {
       ReasonCode.REFUSED.because(
           "Give both a Producer-Id of 1 to "
               + MAX_ID_CHARS
-              + " characters and a Sequence from 0 to 2147483646, or neither.");
+              + " characters and a Sequence from 0 to 2147483646, or neither. With them, no property's name may begin with '"
+              + RecordReader.STAMP_PREFIX
+              + "'.");
 
   private final String user;
 
@@ -32,7 +35,8 @@ public final class ProducerProperties {
   public @Nullable Numbering numberingOf(ApplicationMessage message) {
     String id = message.text(ID);
     String sequence = message.text(SEQUENCE);
-    if (id == null && sequence == null) {
+    // CloudEvents has an attribute "sequence", which is no attempt at numbering.
+    if (id == null && !message.hasHeader(SEQUENCE::equals)) {
       return Numbering.NONE;
     }
     long number = ApplicationMessage.number(sequence);
@@ -40,7 +44,9 @@ public final class ProducerProperties {
         || id.isEmpty()
         || id.length() > MAX_ID_CHARS
         || number < 0
-        || number >= Integer.MAX_VALUE) {
+        || number >= Integer.MAX_VALUE
+        // A repeat is compared without such headers, so a different message would pass for one.
+        || message.hasHeader(name -> name.startsWith(RecordReader.STAMP_PREFIX))) {
       return null;
     }
     if (!id.equals(lastId)) {

@@ -69,10 +69,11 @@ public final class Unreleased {
       @Nullable Topic stream,
       String user,
       RandomGenerator random) {
-    int digest = digestOf(message);
+    int digest = digestOf(message.without(ApplicationMessage.SESSION));
     Ticket ticket = byPacketId.get(packetId);
     busy = null;
-    if (ticket == null || ticket.digest() != digest) {
+    // The digest in a ticket that 0.4.0 saved covers the session's mark.
+    if (ticket == null || (ticket.digest() != digest && ticket.digest() != digestOf(message))) {
       UUID streamId = stream == null ? NEW_STREAM : stream.id();
       Producer idle = idleByStream.remove(streamId);
       busy = idle != null ? idle : spares.take(streamId, random);

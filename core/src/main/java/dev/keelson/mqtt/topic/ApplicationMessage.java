@@ -8,6 +8,7 @@ import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -30,7 +31,7 @@ public record ApplicationMessage(
   public static final String RESPONSE_TOPIC = "mqtt.response-topic";
 
   /** Stands for the publisher's session, if that has a subscription with No Local. */
-  public static final String SESSION = "mqtt.session";
+  public static final String SESSION = RecordReader.MQTT_SESSION_HEADER;
 
   private static final String RESERVED = "mqtt.";
   private static final String QOS = "mqtt.qos";
@@ -60,14 +61,48 @@ public record ApplicationMessage(
     return isNumber ? Long.parseLong(text) : -1;
   }
 
-  /** The first header with this name, in any case. */
+  /** The first header with this name, or failing that, with this name in another case. */
   public @Nullable String text(String name) {
+    Header found = null;
     for (int i = 0; i < headers.size(); i++) {
-      if (headers.get(i).key().equalsIgnoreCase(name)) {
-        return new String(headers.get(i).value(), UTF_8);
+      Header each = headers.get(i);
+      if (each.key().equals(name)) {
+        return new String(each.value(), UTF_8);
+      }
+      found = found == null && each.key().equalsIgnoreCase(name) ? each : found;
+    }
+    return found == null ? null : new String(found.value(), UTF_8);
+  }
+
+  public boolean hasHeader(Predicate<String> byName) {
+    for (int i = 0; i < headers.size(); i++) {
+      if (byName.test(headers.get(i).key())) {
+        return true;
       }
     }
-    return null;
+    return false;
+  }
+
+  /** Whether a subscriber could be sent every property: see {@link TopicFilter#isPrintable}. */
+  public boolean arePropertiesPrintable() {
+    for (int i = 0; i < headers.size(); i++) {
+      Header each = headers.get(i);
+      if (!each.key().equals(CORRELATION_DATA)
+          && !(TopicFilter.isPrintable(each.key())
+              && TopicFilter.isPrintable(new String(each.value(), UTF_8)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public ApplicationMessage without(String name) {
+    return new ApplicationMessage(
+        topic,
+        payload,
+        qos,
+        retain,
+        headers.stream().filter(each -> !each.key().equals(name)).toList());
   }
 
   /** This message with one header in place of any that have its name. */

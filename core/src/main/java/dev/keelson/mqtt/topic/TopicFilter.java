@@ -17,6 +17,11 @@ public record TopicFilter(List<String> levels) {
     return new TopicFilter(levelsOf(text));
   }
 
+  /** As {@link #of}, but a filter with too many levels is split only far enough to show that. */
+  public static TopicFilter ofClient(String text) {
+    return new TopicFilter(List.of(text.split("/", MAX_LEVELS + 1)));
+  }
+
   public static List<String> levelsOf(String topic) {
     return List.of(topic.split("/", -1));
   }

@@ -38,6 +38,9 @@ public final class RecordReader implements AutoCloseable {
   /** Begins the names of the headers that a node adds, which are no part of a record's content. */
   public static final String STAMP_PREFIX = "keelson-";
 
+  /** A stamp too, which a message has only while its MQTT client subscribes with No Local. */
+  public static final String MQTT_SESSION_HEADER = "mqtt.session";
+
   /** Gives a record's sequence number, in decimal, where its batch's numbers have gaps. */
   public static final String SEQUENCE_HEADER = STAMP_PREFIX + "sequence";
 
@@ -224,7 +227,7 @@ public final class RecordReader implements AutoCloseable {
         for (int digits = readCount(); digits > 0; digits--) {
           sequence = 10 * sequence + readByte() - '0';
         }
-      } else if (text.startsWith(STAMP_PREFIX)) {
+      } else if (text.startsWith(STAMP_PREFIX) || text.equals(MQTT_SESSION_HEADER)) {
         pass(readLength(), null);
       } else {
         digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, name.remaining()));

@@ -55,12 +55,20 @@ public final class Body {
   }
 
   /**
-   * Marks the body as waiting, for the client to send the rest or for a partition. {@code evict}
-   * gets the memory back if that takes too long and other requests need it.
+   * Marks the body as waiting, as for a partition. {@code evict} gets the memory back if that takes
+   * too long and other requests need it.
    */
   public void markWaiting(Runnable evict) {
     if (reservation != null) {
       reservation.markStalled(evict);
+    }
+  }
+
+  /** The client has yet to send the rest. Call this whenever more has come. */
+  void markArriving(Runnable evict) {
+    if (reservation != null) {
+      reservation.markTransferring(this::length, evict);
+      reservation.noteProgress();
     }
   }
 

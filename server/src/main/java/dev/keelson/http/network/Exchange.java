@@ -153,8 +153,10 @@ public final class Exchange {
         && (required.isEmpty() || required.stream().allMatch(admitted.may()));
   }
 
-  private static Problem noLongerAllowed() {
-    return new Problem(Problem.Kind.FORBIDDEN, Verdict.NO_LONGER_ALLOWED.explanation());
+  private Problem noLongerAllowed() {
+    return !rights().areKnown()
+        ? Problem.cannotSignIn()
+        : new Problem(Problem.Kind.FORBIDDEN, Verdict.NO_LONGER_ALLOWED.explanation());
   }
 
   private void onLoop(Runnable task) {

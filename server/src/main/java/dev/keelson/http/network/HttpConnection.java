@@ -232,7 +232,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     if (isClosing()) {
       parser.discard();
     } else if (state instanceof AwaitingBody awaited) {
-      awaited.body().markWaiting(evict);
+      awaited.body().markArriving(evict);
     }
     // Reading stays on while a route works, because switching it off and on would cost each request
     // system calls.
@@ -640,7 +640,7 @@ public final class HttpConnection implements LoopSocket.Handler {
     if (isClosing() || socket.unsentBytes() == 0) {
       sent();
     } else if (room != null) {
-      room.markStalled(evict);
+      room.markTransferring(() -> -socket.unsentBytes(), evict);
     } else {
       unreservedAnswerBytes = bytes;
       reportHeldBytes();

@@ -121,6 +121,9 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   @Override
   public void onBytes(ByteBuf bytes) {
     input.add(bytes);
+    if (room != null) {
+      room.noteProgress();
+    }
     if (state == State.OPEN) {
       heardNanos = listener.clock.awakeNanos();
     }
@@ -231,7 +234,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   private void keep(ReservationPool.Reservation granted) {
     waitForRoom = null;
     room = granted;
-    granted.markStalled(this::evict);
+    granted.markTransferring(input::readableBytes, this::evict);
   }
 
   private void evict() {
@@ -353,7 +356,6 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
       if (outgoingRoom == null) {
         return false;
       }
-      outgoingRoom.markStalled(this::evict);
     }
     return true;
   }
@@ -424,6 +426,8 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   public void onSent() {
     if (socket.unsentBytes() == 0) {
       releaseOutgoingRoom();
+    } else if (outgoingRoom != null) {
+      outgoingRoom.markTransferring(() -> -socket.unsentBytes(), this::evict);
     }
     reportHeldBytes();
     resume();
@@ -489,7 +493,8 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
       }
       if (state == State.OPEN) {
         writer.disconnect(reason);
-      } else if (state == State.CONNECTING) {
+      } else if (state == State.CONNECTING && !reason.equals(ReasonCode.UNAVAILABLE)) {
+        // Common clients give up after any CONNACK that refuses, but come back after a bare close.
         writer.refuse(reason);
       }
     }

@@ -1,0 +1,159 @@
+package dev.keelson.mqtt.listener;
+
+import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.deliver.Interest;
+import dev.keelson.mqtt.topic.TopicFilter;
+import dev.keelson.sim.Simulation;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageBuilders;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** An acknowledgment is true, a refusal is final, and no publisher takes more than its share. */
+class MqttAnswersTest {
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimMqtt mqtt = new SimMqtt(cluster);
+
+  private static MqttMessage withProperties(String... namesAndValues) {
+    return Packets.message("scans/7", "m", 1, 1).properties(Packets.pairs(namesAndValues)).build();
+  }
+
+  private static MqttMessage subscribeWithNoLocal() {
+    var options =
+        new MqttSubscriptionOption(
+            MqttQoS.EXACTLY_ONCE,
+            true,
+            false,
+            MqttSubscriptionOption.RetainedHandlingPolicy.SEND_AT_SUBSCRIBE);
+    return MqttMessageBuilders.subscribe().messageId(9).addSubscription("scans/#", options).build();
+  }
+
+  private SimMqttClient lasting(int node, String id) {
+    return mqtt.connect(node, Packets.resume(MQTT_5, id).build());
+  }
+
+  @Test
+  void aDeepFilterIsRefusedWithoutBeingSplitIntoAllItsLevels() {
+    String deep = "a/".repeat(30_000);
+
+    assertThat(requireNonNull(Interest.filterOf(deep)).levels().size())
+        .isEqualTo(TopicFilter.MAX_LEVELS + 1);
+    assertThat(mqtt.connect(1).send(Packets.subscribe(1, "scans/#", deep)).next())
+        .isEqualTo("SUBACK 1 8f");
+  }
+
+  @Test
+  void aMessageAtQos2CountsAgainstTheBudgetWhileItsSessionIsBeingSaved() {
+    SimMqttClient truck = lasting(1, "truck");
+    cluster.nodes().forEach(node -> node.disk().freeze());
+
+    truck.send(Packets.publish("scans/7", "x".repeat(900_000), 2, 1)).soon();
+    assertThat(publishBytes()).isGreaterThan(900_000);
+
+    truck.hangUp();
+    cluster.runFor(Nanos.seconds(1));
+    assertThat(publishBytes()).isZero();
+  }
+
+  private long publishBytes() {
+    return mqtt.listenerOf(cluster.node(1)).broker.publishMemory().usedBytes();
+  }
+
+  @Test
+  void moreSlowUploadsThanFitTakeTurnsAndAllEnd() {
+    List<SimMqttClient> trucks = Stream.generate(() -> mqtt.connect(1)).limit(8).toList();
+    byte[] photo = trucks.getFirst().encode(Packets.publish("scans/7", "x".repeat(900_000), 1, 1));
+    int[] sentBytes = new int[trucks.size()];
+
+    for (int second = 0; second < 100; second++) {
+      for (int i = 0; i < trucks.size(); i++) {
+        int end = Math.min(photo.length, sentBytes[i] + 20_000);
+        if (trucks.get(i).isBeingRead() && end > sentBytes[i]) {
+          trucks.get(i).sendBytes(Arrays.copyOfRange(photo, sentBytes[i], end));
+          sentBytes[i] = end;
+        }
+      }
+      cluster.runFor(Nanos.seconds(1));
+    }
+
+    assertThat(trucks.stream().map(SimMqttClient::received)).containsOnly(List.of("PUBACK 1"));
+  }
+
+  @Test
+  void firstMessagesToHundredsOfNewStreamsAreAllStored() {
+    List<SimMqttClient> depots = Stream.generate(() -> mqtt.connect(1)).limit(300).toList();
+
+    IntStream.range(0, depots.size())
+        .forEach(i -> depots.get(i).send(Packets.publish("depot-" + i + "/7", "m", 1, 1)));
+
+    assertThat(depots.stream().map(SimMqttClient::next).distinct()).containsOnly("PUBACK 1");
+  }
+
+  @Test
+  void numberedAndPlainMessagesOfOneTopicKeepTheirOrder() {
+    mqtt.connect(1)
+        .send(
+            Packets.publish("scans/7", "a", 1, 1),
+            Packets.publish("scans/7", "b", 1, 2),
+            Packets.numbered("scans/7", "c", 3, 0),
+            Packets.numbered("scans/7", "d", 4, 1),
+            Packets.publish("scans/7", "e", 1, 5))
+        .soon();
+
+    assertThat(mqtt.values("scans")).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  @Test
+  void aRepeatAtQos2IsStoredOnceThoughItsClientHasSinceSubscribedWithNoLocal() {
+    lasting(1, "truck").send(Packets.publish("scans/7", "m", 2, 1), subscribeWithNoLocal()).soon();
+
+    assertThat(lasting(2, "truck").send(Packets.publish("scans/7", "m", 2, 1)).soon())
+        .contains("PUBREC 1");
+    assertThat(mqtt.values("scans")).containsExactly("m");
+  }
+
+  @Test
+  void aNumberedRepeatIsRecognizedThoughOnlyItsOriginalCameUnderNoLocal() {
+    mqtt.connect(1).send(subscribeWithNoLocal(), Packets.numbered("scans/7", "m", 1, 0)).soon();
+
+    assertThat(mqtt.connect(2).send(Packets.numbered("scans/7", "m", 1, 0)).next())
+        .isEqualTo("PUBACK 1");
+    assertThat(mqtt.values("scans")).containsExactly("m");
+  }
+
+  @Test
+  void aNumberedMessageIsRefusedIfNoComparisonWouldSeeOneOfItsProperties() {
+    MqttMessage message = withProperties("Producer-Id", "7", "Sequence", "0", "keelson-door", "up");
+
+    assertThat(mqtt.connect(1).send(message).next()).isEqualTo("PUBACK 1 0x83");
+    assertThat(mqtt.values("scans")).isEmpty();
+  }
+
+  @Test
+  void aMessageIsRefusedIfNoSubscriberCouldBeSentOneOfItsProperties() {
+    SimMqttClient client = mqtt.connect(1);
+
+    assertThat(client.send(withProperties("to", "1 Dock Rd\nLeeds")).next())
+        .isEqualTo("PUBACK 1 0x83");
+    assertThat(client.send(withProperties("a\tb", "c")).next()).isEqualTo("PUBACK 1 0x83");
+    assertThat(client.send(withProperties("to", "Malmö")).next()).isEqualTo("PUBACK 1");
+    assertThat(mqtt.values("scans")).hasSize(1);
+  }
+
+  @Test
+  void theSequenceOfACloudEventIsAPropertyLikeAnyOther() {
+    MqttMessage numbered = withProperties("sequence", "x", "Producer-Id", "7", "Sequence", "0");
+
+    assertThat(mqtt.connect(1).send(withProperties("sequence", "42")).next()).isEqualTo("PUBACK 1");
+    assertThat(mqtt.connect(1).send(numbered).next()).isEqualTo("PUBACK 1");
+  }
+}
