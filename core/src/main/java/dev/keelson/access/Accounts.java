@@ -40,6 +40,10 @@ public final class Accounts {
 
   private record PublishedKeys(long changes, Set<Long> keys) {}
 
+  /** A key that another node has trusted, and that this one did not have. */
+  private record MissedKey(String address, boolean wasLookedFor) {}
+
+  private final Map<Long, MissedKey> missedKeys = new ConcurrentHashMap<>();
   private final Cluster cluster;
   private final Administrator administrator;
   private final LongSupplier wallMillis;
@@ -64,6 +68,37 @@ public final class Accounts {
     if (!keys.equals(before.keys())) {
       published = new PublishedKeys(before.changes() + 1, keys);
     }
+  }
+
+  /**
+   * Whether this node cannot tell if a stored claim's key is withdrawn or is new. Its issuer is
+   * then asked.
+   */
+  public boolean isKeyInDoubt(Claim claim) {
+    long key = claim.publishedKey();
+    Fleet fleet = fleets().get(requireNonNullElse(AccountKeys.fleetOf(claim.user()), ""));
+    Fleet.Tokens tokens = fleet == null ? null : fleet.tokens();
+    if (key == 0 || tokens == null || published.keys().contains(key)) {
+      return false;
+    }
+    return tokens.keys().stream()
+        .filter(address -> tokens.anchorOf(address) == claim.anchor())
+        .anyMatch(
+            address ->
+                !missedKeys
+                    .computeIfAbsent(key, _ -> new MissedKey(address, false))
+                    .wasLookedFor());
+  }
+
+  /** The keys in doubt that a fetch from this address would settle, if it began now. */
+  public List<Long> keysInDoubtAt(String address) {
+    var open = new MissedKey(address, false);
+    return missedKeys.keySet().stream().filter(key -> open.equals(missedKeys.get(key))).toList();
+  }
+
+  /** Follows {@link #setPublishedKeys}, after such a fetch. */
+  public void onLookedFor(String address, List<Long> keys) {
+    keys.forEach(key -> missedKeys.put(key, new MissedKey(address, true)));
   }
 
   /** The time by which certificates and tokens expire. */

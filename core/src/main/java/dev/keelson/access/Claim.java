@@ -60,6 +60,10 @@ public record Claim(
     return issuedMillis - (id.startsWith(TOKEN_ID) ? SKEW_MILLIS : 0) < millis;
   }
 
+  public Claim withoutExpiry() {
+    return new Claim(user, anchor, publishedKey, id, issuedMillis, NEVER);
+  }
+
   public void write(Encoder out) {
     out.text(user)
         .bits(anchor)

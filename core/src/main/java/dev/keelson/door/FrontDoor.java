@@ -1,6 +1,7 @@
 package dev.keelson.door;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.PerLoop;
@@ -8,8 +9,10 @@ import dev.keelson.loop.WaitingLine;
 import dev.keelson.partition.Partitions;
 import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +89,12 @@ public final class FrontDoor {
         quotas.largePublishes().newClient(),
         pipelines ? new Confirmations(control, cluster, true) : confirmations,
         new LastProducer());
+  }
+
+  /** The partition in which a new message with this key would be stored, or 0 if there is none. */
+  public int partitionFor(String stream, @Nullable ByteBuffer key) {
+    Topic topic = cluster.metadata().topic(stream);
+    return Home.of(Utils.toNullableArray(key), topic == null ? 1 : topic.partitions()).partition();
   }
 
   public Confirmations confirmations() {

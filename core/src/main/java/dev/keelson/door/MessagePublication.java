@@ -6,6 +6,7 @@ import dev.keelson.access.Rights;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.WaitingLine;
+import dev.keelson.partition.Fence;
 import dev.keelson.partition.Outcome;
 import dev.keelson.record.Refusal;
 import dev.keelson.schema.Feature;
@@ -50,6 +51,9 @@ public abstract class MessagePublication extends Publication {
   final String stream;
   final Numbering numbering;
   final Piece lookup;
+
+  /** See {@link Fence}. A listener that has one sets it before {@link #start}. */
+  protected long fence = Fence.NONE;
 
   /** By their places in the request, the messages that are saved. */
   final BitSet saved = new BitSet(1);

@@ -46,6 +46,7 @@ final class Piece extends OfferedBatch {
   private final int[] indexes;
 
   private final long producerKey;
+  private final long fence;
   private BatchSender sender = BatchSender.NOBODY;
   private @Nullable Outcome outcome;
   private @Nullable Refusal refusal;
@@ -61,6 +62,7 @@ final class Piece extends OfferedBatch {
     this.role = role;
     this.indexes = indexes;
     numbering = publication.numbering;
+    fence = publication.fence;
     producerKey = numbering.keyAt(home.spread());
   }
 
@@ -76,6 +78,7 @@ final class Piece extends OfferedBatch {
     if (!numbering.isNone()) {
       sender = new BatchSender(numbering.user(), isQuestion(), spread, skipped);
     }
+    sender = sender.under(fence);
     ByteBuffer stamped = records.length == 1 ? stampedBatchOf(records[0]) : null;
     if (stamped == null) {
       setBuilt(batchOf(skipped, records));

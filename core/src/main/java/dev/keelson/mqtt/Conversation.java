@@ -96,6 +96,11 @@ public final class Conversation {
   /** Null for a client with no id of its own, whose session nobody could resume or take over. */
   private @Nullable SessionHold hold;
 
+  private StateReply.Standing standing = StateReply.Standing.NONE;
+
+  /** Leaves the session. It is set while a closed connection's last messages are being stored. */
+  private @Nullable Runnable farewell;
+
   /** Null unless the session outlives the connection. */
   private @Nullable SessionSaver saver;
 
@@ -244,9 +249,11 @@ public final class Conversation {
     claimed.claim(
         terms,
         reply -> {
-          if (!(reply instanceof StateReply.Granted(boolean isResumed, ByteBuffer contents))) {
+          if (!(reply
+              instanceof StateReply.Granted(boolean isResumed, ByteBuffer contents, var granted))) {
             fail(reply);
           } else if (phase == Phase.CONNECTING) {
+            standing = granted;
             restore(contents);
             if (phase == Phase.CLOSED) {
               return; // The node has no room for its subscriptions.
@@ -496,6 +503,30 @@ public final class Conversation {
     @Override
     public void onRoom() {
       peer.resume();
+      if (farewell != null && inflow.isIdle()) {
+        leave();
+      }
+    }
+
+    @Override
+    public StateReply.Standing standing() {
+      return standing;
+    }
+
+    @Override
+    public void checkStanding(long refusedFence, Consumer<Boolean> holdsSession) {
+      requireNonNull(hold)
+          .check(
+              refusedFence,
+              reply -> {
+                if (reply instanceof StateReply.Standing renewed) {
+                  standing = renewed;
+                } else {
+                  inflow.stop();
+                  fail(reply);
+                }
+                holdsSession.accept(reply instanceof StateReply.Standing);
+              });
     }
   }
 
@@ -642,20 +673,38 @@ public final class Conversation {
 
   /** The connection has ended, for whatever reason. Call this once. */
   public void onClosed() {
-    if (hold != null) {
+    SessionHold held = hold;
+    if (held != null) {
       // A client that was never accepted has left no will.
-      hold.leave(
-          phase == Phase.OPEN ? terms : terms.withoutWill(), saver == null ? null : contents());
+      SessionTerms last = phase == Phase.OPEN ? terms : terms.withoutWill();
+      ByteBuffer contents = saver == null ? null : contents();
+      farewell = () -> held.leave(last, contents, inflow.isInDoubt());
     }
     phase = Phase.CLOSED;
     inflow.close();
+    if (inflow.isIdle()) {
+      leave();
+    }
     unreleased.giveProducersBack();
     if (subscriber != null) {
       subscriber.close();
     }
   }
 
+  /** The will, and the client's next connection, follow this. So no message may. */
+  private void leave() {
+    Runnable due = farewell;
+    farewell = null;
+    if (due != null) {
+      inflow.stop();
+      due.run();
+    }
+  }
+
   private void fail(StateReply reply) {
+    if (reply == StateReply.Plain.LOST && !inflow.isIdle()) {
+      broker.loop().schedule(SessionHold.LAST_MESSAGES_NANOS, () -> peer.execute(this::leave));
+    }
     close(
         reply == StateReply.Plain.NO_ROOM
             ? ReasonCode.NO_ROOM

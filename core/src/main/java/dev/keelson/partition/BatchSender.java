@@ -13,8 +13,9 @@ import java.util.zip.CRC32C;
  *     Otherwise 0. Above 1, the producer's numbers in one partition have gaps.
  * @param skipped how many numbers are missing within the batch. Its header counts back from its
  *     last message's number as if none were.
+ * @param fence see {@link Fence}
  */
-public record BatchSender(int user, boolean onlyAsks, int spread, int skipped) {
+public record BatchSender(int user, boolean onlyAsks, int spread, int skipped, long fence) {
   public static final int MAX_USER = 0xffff;
 
   /** A client of a cluster where nobody signs in. */
@@ -24,6 +25,14 @@ public record BatchSender(int user, boolean onlyAsks, int spread, int skipped) {
 
   public BatchSender(int user) {
     this(user, false, 0, 0);
+  }
+
+  public BatchSender(int user, boolean onlyAsks, int spread, int skipped) {
+    this(user, onlyAsks, spread, skipped, Fence.NONE);
+  }
+
+  public BatchSender under(long newFence) {
+    return newFence == fence ? this : new BatchSender(user, onlyAsks, spread, skipped, newFence);
   }
 
   public BatchSender asking() {

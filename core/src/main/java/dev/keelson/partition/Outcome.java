@@ -76,6 +76,8 @@ public sealed interface Outcome {
     /** The producer has since used a higher epoch. */
     FENCED,
     /** The producer is new to the partition, and there is no room to remember it. */
-    TOO_MANY_PRODUCERS
+    TOO_MANY_PRODUCERS,
+    /** The partition has seen a higher {@link Fence} in the sender's lane. */
+    SUPERSEDED
   }
 }

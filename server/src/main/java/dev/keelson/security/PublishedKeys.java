@@ -58,6 +58,9 @@ final class PublishedKeys {
     /** It belongs to the thread that polls. */
     @Nullable FutureTask<List<JWK>> fetch;
 
+    /** The keys that were in doubt when that fetch began. */
+    List<Long> soughtKeys = List.of();
+
     /** Whether the last two fetches have failed. */
     volatile boolean keepsFailing;
   }
@@ -141,8 +144,11 @@ final class PublishedKeys {
     byAddress.keySet().retainAll(addresses);
     for (String address : addresses) {
       Fetched set = fetched(address);
-      if (set.fetch == null
-          && ageMillis(set) >= (set.isWanted || set.hasFailed ? MIN_GAP_MILLIS : REFRESH_MILLIS)) {
+      if (set.fetch == null) {
+        set.soughtKeys = accounts.keysInDoubtAt(address);
+      }
+      boolean isUrgent = set.isWanted || set.hasFailed || !set.soughtKeys.isEmpty();
+      if (set.fetch == null && ageMillis(set) >= (isUrgent ? MIN_GAP_MILLIS : REFRESH_MILLIS)) {
         set.isWanted = false;
         set.fetch = new FutureTask<>(() -> readableIn(JSONObjectUtils.parse(download(address))));
         fetchers.execute(set.fetch);
@@ -204,6 +210,7 @@ final class PublishedKeys {
             (each.equals(address) ? keys : its.keys).forEach(key -> ids.add(idOf(each, key))));
     accounts.setPublishedKeys(ids);
     set.keys = keys;
+    accounts.onLookedFor(address, set.soughtKeys);
   }
 
   /** The addresses at which a withdrawal would go unseen. */

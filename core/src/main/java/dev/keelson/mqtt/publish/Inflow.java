@@ -14,6 +14,7 @@ import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.mqtt.topic.StoredMessage;
+import dev.keelson.partition.Fence;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ProducerLimits;
 import dev.keelson.record.Refusal;
@@ -69,6 +70,17 @@ public final class Inflow {
 
     /** It is worth asking {@link #hasRoom} again. */
     void onRoom();
+
+    /** How the connection may publish, as it last heard. */
+    StateReply.Standing standing();
+
+    /** Renews the standing, and says later whether the connection still holds its session. */
+    void checkStanding(long refusedFence, Consumer<Boolean> holdsSession);
+
+    /** A will has room for being retained, and gets one attempt, since its keeper tries again. */
+    default boolean isWill() {
+      return false;
+    }
   }
 
   private static final class Pending {
@@ -126,6 +138,8 @@ public final class Inflow {
   private int holds;
 
   private boolean isClosed;
+  private boolean isStopped;
+  private boolean hadUnknownOutcome;
 
   public Inflow(Shared shared, ClientSession door, MqttUser user, Owner owner) {
     this.shared = shared;
@@ -197,6 +211,17 @@ public final class Inflow {
     takeAside();
   }
 
+  /** Sends nothing more. */
+  public void stop() {
+    close();
+    isStopped = true;
+  }
+
+  /** Whether a message may yet be stored. */
+  public boolean isInDoubt() {
+    return hadUnknownOutcome || !isIdle();
+  }
+
   private Pending enqueue(
       int packetId, ApplicationMessage message, Destination to, Numbering numbering) {
     var pending = new Pending(packetId, message, to, numbering, shared.loops().nanos());
@@ -211,10 +236,48 @@ public final class Inflow {
   }
 
   private void send(Pending first) {
-    if (!shared.creator().wouldCreate(user.rights(), first.to.stream())) {
+    if (owner.standing().owedTopics().contains(first.message.topic())) {
+      awaitWill(first);
+    } else if (shared.creator().wouldCreate(user.rights(), first.to.stream())) {
+      createStreamFor(first);
+    } else {
       sendBatch(first);
-      return;
     }
+  }
+
+  private void awaitWill(Pending first) {
+    if (isStopped || isOverdue(first)) {
+      giveUp(first, ReasonCode.BUSY);
+    } else {
+      pauseFor(first, () -> ifStillHolder(first, Fence.NONE, () -> send(first)));
+    }
+  }
+
+  private void ifStillHolder(Pending first, long refusedFence, Runnable then) {
+    owner.checkStanding(
+        refusedFence,
+        holdsSession -> {
+          if (holdsSession) {
+            then.run();
+          } else {
+            giveUp(first, ReasonCode.BUSY);
+          }
+        });
+  }
+
+  private boolean isOverdue(Pending pending) {
+    return shared.loops().nanos() - pending.arrivedNanos > MqttState.PATIENCE_NANOS;
+  }
+
+  private void pauseFor(Pending first, Runnable then) {
+    long waitedNanos = shared.loops().nanos() - first.arrivedNanos;
+    shared
+        .loops()
+        .current()
+        .schedule(Math.clamp(waitedNanos / 8, FIRST_PAUSE_NANOS, MAX_PAUSE_NANOS), then);
+  }
+
+  private void createStreamFor(Pending first) {
     holds++;
     Consumer<Boolean> goOn =
         isRefused -> {
@@ -256,6 +319,10 @@ public final class Inflow {
   }
 
   private void sendBatch(Pending first) {
+    if (isStopped) {
+      abandon(first);
+      return;
+    }
     first.wasSent = true;
     var batch = new ArrayList<Pending>(1);
     batch.add(first);
@@ -296,20 +363,16 @@ public final class Inflow {
 
   /** Ends the hold that the caller has taken for the message. */
   private void sendAgainSoon(Pending first) {
-    long waitedNanos = shared.loops().nanos() - first.arrivedNanos;
-    shared
-        .loops()
-        .current()
-        .schedule(
-            Math.clamp(waitedNanos / 8, FIRST_PAUSE_NANOS, MAX_PAUSE_NANOS),
-            () -> {
-              holds--;
-              if (isClosed) {
-                abandon(first);
-              } else {
-                send(first);
-              }
-            });
+    pauseFor(
+        first,
+        () -> {
+          holds--;
+          if (isClosed) {
+            abandon(first);
+          } else {
+            send(first);
+          }
+        });
   }
 
   private void abandon(Pending first) {
@@ -340,6 +403,7 @@ public final class Inflow {
       this.batch = batch;
       first = batch.getFirst();
       wasOldest = first.equals(unanswered.peek());
+      fence = owner.standing().fence();
     }
 
     @Override
@@ -379,6 +443,7 @@ public final class Inflow {
               first.message,
               first.to,
               partitionId,
+              owner.isWill(),
               owner,
               reply -> onAnnounced(reply, askedAtNanos, proceed));
     }
@@ -418,6 +483,7 @@ public final class Inflow {
     protected void onOutcome(Outcome outcome, int duplicates) {
       Topic stream = topic();
       lastPartitionId = stream == null ? -1 : stream.partitionId(partition());
+      hadUnknownOutcome |= outcome instanceof Outcome.Unknown;
       if (!(outcome instanceof Outcome.Saved
           || outcome instanceof Outcome.Duplicate
           || outcome instanceof Outcome.Unknown)) {
@@ -437,6 +503,13 @@ public final class Inflow {
 
         case Outcome.OutOfSequence(int next) when wasOldest -> refuse(ProducerProperties.gap(next));
         case Outcome.OutOfSequence _ -> tryAgain(ReasonCode.BUSY);
+        case Outcome.Refused(Outcome.Reason reason) when reason == Outcome.Reason.SUPERSEDED ->
+            ifStillHolder(
+                first,
+                fence,
+                first.isNumbered() || isOverdue(first)
+                    ? () -> tryAgain(ReasonCode.BUSY)
+                    : () -> send(first));
         case Outcome.Refused(Outcome.Reason reason) -> tryAgain(wordsFor(reason));
         case Outcome.Unknown _ when first.message.qos() == 0 && !first.isNumbered() ->
             finish(batch, ReasonCode.BUSY);
@@ -520,7 +593,7 @@ public final class Inflow {
     }
 
     private void tryAgain(ReasonCode otherwise) {
-      if (isClosed || shared.loops().nanos() - first.arrivedNanos > MqttState.PATIENCE_NANOS) {
+      if (isClosed || owner.isWill() || isOverdue(first)) {
         giveUp(otherwise);
         return;
       }
@@ -540,7 +613,7 @@ public final class Inflow {
 
   private static ReasonCode wordsFor(Outcome.Reason reason) {
     return switch (reason) {
-      case NO_LEADER, OVERLOADED, FENCED -> ReasonCode.BUSY;
+      case NO_LEADER, OVERLOADED, FENCED, SUPERSEDED -> ReasonCode.BUSY;
       case DISK_FULL ->
           ReasonCode.NO_ROOM.because(
               "The partition's disks are full. Shorten retention, or add a node.");

@@ -5,6 +5,7 @@ import dev.keelson.access.Claim;
 import dev.keelson.door.FrontDoor;
 import dev.keelson.door.Numbering;
 import dev.keelson.loop.Loop;
+import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.state.WillPublisher;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
@@ -12,6 +13,7 @@ import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,42 +43,99 @@ public final class Wills implements WillPublisher {
     return ByteBuffer.wrap(out.end().toArray());
   }
 
+  private record Opened(
+      Destination to, ApplicationMessage message, String address, @Nullable Claim claim) {
+    static Opened of(ByteBuffer sealed) {
+      var in = new Decoder(sealed);
+      return in.end(
+          new Opened(
+              Destination.read(in),
+              ApplicationMessage.read(in),
+              in.text(),
+              in.tagged(1, () -> Claim.read(in))));
+    }
+  }
+
   @Override
-  public void publish(ByteBuffer sealed, Consumer<Boolean> done) {
-    var in = new Decoder(sealed);
-    Destination to = Destination.read(in);
-    ApplicationMessage message = ApplicationMessage.read(in);
-    String address = in.text();
-    Claim claim = in.tagged(1, () -> Claim.read(in));
-    in.end();
+  public Target targetOf(ByteBuffer sealed) {
+    Opened will = Opened.of(sealed);
+    String stream = will.to().stream();
+    long signer = will.claim() == null ? 0 : will.claim().publishedKey();
+    return new Target(
+        will.message().topic(),
+        stream + "/" + door.partitionFor(stream, will.to().keyBytes()) + "/" + signer);
+  }
+
+  @Override
+  public void publish(ByteBuffer sealed, long fence, Consumer<Result> done) {
+    Opened will = Opened.of(sealed);
+    Claim claim = will.claim();
     Loop loop = inflows.loops().current();
-    Inflow.Owner owner =
-        new Inflow.Owner() {
-          @Override
-          public void execute(Runnable task) {
-            loop.execute(task);
-          }
-
-          @Override
-          public void onAnswer(int packetId, ApplicationMessage will, ReasonCode reason) {
-            loop.execute(() -> done.accept(!reason.equals(ReasonCode.BUSY)));
-          }
-
-          @Override
-          public void onStuck(ReasonCode reason) {
-            loop.execute(() -> done.accept(false));
-          }
-
-          @Override
-          public void onRoom() {}
-        };
-    var user =
-        new MqttUser(claim == null || accounts == null ? null : accounts.identify(claim), address);
-    // With no claim, the cluster has been secured since. An expired one would be told to try again.
-    if ((claim == null && accounts != null) || user.rights().hasExpired()) {
-      owner.onAnswer(0, message, ReasonCode.NOT_AUTHORIZED);
+    Consumer<Result> later = result -> loop.execute(() -> done.accept(result));
+    if (accounts != null && claim == null) {
+      later.accept(Result.SETTLED); // The cluster has been secured since.
+    } else if (accounts != null && claim != null && accounts.isKeyInDoubt(claim)) {
+      later.accept(Result.NOT_STORED);
     } else {
-      new Inflow(inflows, door.connect(false), user, owner).add(0, message, to, Numbering.NONE);
+      // The credential was good when the will was accepted. Only a revocation takes that back.
+      var user =
+          new MqttUser(
+              claim == null || accounts == null ? null : accounts.identify(claim.withoutExpiry()),
+              will.address());
+      new Attempt(user, fence, later).inflow.add(0, will.message(), will.to(), Numbering.NONE);
+    }
+  }
+
+  /** Stands in for the connection that has gone. */
+  private final class Attempt implements Inflow.Owner {
+    final Inflow inflow;
+    private final Loop loop = inflows.loops().current();
+    private final StateReply.Standing standing;
+    private final Consumer<Result> done;
+    private Result failure = Result.NOT_STORED;
+
+    Attempt(MqttUser user, long fence, Consumer<Result> done) {
+      this.done = done;
+      standing = new StateReply.Standing(fence, List.of());
+      inflow = new Inflow(inflows, door.connect(false), user, this);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public void onAnswer(int packetId, ApplicationMessage will, ReasonCode reason) {
+      if (reason.equals(ReasonCode.BUSY) || reason.equals(ReasonCode.NO_ROOM)) {
+        onStuck(reason);
+      } else {
+        done.accept(Result.SETTLED);
+      }
+    }
+
+    @Override
+    public void onStuck(ReasonCode reason) {
+      done.accept(inflow.isInDoubt() ? Result.IN_DOUBT : failure);
+    }
+
+    @Override
+    public void onRoom() {}
+
+    @Override
+    public StateReply.Standing standing() {
+      return standing;
+    }
+
+    @Override
+    public void checkStanding(long refusedFence, Consumer<Boolean> holdsSession) {
+      failure = Result.SUPERSEDED;
+      execute(() -> holdsSession.accept(false));
+    }
+
+    @Override
+    public boolean isWill() {
+      return true;
     }
   }
 }

@@ -26,6 +26,7 @@ import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -138,13 +139,16 @@ public final class MqttState {
       ApplicationMessage message,
       Destination to,
       long partitionId,
+      boolean isWill,
       Executor home,
       Consumer<StateReply> done) {
     int weightBytes = message.payload().hasRemaining() ? message.weightBytes() : 0;
+    var announce =
+        new StateRequest.Announce(
+            id, user, message.topic(), to, partitionId, message.payload().remaining(), weightBytes);
     ask(
         Hash.of(message.topic()),
-        new StateRequest.Announce(
-            id, user, message.topic(), to, partitionId, message.payload().remaining(), weightBytes),
+        isWill ? new StateRequest.AnnounceWill(announce) : announce,
         home,
         done);
   }
@@ -278,6 +282,7 @@ public final class MqttState {
               new StateClock(clock),
               room,
               requireNonNull(wills),
+              () -> cluster.metadata().isOn(Feature.SESSION_FENCES),
               new StreamReads(loops.shardOf(partitionId), partitions, pages),
               settled,
               new DisplacedState(loops.shardOf(partitionId), cluster, partitions, leadership),

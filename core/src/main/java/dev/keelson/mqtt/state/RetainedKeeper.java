@@ -84,7 +84,7 @@ final class RetainedKeeper {
   }
 
   /** Room is checked here, so that a message for which there is none is not stored at all. */
-  void announce(StateRequest.Announce request, Consumer<StateReply> reply) {
+  void announce(StateRequest.Announce request, boolean hasRoom, Consumer<StateReply> reply) {
     Kept old = byTopic.get(request.topic());
     long noteBytes = OVERHEAD_BYTES + request.user().length() + request.topic().length();
     long moreBytes = noteBytes + request.weightBytes() - (old == null ? 0 : old.weightBytes());
@@ -93,7 +93,7 @@ final class RetainedKeeper {
         holds -> reply.accept(holds ? StateReply.Plain.DONE : StateReply.Plain.NOT_HERE);
     if (earlier != null) {
       answer.accept(earlier.fromOffset >= 0);
-    } else if (room.allows(request.user(), moreBytes)) {
+    } else if (hasRoom || room.allows(request.user(), moreBytes)) {
       announced.open(new Announcement(request, Math.max(noteBytes, moreBytes)), answer);
     } else {
       reply.accept(StateReply.Plain.NO_ROOM);

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * answers. {@code NOT_HERE} means that no leader answered in time.
  */
 public final class SessionHold {
+  /** How long a displaced connection goes on storing the messages that it has taken. */
+  public static final long LAST_MESSAGES_NANOS = Nanos.seconds(2);
+
   private static final long CLAIM_PATIENCE_NANOS = Nanos.seconds(2);
 
   private final StateCalls calls;
@@ -65,11 +68,19 @@ public final class SessionHold {
         reply -> home.execute(() -> done.accept(reply)));
   }
 
+  /** Gives a {@link StateReply.Standing} if the connection still holds the session. */
+  public void check(long refusedFence, Consumer<StateReply> done) {
+    call(
+        new StateRequest.Check(name, connection, refusedFence),
+        MqttState.PATIENCE_NANOS,
+        reply -> home.execute(() -> done.accept(reply)));
+  }
+
   /** Null {@code contents} leave those that are saved. */
-  public void leave(SessionTerms terms, @Nullable ByteBuffer contents) {
+  public void leave(SessionTerms terms, @Nullable ByteBuffer contents, boolean isInDoubt) {
     hasLeft = true;
     call(
-        new StateRequest.Leave(name, connection, terms, contents),
+        new StateRequest.Leave(name, connection, terms, contents, isInDoubt),
         MqttState.PATIENCE_NANOS,
         _ -> calls.onLeft(connection));
   }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Fence;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -21,7 +22,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * The sessions of one partition, for one leadership. At most one connection holds a session, and
  * only that one can change it. So a node that has been paused or cut off cannot undo what the
  * client has since done through another.
+ *
+ * <p>A client's messages stand in one line: a connection's, then its will, then the next
+ * connection's. A connection leaves only once its messages have their answers. One that cannot say
+ * so is dismissed, and {@link SessionFences} keeps its messages from following later ones. A will
+ * that cannot be stored in time stays owed, in a record of its own, and later messages on its topic
+ * wait for it.
  */
 final class SessionKeeper {
   /** Begins the key of a session's record. */
@@ -48,8 +54,15 @@ final class SessionKeeper {
   /** Two devices with one client id would otherwise displace each other as fast as they can. */
   private static final long TAKEOVER_GAP_NANOS = Nanos.seconds(1);
 
-  private static final long WILL_PATIENCE_MILLIS = 5_000;
-  private static final int MAX_WILLS_AT_ONCE = 64;
+  /** How long a displaced connection's run has to show that it is alive. */
+  private static final long SIGN_OF_LIFE_NANOS = Nanos.millis(250);
+
+  /** If it is, how long the connection has to store its last messages and leave. */
+  private static final long HANDOVER_NANOS = SessionHold.LAST_MESSAGES_NANOS + Nanos.seconds(1);
+
+  /** For so long a returning client waits for its will, which is cheaper than to owe it. */
+  private static final long WILL_PATIENCE_MILLIS = 2_000;
+
   private static final int MAX_CHANGES_PER_TICK = 1_024;
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
@@ -58,6 +71,7 @@ final class SessionKeeper {
   /** A process whose connections hold sessions here. */
   private static final class Run {
     final NavigableMap<Long, SessionName> sessionsByConnection = new TreeMap<>();
+    final Map<Long, Long> displacedNanosByConnection = new HashMap<>();
     long sum;
     long heardNanos;
     boolean hasNews;
@@ -66,7 +80,13 @@ final class SessionKeeper {
 
   private final StateClock clock;
   private final WillPublisher wills;
-  private final Set<Long> publishing = new HashSet<>();
+  private final SessionFences fences;
+  private final Consumer<Consumer<Boolean>> confirmLeadership;
+  private final WillQueue dueWills = new WillQueue(this::attemptWill);
+
+  /** The wills that have records of their own: by session and topic, the oldest first. */
+  private final Map<SessionName, Map<String, NavigableSet<Due>>> owed = new HashMap<>();
+
   private final ChangeLog log;
   private final StateRoom room;
   private final Map<SessionName, StoredSession> sessions = new HashMap<>();
@@ -75,11 +95,19 @@ final class SessionKeeper {
       new TreeSet<>(Comparator.comparingLong(Due::millis).thenComparing(Due::name));
   private final SequencedMap<SessionName, Long> nextTakeoverNanos = new LinkedHashMap<>();
 
-  SessionKeeper(StateClock clock, ChangeLog log, StateRoom room, WillPublisher wills) {
+  SessionKeeper(
+      StateClock clock,
+      ChangeLog log,
+      StateRoom room,
+      WillPublisher wills,
+      SessionFences fences,
+      Consumer<Consumer<Boolean>> confirmLeadership) {
     this.clock = clock;
     this.log = log;
     this.room = room;
     this.wills = wills;
+    this.fences = fences;
+    this.confirmLeadership = confirmLeadership;
   }
 
   private long nowMillis() {
@@ -99,7 +127,7 @@ final class SessionKeeper {
       return grant(claim, null);
     } else if (old.connection() == claim.connection()) {
       return old.isHeld()
-          ? new StateReply.Granted(old.isResumed(), old.contents())
+          ? new StateReply.Granted(old.isResumed(), old.contents(), standingOf(name))
           : StateReply.Plain.LOST;
     } else if (old.connection() != claim.predecessor()) {
       return new StateReply.ClaimAgain(old.connection(), old.isHeld() ? FAREWELL_NANOS : 0);
@@ -108,13 +136,22 @@ final class SessionKeeper {
     } else if (mustPublishWillFirst(name, old, claim.terms())) {
       return new StateReply.ClaimAgain(old.connection(), FAREWELL_NANOS);
     }
+    SessionTerms.Will will = old.terms().will();
+    if (will != null && old.dueMillis() <= nowMillis()) {
+      var terms = new SessionTerms(true, 0, will);
+      put(
+          name.forWillOf(old.connection()),
+          old.left(terms, nowMillis()).with(0, EMPTY, nowMillis()));
+      put(name, old.left(old.terms().withoutWill(), nowMillis()));
+    }
     return grant(
         claim, claim.terms().startsClean() || old.expiresMillis() <= nowMillis() ? null : old);
   }
 
   /**
    * A will that says "offline" must come before what the client publishes once it is back. If the
-   * will's stream is down, the client is let in after a while, and the will is dropped.
+   * will's stream is down, the client is let in after a while, and the will stays owed. Below
+   * feature level 6 the client waits.
    */
   private boolean mustPublishWillFirst(SessionName name, StoredSession left, SessionTerms next) {
     if (left.terms().will() == null) {
@@ -129,18 +166,27 @@ final class SessionKeeper {
               nowMillis()));
       return true;
     }
-    return left.dueMillis() <= nowMillis() && nowMillis() < left.dueMillis() + WILL_PATIENCE_MILLIS;
+    return left.dueMillis() <= nowMillis()
+        && (!fences.isOn() || nowMillis() < left.dueMillis() + WILL_PATIENCE_MILLIS);
   }
 
   /** Returns how long the newcomer is to wait. */
   private long displace(SessionName name, StoredSession held) {
+    Run run = runOf(held.run());
+    Long displacedNanos = run.displacedNanosByConnection.get(held.connection());
+    if (displacedNanos != null) {
+      long patienceNanos = run.heardNanos >= displacedNanos ? HANDOVER_NANOS : SIGN_OF_LIFE_NANOS;
+      if (clock.awakeNanos() - displacedNanos > patienceNanos) {
+        dismiss(name);
+      }
+      return FAREWELL_NANOS;
+    }
     long waitNanos = nextTakeoverNanos.getOrDefault(name, 0L) - clock.awakeNanos();
     if (waitNanos > 0) {
       return waitNanos;
     }
     nextTakeoverNanos.putLast(name, clock.awakeNanos() + TAKEOVER_GAP_NANOS);
-    Run run = runOf(held.run());
-    dismiss(name);
+    run.displacedNanosByConnection.put(held.connection(), clock.awakeNanos());
     run.hasNews = true;
     answerRenewal(run);
     return FAREWELL_NANOS;
@@ -164,12 +210,32 @@ final class SessionKeeper {
       return StateReply.Plain.NO_ROOM;
     }
     put(claim.name(), session);
-    return new StateReply.Granted(resumed != null, contents);
+    return new StateReply.Granted(resumed != null, contents, standingOf(claim.name()));
+  }
+
+  private StateReply.Standing standingOf(SessionName name) {
+    return new StateReply.Standing(
+        fences.of(name), List.copyOf(owed.getOrDefault(name, Map.of()).keySet()));
+  }
+
+  private @Nullable StoredSession heldBy(long connection, SessionName name) {
+    StoredSession session = sessions.get(name);
+    return session != null && session.connection() == connection && session.isHeld()
+        ? session
+        : null;
+  }
+
+  StateReply check(StateRequest.Check check) {
+    if (heldBy(check.connection(), check.name()) == null) {
+      return StateReply.Plain.LOST;
+    }
+    fences.onRefused(check.name(), check.refusedFence());
+    return standingOf(check.name());
   }
 
   StateReply save(StateRequest.Save save) {
-    StoredSession old = sessions.get(save.name());
-    if (old == null || old.connection() != save.connection() || !old.isHeld()) {
+    StoredSession old = heldBy(save.connection(), save.name());
+    if (old == null) {
       return StateReply.Plain.LOST;
     }
     if (save.revision() > old.revision()) {
@@ -186,6 +252,9 @@ final class SessionKeeper {
   StateReply leave(StateRequest.Leave leave) {
     StoredSession old = sessions.get(leave.name());
     if (old != null && old.connection() == leave.connection()) {
+      if (leave.isInDoubt() && old.isHeld()) {
+        fences.raise(leave.name());
+      }
       // A will that has been published must not come back.
       SessionTerms terms = old.terms().will() == null ? leave.terms().withoutWill() : leave.terms();
       StoredSession left = old.left(terms, nowMillis());
@@ -210,7 +279,10 @@ final class SessionKeeper {
             reply.accept(
                 run.sum == renewal.sum() && !run.hasNews
                     ? StateReply.Plain.DONE
-                    : new StateReply.Holders(List.copyOf(run.sessionsByConnection.keySet())));
+                    : new StateReply.Holders(
+                        run.sessionsByConnection.keySet().stream()
+                            .filter(each -> !run.displacedNanosByConnection.containsKey(each))
+                            .toList()));
     if (run.hasNews) {
       answerRenewal(run);
     }
@@ -242,47 +314,91 @@ final class SessionKeeper {
       }
     }
     doWhatIsDue();
+    dueWills.tick();
+    if (!agenda.isEmpty()) { // A new leader then loses a second of any wait, or a hundredth.
+      fences.saveTimeEvery(
+          Math.clamp((agenda.first().millis() - nowMillis()) / 100, 1_000, 60_000));
+    }
     while (!nextTakeoverNanos.isEmpty() && nextTakeoverNanos.firstEntry().getValue() < nowNanos) {
       nextTakeoverNanos.pollFirstEntry();
     }
   }
 
   void doWhatIsDue() {
-    int turns = 0;
-    for (Due due = agenda.isEmpty() ? null : agenda.first();
-        due != null
-            && due.millis() <= nowMillis()
-            && turns++ < MAX_CHANGES_PER_TICK
-            && publishing.size() < MAX_WILLS_AT_ONCE;
-        due = agenda.higher(due)) {
+    for (int turns = 0;
+        turns < MAX_CHANGES_PER_TICK && !agenda.isEmpty() && agenda.first().millis() <= nowMillis();
+        turns++) {
+      Due due = agenda.removeFirst();
       StoredSession left = requireNonNull(sessions.get(due.name()));
       SessionTerms.Will will = left.terms().will();
       if (will == null) {
         settle(due.name(), left);
-      } else if (publishing.add(left.connection())) {
-        publishWill(due.name(), left, will);
+        continue;
+      }
+      SessionName owner = due.name().owner();
+      WillPublisher.Target target = wills.targetOf(will.sealed());
+      NavigableSet<Due> line = owed.getOrDefault(owner, Map.of()).get(target.topic());
+      // Otherwise it is put on the agenda again when the will before it is settled.
+      if (line == null || line.first().equals(due)) {
+        dueWills.add(new WillQueue.Entry(owner, left.connection()), target.route());
       }
     }
   }
 
-  /** The write shows that this node still leads, so the session has not been resumed elsewhere. */
-  private void publishWill(SessionName name, StoredSession left, SessionTerms.Will will) {
-    put(name, left);
-    Consumer<Boolean> done =
-        isSettled -> {
-          publishing.remove(left.connection());
-          StoredSession now = sessions.get(name);
-          if (isSettled && now != null && now.connection() == left.connection()) {
-            settle(name, now.left(now.terms().withoutWill(), nowMillis()));
-          }
-          doWhatIsDue();
-        };
-    log.whenSaved(() -> wills.publish(will.sealed(), done));
+  /** The record that has the will, or null if its connection has since said goodbye. */
+  private @Nullable SessionName recordOf(WillQueue.Entry will) {
+    for (SessionName name : List.of(will.session().forWillOf(will.connection()), will.session())) {
+      StoredSession left = sessions.get(name);
+      if (left != null && left.connection() == will.connection() && left.terms().will() != null) {
+        return name;
+      }
+    }
+    return null;
+  }
+
+  /** If this node no longer leads, the session may have been resumed elsewhere. */
+  private void attemptWill(WillQueue.Entry will, Consumer<Boolean> isSettled) {
+    long fence = fences.of(will.session());
+    log.whenSaved(
+        () ->
+            confirmLeadership.accept(
+                leads -> {
+                  SessionName name = recordOf(will);
+                  if (leads && name != null) {
+                    ByteBuffer sealed =
+                        requireNonNull(requireNonNull(sessions.get(name)).terms().will()).sealed();
+                    wills.publish(
+                        sealed, fence, result -> onAttempted(will, fence, result, isSettled));
+                  } else {
+                    isSettled.accept(name == null);
+                  }
+                }));
+  }
+
+  private void onAttempted(
+      WillQueue.Entry will, long fence, WillPublisher.Result result, Consumer<Boolean> isSettled) {
+    switch (result) {
+      case SETTLED -> {
+        for (SessionName name; (name = recordOf(will)) != null; ) {
+          StoredSession left = requireNonNull(sessions.get(name));
+          settle(name, left.left(left.terms().withoutWill(), nowMillis()));
+        }
+      }
+      case IN_DOUBT -> fences.raise(will.session());
+      case SUPERSEDED -> {
+        fences.onRefused(will.session(), fence);
+        attemptWill(will, isSettled);
+        return;
+      }
+      case NOT_STORED -> {}
+    }
+    isSettled.accept(result == WillPublisher.Result.SETTLED);
   }
 
   /** Takes a session from a connection that has not said goodbye. */
   private void dismiss(SessionName name) {
     StoredSession held = requireNonNull(sessions.get(name));
+    fences.raise(name);
     settle(name, held.left(held.terms(), nowMillis()));
   }
 
@@ -311,8 +427,12 @@ final class SessionKeeper {
       if (old.isHeld()) {
         runOf(old.run()).sessionsByConnection.remove(old.connection());
         runOf(old.run()).sum -= old.connection();
+        if (session == null || !session.isHeld()) {
+          runOf(old.run()).displacedNanosByConnection.remove(old.connection());
+        }
       } else {
         agenda.remove(new Due(old.dueMillis(), name));
+        noteOwed(name, old, false);
       }
     }
     if (session != null) {
@@ -322,6 +442,32 @@ final class SessionKeeper {
         runOf(session.run()).sum += session.connection();
       } else {
         agenda.add(new Due(session.dueMillis(), name));
+        noteOwed(name, session, true);
+      }
+    }
+  }
+
+  private void noteOwed(SessionName name, StoredSession left, boolean isOwed) {
+    SessionName owner = name.owner();
+    SessionTerms.Will will = left.terms().will();
+    if (will == null || owner.equals(name)) {
+      return;
+    }
+    String topic = wills.targetOf(will.sealed()).topic();
+    Map<String, NavigableSet<Due>> byTopic = owed.computeIfAbsent(owner, _ -> new TreeMap<>());
+    NavigableSet<Due> line =
+        byTopic.computeIfAbsent(topic, _ -> new TreeSet<>(agenda.comparator()));
+    var due = new Due(left.dueMillis(), name);
+    if (isOwed) {
+      line.add(due);
+    } else if (line.remove(due) && !line.isEmpty()) {
+      agenda.add(line.first());
+    } else {
+      byTopic.remove(topic);
+      owed.remove(owner, Map.of());
+      StoredSession latest = sessions.get(owner);
+      if (latest != null && !latest.isHeld()) {
+        agenda.add(new Due(latest.dueMillis(), owner));
       }
     }
   }
@@ -336,8 +482,20 @@ final class SessionKeeper {
     return run;
   }
 
-  /** No run could renew its lease while the partition was being loaded. */
+  /**
+   * No run could renew its lease while the partition was being loaded. An earlier leader may have
+   * any will on its way.
+   */
   void onLoaded() {
+    var lanes = new HashSet<Integer>();
+    for (Due due : agenda) {
+      SessionName owner = due.name().owner();
+      if (requireNonNull(sessions.get(due.name())).terms().will() != null
+          && lanes.add(Fence.laneOf(owner.hash()))) {
+        fences.raise(owner);
+      }
+    }
+
     runs.values().forEach(run -> run.heardNanos = clock.awakeNanos());
   }
 

@@ -10,6 +10,20 @@ public record SessionName(String user, String clientId) implements Comparable<Se
   private static final Comparator<SessionName> ORDER =
       Comparator.comparing(SessionName::clientId).thenComparing(SessionName::user);
 
+  /** No client id has this character [MQTT-1.5.4-2]. */
+  public static final char SEPARATOR = 0;
+
+  /** Under which a connection's will is kept, once the session has gone on without it. */
+  SessionName forWillOf(long connection) {
+    return new SessionName(user, clientId + SEPARATOR + Long.toHexString(connection));
+  }
+
+  /** Undoes {@link #forWillOf}. */
+  SessionName owner() {
+    int end = clientId.indexOf(SEPARATOR);
+    return end < 0 ? this : new SessionName(user, clientId.substring(0, end));
+  }
+
   Encoder write(Encoder out) {
     return out.text(user).text(clientId);
   }

@@ -78,7 +78,7 @@ final class StateCalls {
   }
 
   private void renew(List<Long> unknown) {
-    isRenewing = !holders.isEmpty();
+    isRenewing = !known.isEmpty();
     if (isRenewing) {
       long sum = holders.keySet().stream().mapToLong(Long::longValue).sum();
       call(

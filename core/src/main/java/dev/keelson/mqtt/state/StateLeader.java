@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One leadership of one partition: it loads the state, and passes requests to the keepers. */
@@ -29,6 +30,7 @@ final class StateLeader {
   private final Loop loop;
   private final LeaderHandle leadership;
   private final ChangeLog log;
+  private final SessionFences fences;
   private final SessionKeeper sessions;
   private final RetainedKeeper retained;
   private final ShareKeeper shares;
@@ -44,6 +46,7 @@ final class StateLeader {
       StateClock clock,
       StateRoom room,
       WillPublisher wills,
+      BooleanSupplier areFencesOn,
       StreamReads streams,
       SettledMetadata metadata,
       DisplacedState displaced,
@@ -53,7 +56,15 @@ final class StateLeader {
     this.leadership = leadership;
     this.room = room;
     log = new ChangeLog(loop, leadership);
-    sessions = new SessionKeeper(clock, log, room, wills);
+    fences = new SessionFences(clock, log, areFencesOn);
+    sessions =
+        new SessionKeeper(
+            clock,
+            log,
+            room,
+            wills,
+            fences,
+            done -> leadership.readIndex(leads -> loop.execute(() -> done.accept(leads))));
     retained = new RetainedKeeper(clock, log, room, streams, metadata::isGone);
     shares = new ShareKeeper(clock, log, room);
     log.load(
@@ -71,7 +82,7 @@ final class StateLeader {
   }
 
   void serve(StateRequest request, Consumer<StateReply> asker) {
-    if (!isLoaded || log.unsentBytes() > MAX_UNSENT_BYTES || unanswered.size() >= MAX_UNANSWERED) {
+    if (!isLoaded || !hasRoomFor(request)) {
       asker.accept(StateReply.Plain.NOT_HERE);
       return;
     }
@@ -88,7 +99,9 @@ final class StateLeader {
       case StateRequest.Save save -> onceSaved.accept(sessions.save(save));
       case StateRequest.Leave leave -> onceSaved.accept(sessions.leave(leave));
       case StateRequest.Renew renewal -> sessions.renew(renewal, onceSaved);
-      case StateRequest.Announce announce -> retained.announce(announce, onceSaved);
+      case StateRequest.Announce announce -> retained.announce(announce, false, onceSaved);
+      case StateRequest.AnnounceWill(var announce) -> retained.announce(announce, true, onceSaved);
+      case StateRequest.Check check -> onceSaved.accept(sessions.check(check));
       case StateRequest.Retain retain -> onceSaved.accept(retained.retain(retain));
       case StateRequest.FindRetained search ->
           retained.find(
@@ -101,6 +114,16 @@ final class StateLeader {
       case StateRequest.Report report -> onceSaved.accept(shares.report(report));
     }
     sessions.doWhatIsDue();
+  }
+
+  /**
+   * A refused renewal would publish the wills of connected clients, and a run has only one.
+   * Searches can wait for as long as a stream is down, so they get half of the places.
+   */
+  private boolean hasRoomFor(StateRequest request) {
+    int places = request instanceof StateRequest.FindRetained ? MAX_UNANSWERED / 2 : MAX_UNANSWERED;
+    return request instanceof StateRequest.Renew
+        || (log.unsentBytes() <= MAX_UNSENT_BYTES && unanswered.size() < places);
   }
 
   /** So that a hand-off costs them no timeout. */
@@ -134,6 +157,7 @@ final class StateLeader {
         int kind = key.integer();
         switch (kind) {
           case SessionKeeper.RECORD_KIND -> sessions.replay(key, value);
+          case SessionFences.RECORD_KIND -> fences.replay(requireNonNull(value));
           case RetainedKeeper.RECORD_KIND -> retained.replay(key, value);
           case Announcements.RECORD_KIND -> retained.announced.replay(key, value);
           case ShareKeeper.RECORD_KIND -> shares.replay(key, value);

@@ -1,6 +1,7 @@
 package dev.keelson.mqtt.state;
 
 import dev.keelson.mqtt.topic.StoredMessage;
+import dev.keelson.partition.Fence;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.schema.TooNewException;
@@ -17,13 +18,18 @@ public sealed interface StateReply {
     return in.end(
         switch (kind) {
           case 0 -> in.constant(Plain.values());
-          case 1 -> new Granted(in.flag(), in.bytes());
+          case 1 ->
+              new Granted(
+                  in.flag(),
+                  in.bytes(),
+                  in.tagged(1, () -> Standing.readFields(in), Standing.NONE));
           case 2 -> new ClaimAgain(in.bits(), in.number());
           case 3 -> new Holders(in.list(in::bits));
           case 4 ->
               new RetainedPage(
                   in.list(() -> StoredMessage.read(in)), in.text(), in.tagged(1, in::integer, 0));
           case 5 -> new Assigned(SharePosition.read(in));
+          case 8 -> Standing.readFields(in);
           default -> throw new TooNewException("MQTT reply " + kind);
         });
   }
@@ -45,10 +51,31 @@ public sealed interface StateReply {
   }
 
   /** The connection holds the session, and that is saved. */
-  record Granted(boolean isResumed, ByteBuffer contents) implements StateReply {
+  record Granted(boolean isResumed, ByteBuffer contents, Standing standing) implements StateReply {
     @Override
     public Encoder write(Encoder out) {
-      return out.number(1).flag(isResumed).bytes(contents);
+      return out.number(1)
+          .flag(isResumed)
+          .bytes(contents)
+          .tagged(1, standing, Standing.NONE, each -> each.writeFields(out));
+    }
+  }
+
+  /** How a session's holder may publish: under a fence, and on no topic that a will is owed to. */
+  record Standing(long fence, List<String> owedTopics) implements StateReply {
+    public static final Standing NONE = new Standing(Fence.NONE, List.of());
+
+    @Override
+    public Encoder write(Encoder out) {
+      return writeFields(out.number(8));
+    }
+
+    Encoder writeFields(Encoder out) {
+      return out.number(fence).list(owedTopics, out::text);
+    }
+
+    static Standing readFields(Decoder in) {
+      return new Standing(in.number(), in.list(in::text));
     }
   }
 

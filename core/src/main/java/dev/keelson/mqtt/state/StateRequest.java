@@ -28,9 +28,16 @@ sealed interface StateRequest {
           case 1 -> new Save(SessionName.read(in), in.bits(), in.number(), in.bytes());
           case 2 ->
               new Leave(
-                  SessionName.read(in), in.bits(), SessionTerms.read(in), in.tagged(1, in::bytes));
+                  SessionName.read(in),
+                  in.bits(),
+                  SessionTerms.read(in),
+                  in.tagged(1, in::bytes),
+                  in.tagged(2, in::flag, false));
           case 3 -> new Renew(in.bits(), in.bits(), in.list(in::bits));
-          case 4 -> Announce.readFields(in);
+          case 4 -> {
+            Announce announce = Announce.readFields(in);
+            yield in.tagged(1, in::flag, false) ? new AnnounceWill(announce) : announce;
+          }
           case 5 -> new Retain(in.bits(), in.tagged(1, () -> StoredMessage.read(in)));
           case 6 ->
               new FindRetained(in.text(), in.text(), in.tagged(1, in::number, Long.MAX_VALUE));
@@ -42,6 +49,7 @@ sealed interface StateRequest {
                   in.number(),
                   in.number(),
                   SharePosition.read(in));
+          case 10 -> new Check(SessionName.read(in), in.bits(), in.number());
           default -> throw new TooNewException("MQTT request " + kind);
         });
   }
@@ -69,14 +77,39 @@ sealed interface StateRequest {
     }
   }
 
-  /** The connection has ended. Null {@code contents} leave those that are saved. */
-  record Leave(SessionName name, long connection, SessionTerms terms, @Nullable ByteBuffer contents)
+  /**
+   * The connection has ended. It {@code isInDoubt} if a message of its may yet be stored. Null
+   * {@code contents} leave those that are saved.
+   */
+  record Leave(
+      SessionName name,
+      long connection,
+      SessionTerms terms,
+      @Nullable ByteBuffer contents,
+      boolean isInDoubt)
       implements StateRequest {
     @Override
     public Encoder write(Encoder out) {
       return terms
           .write(name.write(out.number(2)).bits(connection))
-          .tagged(1, contents, null, out::bytes);
+          .tagged(1, contents, null, out::bytes)
+          .tagged(2, isInDoubt, false, out::flag);
+    }
+  }
+
+  /** Asks for the holder's {@link StateReply.Standing}. It needs feature level 6. */
+  record Check(SessionName name, long connection, long refusedFence) implements StateRequest {
+    @Override
+    public Encoder write(Encoder out) {
+      return name.write(out.number(10)).bits(connection).number(refusedFence);
+    }
+  }
+
+  /** An announcement that needs no room, since the will has had its own since it was accepted. */
+  record AnnounceWill(Announce announce) implements StateRequest {
+    @Override
+    public Encoder write(Encoder out) {
+      return announce.write(out).tagged(1, true, false, out::flag);
     }
   }
 

@@ -184,13 +184,13 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     // A batch is usually appended within this call, and so needs no memory of its own.
     ByteBuffer room = payloads.borrow(Payload.BATCH + batch.remaining());
     try {
-      publish(partitionId, Payload.fill(room, producerKey, sender, batch), done);
+      publish(partitionId, Payload.fill(room, producerKey, sender, batch), sender.fence(), done);
     } finally {
       payloads.giveBack();
     }
   }
 
-  private void publish(long partitionId, ByteBuffer payload, Consumer<Outcome> done) {
+  private void publish(long partitionId, ByteBuffer payload, long fence, Consumer<Outcome> done) {
     Loop caller = loops.current();
     ShardLoop owner = loops.shardOf(partitionId);
     ProduceBudget budget = budgets.of(caller);
@@ -201,9 +201,9 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     // As Loop.runOrFail, without its lambda.
     try {
       if (caller.equals(owner)) {
-        shards.get(owner.index()).produce().publish(partitionId, payload, done);
+        shards.get(owner.index()).produce().publish(partitionId, payload, fence, done);
       } else {
-        new PostedPublish(caller, partitionId, payload, done).sendTo(owner, budget);
+        new PostedPublish(caller, partitionId, payload, fence, done).sendTo(owner, budget);
       }
     } catch (RuntimeException | Error failure) {
       owner.fail(failure);
@@ -216,11 +216,14 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     private final Loop caller;
     private final long partitionId;
     private final Consumer<Outcome> done;
+    private final long fence;
     private @Nullable ByteBuffer payload;
     private @Nullable Outcome outcome;
     private int chargedBytes;
 
-    PostedPublish(Loop caller, long partitionId, ByteBuffer payload, Consumer<Outcome> done) {
+    PostedPublish(
+        Loop caller, long partitionId, ByteBuffer payload, long fence, Consumer<Outcome> done) {
+      this.fence = fence;
       this.caller = caller;
       this.partitionId = partitionId;
       this.payload = payload;
@@ -244,7 +247,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       } else {
         payload = null;
         budgets.get().charge(-chargedBytes);
-        shardOf(partitionId).produce().publish(partitionId, taken, this);
+        shardOf(partitionId).produce().publish(partitionId, taken, fence, this);
       }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.Stage;
+import dev.keelson.partition.Fence;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Reason;
@@ -337,6 +338,20 @@ public final class LeaderAppender {
         && Payload.judgedAt(publish.payload(), replica.metadataVersion()) < since;
   }
 
+  /** A sender that was paused cannot know that it is late, so the log must keep it out. */
+  private boolean passesFence(long fence) {
+    if (fence == Fence.NONE || !replica.isOn(Feature.SESSION_FENCES)) {
+      return true;
+    }
+    long highest = replica.state().fences().in(Fence.laneOf(fence));
+    if (fence > highest) {
+      replica
+          .raft()
+          .propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.RaiseFence(fence).encode());
+    }
+    return fence >= highest;
+  }
+
   /** What the log has of a producer that is not in memory. Null while it is being read. */
   private @Nullable Finding recall(ByteBuffer payload) {
     PartitionState state = replica.state();
@@ -446,6 +461,10 @@ public final class LeaderAppender {
     // A transaction's marker is small, and lets readers and compaction go on.
     if (listener.isOutOfSpace() && !Payload.isMarker(publish.payload())) {
       publish.refuse(Reason.DISK_FULL);
+      return;
+    }
+    if (!passesFence(publish.fence)) {
+      publish.refuse(Reason.SUPERSEDED);
       return;
     }
     if (isBarred(publish)) {

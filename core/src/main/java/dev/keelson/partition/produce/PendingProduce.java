@@ -1,6 +1,7 @@
 package dev.keelson.partition.produce;
 
 import dev.keelson.loop.Scratch;
+import dev.keelson.partition.Fence;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.Payload;
@@ -40,6 +41,9 @@ final class PendingProduce {
 
   /** The only leader epoch in which it may be appended, or {@link #ANY_EPOCH}. */
   final int epoch;
+
+  /** That of its sender. */
+  long fence = Fence.NONE;
 
   private final Owner owner;
 

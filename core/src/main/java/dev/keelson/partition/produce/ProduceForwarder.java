@@ -1,5 +1,6 @@
 package dev.keelson.partition.produce;
 
+import dev.keelson.partition.Fence;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Duplicate;
 import dev.keelson.partition.Outcome.OutOfSequence;
@@ -41,6 +42,10 @@ final class ProduceForwarder {
   private static final int REUSED = 7;
   private static final int USED = 8;
 
+  // A request's flags. No batch has a fence below feature level 6.
+  private static final int IS_FIRST = 1;
+  private static final int HAS_FENCE = 2;
+
   /** The first wire version whose leaders compare a retry's content. */
   private static final int COMPARING_WIRE_VERSION = 5;
 
@@ -51,9 +56,14 @@ final class ProduceForwarder {
     void accept(@Nullable Outcome outcome, int leader);
   }
 
-  private record Request(int origin, long partitionId, boolean isFirst, ByteBuffer payload) {
+  private record Request(
+      int origin, long partitionId, boolean isFirst, long fence, ByteBuffer payload) {
     static Request decode(ByteBuffer in) {
-      var request = new Request(in.getInt(), in.getLong(), in.get() != 0, in);
+      int origin = in.getInt();
+      long partitionId = in.getLong();
+      int flags = in.get();
+      long fence = (flags & HAS_FENCE) == 0 ? Fence.NONE : in.getLong();
+      var request = new Request(origin, partitionId, (flags & IS_FIRST) != 0, fence, in);
       Payload.requireValid(request.payload);
       return request;
     }
@@ -117,7 +127,8 @@ final class ProduceForwarder {
   }
 
   /** {@code isFirst} if no other publish to the partition is on its way from this node. */
-  void send(int leader, long partitionId, ByteBuffer batch, boolean isFirst, Callback done) {
+  void send(
+      int leader, long partitionId, ByteBuffer batch, long fence, boolean isFirst, Callback done) {
     // 0.3.0 would append a question that has records.
     ByteBuffer payload =
         Payload.isQuestion(batch) && !compares(leader) ? Payload.headerOf(batch) : batch;
@@ -129,7 +140,8 @@ final class ProduceForwarder {
             done.accept(reply.outcome, reply.leader);
           }
         };
-    int length = 13 + payload.remaining();
+    boolean hasFence = fence != Fence.NONE;
+    int length = 13 + (hasFence ? Long.BYTES : 0) + payload.remaining();
     long timeoutNanos = ProduceRouter.ANSWER_WITHIN_NANOS;
     boolean isDirect = links.isUp(leader);
     ByteBuffer request =
@@ -138,7 +150,11 @@ final class ProduceForwarder {
                 .rpc()
                 .composeCall(leader, Service.FORWARD, length, timeoutNanos, Reply::decode, onReply)
             : ByteBuffer.allocate(length);
-    request.putInt(links.self()).putLong(partitionId).put((byte) (isFirst ? 1 : 0));
+    request.putInt(links.self()).putLong(partitionId);
+    request.put((byte) ((isFirst ? IS_FIRST : 0) | (hasFence ? HAS_FENCE : 0)));
+    if (hasFence) {
+      request.putLong(fence);
+    }
     request.put(payload.duplicate());
     if (!isDirect) {
       links
@@ -170,6 +186,7 @@ final class ProduceForwarder {
     service.takeForwarded(
         partitionId,
         request.payload.slice(),
+        request.fence,
         sendBack,
         outcome -> reply.accept(encode(knownTo(origin, outcome))));
   }

@@ -255,7 +255,13 @@ final class ProduceRouter implements PendingProduce.Owner {
 
   private void forward(int leader, PendingProduce publish) {
     publish.onForwarded();
-    forwarder.send(leader, partitionId, publish.payload(), forwarded == 1, new Forwarded(publish));
+    forwarder.send(
+        leader,
+        partitionId,
+        publish.payload(),
+        publish.fence,
+        forwarded == 1,
+        new Forwarded(publish));
   }
 
   private final class Forwarded implements ProduceForwarder.Callback {

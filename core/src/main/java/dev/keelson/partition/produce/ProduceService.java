@@ -55,11 +55,12 @@ public final class ProduceService {
    * oldest for their sake would put them all out of sequence. The payload may be lent by a {@code
    * Scratch}.
    */
-  public void publish(long partitionId, ByteBuffer payload, Consumer<Outcome> done) {
+  public void publish(long partitionId, ByteBuffer payload, long fence, Consumer<Outcome> done) {
     ProduceRouter router = router(partitionId);
     PendingProduce publish =
         router.admit(true, Entry.Kind.DATA, payload, PendingProduce.ANY_EPOCH, null, done);
     if (publish != null) {
+      publish.fence = fence;
       router.route(publish);
       publish.keepPayload();
     }
@@ -87,7 +88,11 @@ public final class ProduceService {
    * with the name of a node that may. The payload is only lent.
    */
   void takeForwarded(
-      long partitionId, ByteBuffer payload, IntConsumer sendBack, Consumer<Outcome> done) {
+      long partitionId,
+      ByteBuffer payload,
+      long fence,
+      IntConsumer sendBack,
+      Consumer<Outcome> done) {
     LeaderAppender appender = appenders.apply(partitionId);
     if (appender == null) {
       sendBack.accept(directory.leaderOf(partitionId));
@@ -103,6 +108,7 @@ public final class ProduceService {
                 sendBack,
                 done);
     if (publish != null) {
+      publish.fence = fence;
       appender.offer(publish);
       publish.keepPayload();
     }

@@ -70,8 +70,12 @@ public sealed interface PartitionCommand {
    */
   record AdmitSince(long version) implements PartitionCommand {}
 
+  /** From here on, no batch is stored with a lower fence of this lane. It needs feature level 6. */
+  record RaiseFence(long fence) implements PartitionCommand {}
+
   default ByteBuffer encode() {
     return switch (this) {
+      case RaiseFence(long fence) -> encode(30, new Encoder().number(fence).end());
       case Trim(long offset) -> encode(0, offset);
       case ForgetProducers(int kept) -> encode(1, kept);
       case Compact(long offset) -> encode(2, offset);
@@ -123,6 +127,7 @@ public sealed interface PartitionCommand {
           case 13 -> in.end(new AdmitSince(in.number()));
           case 20 -> in.end(new Copied(in.number()));
           case 21 -> in.end(new Untrim(in.number()));
+          case 30 -> in.end(new RaiseFence(in.number()));
           default -> throw new TooNewException("partition command " + kind);
         };
     Decoder.require(!in.rest().hasRemaining(), "a command is too long");

@@ -51,6 +51,7 @@ public final class PartitionState {
   private static final int TRANSACTIONS = 7;
 
   private static final int DIGEST = 10;
+  private static final int FENCES = 20;
 
   /** Where a batch stands in its producer's sequence. */
   public sealed interface SequenceCheck {
@@ -96,6 +97,8 @@ public final class PartitionState {
 
   private record Spread(long index, int partitions) implements Summary {}
 
+  private record Raised(long index, Fences fences) implements Summary {}
+
   private record Admits(long index, long sinceVersion) implements Summary {}
 
   /** Where a producer stands after its newest uncommitted batch, which is at {@code index}. */
@@ -138,6 +141,8 @@ public final class PartitionState {
   private long resumeOffset;
 
   private long logAdmitsSince;
+  private Fences fences = Fences.NONE;
+  private Fences logFences = Fences.NONE;
   private long forgettingIndex;
   private long forgettingIdleIndex;
   private ForgottenBelow forgetsAheadBelow = ForgottenBelow.NOBODY;
@@ -277,6 +282,11 @@ public final class PartitionState {
   /** The newest {@link PartitionCommand.AdmitSince} in the log, committed or not. */
   public long admitsSince() {
     return logAdmitsSince;
+  }
+
+  /** Those of the whole log, committed or not. */
+  public Fences fences() {
+    return logFences;
   }
 
   /** The digest of the whole log, committed or not. */
@@ -474,6 +484,7 @@ public final class PartitionState {
       case PartitionCommand.ForgetProducers(int kept) -> new Forgot(index, kept);
       case PartitionCommand.ForgetIdle(ForgottenBelow below) ->
           new ForgotIdle(index, below.atMost(logEndOffset));
+      case PartitionCommand.RaiseFence(long fence) -> new Raised(index, logFences.with(fence));
       case PartitionCommand.AdmitSince(long version) -> new Admits(index, version);
       case PartitionCommand.ForgetProducer(long key) -> new ForgotOne(index, key);
       case PartitionCommand.ProducersOf(int user) -> new Declared(index, user);
@@ -514,6 +525,7 @@ public final class PartitionState {
     summaries.addLast(summary);
     switch (summary) {
       case EpochStarted opened -> logEpoch = opened.epoch;
+      case Raised raised -> logFences = raised.fences;
       case Admits admits -> logAdmitsSince = admits.sinceVersion;
       case Forgot _, ForgotIdle _ -> {
         forgettingIndex = summary.index();
@@ -537,6 +549,7 @@ public final class PartitionState {
     newProducers = 0;
     logEndOffset = endOffset;
     logAdmitsSince = admitsSince;
+    logFences = fences;
     uncommittedBytes = 0;
     uncommittedDigestSum = 0;
     forgettingIndex = 0;
@@ -658,6 +671,10 @@ public final class PartitionState {
       commitBatches(uncommitted.getFirst().index());
       switch (uncommitted.removeFirst()) {
         case EpochStarted opened -> epochs.add(opened.epoch);
+        case Raised raised -> {
+          fences = raised.fences;
+          allowSections();
+        }
         case Admits admits -> {
           admitsSince = admits.sinceVersion;
           allowSections();
@@ -899,7 +916,8 @@ public final class PartitionState {
       sections.tagged(TRANSACTIONS, transactions, null, all -> all.write(sections));
 
       var digest = new LogDigest(digestSinceIndex, digestSum);
-      sections.tagged(DIGEST, digest, null, each -> each.write(sections)).end();
+      sections.tagged(DIGEST, digest, null, each -> each.write(sections));
+      sections.tagged(FENCES, fences, Fences.NONE, all -> all.write(sections)).end();
     }
     int offsets = (hasSections ? 8 : 0) + (isCompacted() ? 40 : 16);
     int rest = epochs.encodedBytes() + producers().encodedBytes() + sections.written().remaining();
@@ -941,6 +959,7 @@ public final class PartitionState {
           sections.tagged(TRANSACTIONS, () -> PartitionTransactions.read(sections));
 
       state.setDigest(sections.tagged(DIGEST, () -> LogDigest.read(sections), state.logDigest()));
+      state.fences = sections.tagged(FENCES, () -> Fences.read(sections), Fences.NONE);
       sections.end();
       in.position(in.limit() - sections.rest().remaining());
     }

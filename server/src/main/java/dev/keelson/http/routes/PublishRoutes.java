@@ -334,6 +334,7 @@ public final class PublishRoutes {
           new Problem(
               Problem.Kind.DISK_FULL,
               "Not stored: the partition's disks are full. Shorten retention, or add a node.");
+      case SUPERSEDED -> throw new AssertionError("only MQTT's batches have fences");
       case TOO_MANY_PRODUCERS -> Problem.unavailable("Not stored: " + ProducerLimits.NO_ROOM);
       case FENCED ->
           new Problem(Problem.Kind.CONFLICT, "Not stored: another producer has this Producer-Id.");

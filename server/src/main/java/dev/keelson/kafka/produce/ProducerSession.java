@@ -138,7 +138,7 @@ public final class ProducerSession {
           case Outcome.Refused(Outcome.Reason reason) ->
               switch (reason) {
                 case NO_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
-                case OVERLOADED, TOO_MANY_PRODUCERS -> TRY_AGAIN;
+                case OVERLOADED, TOO_MANY_PRODUCERS, SUPERSEDED -> TRY_AGAIN;
                 case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
                 // The Java client raises its epoch without waiting for the batches on their way.
                 // It has renumbered them, but would fail one that was told of its old epoch.

@@ -5,6 +5,7 @@ import static dev.keelson.mqtt.listener.PacketProperties.number;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.mqtt.Conversation;
+import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.ReasonCode;
 import dev.keelson.mqtt.topic.TopicFilter;
@@ -90,6 +91,7 @@ record ConnectPacket(
         ReasonCode.CLIENT_ID_INVALID.because(
             "A client id has 1 to " + MAX_CLIENT_ID_CHARS + " characters."));
 
+    require(clientId.indexOf(SessionName.SEPARATOR) < 0, ReasonCode.MALFORMED_PACKET);
     long expirySeconds =
         isVersion5 || header.isCleanSession()
             ? number(properties, MqttProperties.SESSION_EXPIRY_INTERVAL, 0)

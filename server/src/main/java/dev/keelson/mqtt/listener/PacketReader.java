@@ -108,7 +108,9 @@ final class PacketReader {
     conversation.publish(
         publish.variableHeader().packetId(),
         new ApplicationMessage(topic, payload, qos, flags.isRetain(), headers),
-        packetBytes);
+        // The topic that an alias stands for is stored too.
+        packetBytes
+            + (publish.variableHeader().topicName().isEmpty() ? ByteBufUtil.utf8Bytes(topic) : 0));
   }
 
   private String resolve(String topic, long alias) throws BadPacketException {

@@ -156,7 +156,7 @@ class MqttRightsTest {
   }
 
   @Test
-  void theWillOfAnExpiredTokenIsDropped() throws GeneralSecurityException {
+  void theWillOfATokenThatHasOnlyExpiredIsPublished() throws GeneralSecurityException {
     MqttConnectMessage connect =
         withToken(trustFleet(), 2)
             .properties(MqttProperties.NO_PROPERTIES)
@@ -168,7 +168,7 @@ class MqttRightsTest {
     assertThat(mqtt.connect(2, connect).untilClosed()).containsExactly("DISCONNECT 0x87");
     cluster.runFor(Nanos.seconds(15));
 
-    assertThat(mqtt.values("orders")).isEmpty();
+    assertThat(mqtt.values("orders")).hasSize(1);
     assertThat(cluster.nodes())
         .allMatch(node -> mqtt.listenerOf(node).broker.state().usedBytes() == 0);
   }
