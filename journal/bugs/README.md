@@ -241,13 +241,23 @@ Models found these, as testers.
 - [CO6: Many descriptions showed healthy partitions with no leader](co6-descriptions-fake-an-outage.md)
 - [CO7: A retry got 503 when its leader's disk froze](co7-retry-refused-at-hand-off.md)
 - [DE1: One returning subscriber kills the nodes](de1-returning-subscriber-kills-nodes.md)
+- [DE10: First messages to new streams are refused for good](de10-first-messages-refused.md)
 - [DE12: Adding partitions reorders a topic](de12-more-partitions-reorder-topic.md)
+- [DE13: A numbered message overtakes a plain one](de13-numbered-overtakes-plain.md)
 - [DE14: An expired command arrives as fresh](de14-expired-command-sent-again.md)
 - [DE15: Retained messages at QoS 2 come twice](de15-retained-qos2-twice.md)
 - [DE16: An open transaction hides retained messages](de16-transaction-hides-retained.md)
+- [DE17: With No Local, a repeat is stored twice](de17-no-local-stores-twice.md)
+- [DE18: A restart begins wills' delays and sessions' expiry again](de18-restart-rewinds-delays.md)
 - [DE19: One dead partition stops a shared subscription](de19-dead-partition-stops-share.md)
 - [DE2, GU13: A crowd that asks for a large retained message kills a node](de2-retained-crowd-kills-node.md)
+- [DE21: Some properties are acknowledged and never delivered](de21-properties-never-delivered.md)
+- [DE3: Slow uploads evict each other, and none ends](de3-slow-uploads-evict-each-other.md)
 - [DE4: A subscriber catches up on only 16 partitions a second](de4-wide-subscriber-crawls.md)
+- [DE5: A will overtakes its device's last messages](de5-will-overtakes-last-messages.md)
+- [DE6: A closed connection's messages follow the next one's](de6-closed-connection-overtakes.md)
+- [DE7: An old will follows its device's return](de7-old-will-follows-return.md)
+- [DE8: A will is dropped when its partition is down](de8-will-dropped-in-outage.md)
 - [DE9: A device that subscribes again misses the retained message](de9-resubscriber-misses-retained.md)
 - [DS1: A renamed stream keeps its old topics](ds1-renamed-stream-keeps-old-topic.md)
 - [GU1: A pattern in ListTransactions stops a node](gu1-pattern-stops-nodes.md)
@@ -255,13 +265,16 @@ Models found these, as testers.
 - [GU11: A revocation by time missed a token from a fast clock](gu11-revocation-misses-fast-clock.md)
 - [GU12: A rule by key refuses librdkafka's transactions](gu12-key-rule-refuses-transactions.md)
 - [GU14: Refused batches hold readers back](gu14-refused-batches-hold-readers.md)
+- [GU15: Filters of 30,000 levels kill a node](gu15-deep-filters-fill-heap.md)
 - [GU2: Internal streams gave away denied ones](gu2-internal-streams-give-away.md)
 - [GU3: A pattern in ListTransactions holds a node up](gu3-pattern-freezes-nodes.md)
 - [GU5: Resumed sessions pass the limit on subscriptions](gu5-resumed-sessions-pass-the-limit.md)
 - [GU6: One user stops everyone's transactions](gu6-one-user-stops-transactions.md)
 - [GU7, LE15: One SUBSCRIBE fills the heap, or breaks the links between nodes](gu7-subscribe-fills-heap.md)
+- [GU8: Wills for a stream that is down hold up all others](gu8-wills-hold-up-wills.md)
 - [GU9: One slow issuer stopped every fleet's keys](gu9-slow-issuer-holds-others.md)
 - [J11: Dropping a recovered returned stream drops what it had lost](j11-drop-of-recovered-returned-stream.md)
+- [J16: A paused node's message replaces a newer one](j16-paused-node-retains-old-value.md)
 - [J24: A fenced producer's batch is stored](j24-fenced-batch-is-stored.md)
 - [KA1: Aborted transactions fill the heap](ka1-aborts-fill-heap.md)
 - [KA2: A late offset takes an acknowledged transaction back](ka2-late-offset-rewinds-transaction.md)
@@ -273,9 +286,13 @@ Models found these, as testers.
 - [LE1: MQTT used up a full disk's reserve](le1-state-eats-the-reserve.md)
 - [LE10, LE11: A merge tears a committed transaction](le10-merge-tears-transaction.md)
 - [LE12: Dropping a returned stream takes messages that nobody has seen](le12-drop-takes-unread.md)
+- [LE13: Publishers at QoS 2 kill a node](le13-qos2-crowd-fills-heap.md)
 - [LE17: One dead partition of `__mqtt` stops clients that repeat a wildcard](le17-wildcard-holds-back-backlog.md)
+- [LE19: A different message is taken for a repeat](le19-other-message-taken-for-repeat.md)
 - [LE21: UNSUBSCRIBE drops deliveries that had begun](le21-unsubscribe-drops-begun-delivery.md)
 - [LE23: An abort of nothing ends librdkafka's producer](le23-abort-of-nothing-is-fatal.md)
+- [LE4: An issuer's new key drops wills](le4-new-key-drops-wills.md)
+- [LE5: A full room drops accepted wills](le5-full-room-drops-wills.md)
 - [LE9: One odd record hides the rest of its batch](le9-odd-record-hides-its-batch.md)
 - [OP1: A removed node makes sessions skip messages](op1-removed-node-skips-messages.md)
 - [OP10: Commands stayed with a paused first address](op10-commands-stay-with-paused-node.md)
@@ -284,6 +301,7 @@ Models found these, as testers.
 - [OP13: `keelson train` overwrote a file under a path with a space](op13-train-under-a-space.md)
 - [OP14: An internal stream could not be unpinned](op14-internal-streams-stay-pinned.md)
 - [OP15: The status dropped its fourth notice](op15-status-drops-notices.md)
+- [OP2: A removed node refuses good clients for good](op2-removed-node-refuses-for-good.md)
 - [OP3: Committed messages that a recovery aborted never come back](op3-committed-never-returns.md)
 - [OP3b: A transaction that commits after its disks have returned is lost](op3b-commit-after-return.md)
 - [OP4: A returned replica believes in numbers that were lost](op4-replica-believes-lost-numbers.md)
@@ -298,6 +316,8 @@ Models found these, as testers.
 - [PU15: A subject with two attributes in one part named no device](pu15-subject-with-two-attributes.md)
 - [PU16: A token with white space was taken for a password](pu16-token-with-white-space.md)
 - [PU17: A token of 6.5 KB got 431 as a Basic password](pu17-long-token-as-password.md)
+- [PU18: A property of CloudEvents gets a message refused](pu18-sequence-property-refused.md)
+- [PU2: A restart strands common clients](pu2-restart-strands-clients.md)
 - [PU4: A renewed authority shut its fleet out](pu4-renewed-authority.md)
 - [PU5: An authority with an earlier one's name was ignored](pu5-authority-of-same-name.md)
 - [PU6: One odd key spoiled an issuer's set](pu6-odd-key-spoils-set.md)

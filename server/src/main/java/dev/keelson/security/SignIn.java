@@ -51,7 +51,7 @@ public final class SignIn {
   private final Confirmations confirmations;
   private final Passwords passwords;
   private final Tokens tokens;
-  private final PublishedKeys publishedKeys;
+  final PublishedKeys publishedKeys;
   private final Map<Channel, Watch> watches = new ConcurrentHashMap<>();
   private final LongAdder refusals = new LongAdder();
 

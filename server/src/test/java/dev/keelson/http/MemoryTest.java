@@ -99,6 +99,27 @@ class MemoryTest {
   }
 
   @Test
+  void anUploadThatIsSlowButSteadyKeepsItsRoomWhileOthersWait() {
+    http.heap.setLendableBytes(0);
+    String upload = request(PUBLISH, "x".repeat(200_000));
+    client.send(upload.substring(0, 20_000));
+    cluster.runFor(millis(100));
+    List<SimHttpClient> others =
+        Stream.generate(() -> http.connect(node).send(upload.substring(0, 1_000)))
+            .limit(3)
+            .toList();
+
+    for (int at = 20_000; at < upload.length() && client.isOpen(); at += 40_000) {
+      client.send(upload.substring(at, Math.min(upload.length(), at + 40_000)));
+      cluster.runFor(seconds(1));
+    }
+
+    assertThat(client.received()).startsWith("HTTP/1.1 200");
+    others.forEach(each -> each.send(upload.substring(1_000)));
+    assertThat(others).allMatch(each -> each.answer().status() == 200);
+  }
+
+  @Test
   void largePagesGoOneAtATimeWhileThereIsNoDirectMemoryToBorrow() {
     client.call(PUBLISH, "x".repeat(100_000));
     http.direct.setLendableBytes(0);

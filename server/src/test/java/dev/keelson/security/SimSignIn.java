@@ -30,4 +30,9 @@ public final class SimSignIn {
   public static HttpAuthorizer overHttpOn(SimNode node) {
     return new ClientAuthorizer(on(node), node.door().confirmations(), new EmbeddedChannel());
   }
+
+  /** Fetches the issuers' keys that are due, as a real node's thread would. */
+  public static void pollIssuers(SignIn signIn) {
+    signIn.publishedKeys.poll(Runnable::run);
+  }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.deliver.Interest;
 import dev.keelson.mqtt.topic.TopicFilter;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -155,5 +156,14 @@ class MqttAnswersTest {
 
     assertThat(mqtt.connect(1).send(withProperties("sequence", "42")).next()).isEqualTo("PUBACK 1");
     assertThat(mqtt.connect(1).send(numbered).next()).isEqualTo("PUBACK 1");
+  }
+
+  @Test
+  void aStartingNodeClosesWithNoRefusalSoThatItsClientsComeBack() {
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.node(1).start();
+    cluster.runFor(Nanos.seconds(1));
+
+    assertThat(mqtt.attempt(1, Packets.resume(MQTT_5, "truck").build()).untilClosed()).isEmpty();
   }
 }

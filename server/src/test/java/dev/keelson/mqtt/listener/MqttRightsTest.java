@@ -2,8 +2,10 @@ package dev.keelson.mqtt.listener;
 
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Fleet;
 import dev.keelson.access.StoredAccounts;
@@ -15,9 +17,12 @@ import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -28,6 +33,8 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rights are judged when a message is stored or sent, and not only when a client connects. */
 class MqttRightsTest {
@@ -173,6 +180,58 @@ class MqttRightsTest {
         .allMatch(node -> mqtt.listenerOf(node).broker.state().usedBytes() == 0);
   }
 
+  /** Only node 2 has fetched the key, and the others keep most of the sessions. */
+  @ParameterizedTest
+  @CsvSource({"false,20", "true,0"})
+  void aWillWaitsUntilItsKeeperKnowsWhetherItsKeyIsNewOrWithdrawn(boolean isWithdrawn, int wills)
+      throws Exception {
+    var issuer = TokenIssuer.withKeyId("new");
+    var published = new AtomicReference<>(issuer.publicKeys());
+    var site = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    site.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(requireNonNull(published.get()).getBytes(UTF_8));
+          exchange.close();
+        });
+    site.start();
+    try {
+      trustFleet("http://localhost:" + site.getAddress().getPort() + "/keys");
+      mqtt.pollIssuers(cluster.node(2));
+      List<SimMqttClient> trucks =
+          Stream.generate(() -> connectWithWill(issuer)).limit(20).toList();
+      if (isWithdrawn) {
+        published.set(TokenIssuer.withKeyId("other").publicKeys());
+        cluster.runFor(Nanos.seconds(301));
+        mqtt.pollIssuers(cluster.node(2));
+      }
+      trucks.forEach(SimMqttClient::hangUp);
+      cluster.runFor(Nanos.seconds(20));
+
+      cluster.nodes().forEach(mqtt::pollIssuers);
+      cluster.runFor(Nanos.seconds(5));
+    } finally {
+      site.stop(0);
+    }
+
+    assertThat(mqtt.values("orders")).hasSize(wills);
+    assertThat(cluster.nodes())
+        .allMatch(node -> mqtt.listenerOf(node).broker.state().usedBytes() == 0);
+  }
+
+  private SimMqttClient connectWithWill(TokenIssuer issuer) {
+    return mqtt.connect(
+        2,
+        withToken(issuer, 600)
+            .clientId("")
+            .properties(MqttProperties.NO_PROPERTIES)
+            .willFlag(true)
+            .willTopic("orders/7")
+            .willMessage(new byte[1])
+            .build());
+  }
+
   @Test
   void anIdlePublisherIsClosedOnceItsPasswordHasChanged() {
     SimMqttClient client = mqtt.connect(2, as("seven").build());
@@ -187,9 +246,13 @@ class MqttRightsTest {
 
   private TokenIssuer trustFleet() throws GeneralSecurityException {
     var issuer = TokenIssuer.withKeyId("one");
+    trustFleet(issuer.publicKeys());
+    return issuer;
+  }
+
+  private void trustFleet(String keys) throws GeneralSecurityException {
     var tokens =
-        new Fleet.Tokens(
-            TokenIssuer.ISSUER, TokenIssuer.AUDIENCE, "sub", Issuers.keysIn(issuer.publicKeys()));
+        new Fleet.Tokens(TokenIssuer.ISSUER, TokenIssuer.AUDIENCE, "sub", Issuers.keysIn(keys));
     change(new Fleet(List.of(), Fleet.NameField.CN, tokens).put("trucks"));
     change(
         StoredAccounts.put(
@@ -197,7 +260,6 @@ class MqttRightsTest {
                 ruleOnOwnKey(AclOperation.ALL).pattern(),
                 new AccessControlEntry(
                     "User:trucks:*", "*", AclOperation.ALL, AclPermissionType.ALLOW))));
-    return issuer;
   }
 
   private MqttMessageBuilders.ConnectBuilder withToken(TokenIssuer issuer, long lifeSeconds) {

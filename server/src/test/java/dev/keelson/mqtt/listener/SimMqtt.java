@@ -38,6 +38,7 @@ final class SimMqtt {
 
   final Simulation cluster;
   private final Map<Integer, MqttListener> listeners = new HashMap<>();
+  private final Map<Integer, @Nullable SignIn> signIns = new HashMap<>();
 
   private @Nullable SimMqttClient publisher;
 
@@ -60,6 +61,7 @@ final class SimMqtt {
         node -> {
           Core core = node.core();
           SignIn signIn = isSecured ? SimSignIn.on(node) : null;
+          signIns.put(node.id(), signIn);
           MemoryAccount memory = MemoryAccount.unlimited();
           var parts =
               new MqttBroker.Parts(
@@ -78,6 +80,10 @@ final class SimMqtt {
 
   MqttListener listenerOf(SimNode node) {
     return requireNonNull(listeners.get(node.id()));
+  }
+
+  void pollIssuers(SimNode node) {
+    SimSignIn.pollIssuers(requireNonNull(signIns.get(node.id())));
   }
 
   /** A socket on which nothing has been sent. */
