@@ -13,10 +13,11 @@ import java.util.zip.CRC32C;
  *     Otherwise 0. Above 1, the producer's numbers in one partition have gaps.
  * @param skipped how many numbers are missing within the batch. Its header counts back from its
  *     last message's number as if none were.
- * @param fence see {@link Fence}
+ * @param fence the fencing token of an MQTT session, or {@link #NO_FENCE}
  */
 public record BatchSender(int user, boolean onlyAsks, int spread, int skipped, long fence) {
   public static final int MAX_USER = 0xffff;
+  public static final long NO_FENCE = 0;
 
   /** A client of a cluster where nobody signs in. */
   public static final BatchSender NOBODY = new BatchSender(0);
@@ -28,7 +29,7 @@ public record BatchSender(int user, boolean onlyAsks, int spread, int skipped, l
   }
 
   public BatchSender(int user, boolean onlyAsks, int spread, int skipped) {
-    this(user, onlyAsks, spread, skipped, Fence.NONE);
+    this(user, onlyAsks, spread, skipped, NO_FENCE);
   }
 
   public BatchSender under(long newFence) {

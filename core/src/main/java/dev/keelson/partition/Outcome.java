@@ -77,7 +77,7 @@ public sealed interface Outcome {
     FENCED,
     /** The producer is new to the partition, and there is no room to remember it. */
     TOO_MANY_PRODUCERS,
-    /** The partition has seen a higher {@link Fence} in the sender's lane. */
+    /** The partition has seen a higher fence in the sender's lane. */
     SUPERSEDED
   }
 }

@@ -1,7 +1,7 @@
 package dev.keelson.mqtt.state;
 
 import dev.keelson.coordinator.StateClock;
-import dev.keelson.partition.Fence;
+import dev.keelson.partition.state.Fence;
 import dev.keelson.partition.state.Fences;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;

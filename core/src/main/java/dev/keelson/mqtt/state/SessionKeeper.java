@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.Fence;
+import dev.keelson.mqtt.will.WillPublisher;
+import dev.keelson.mqtt.will.WillQueue;
+import dev.keelson.partition.state.Fence;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -68,6 +70,9 @@ final class SessionKeeper {
 
   private record Due(long millis, SessionName name) {}
 
+  /** The will that one connection of a session has left. */
+  private record LeftWill(SessionName session, long connection) {}
+
   /** A process whose connections hold sessions here. */
   private static final class Run {
     final NavigableMap<Long, SessionName> sessionsByConnection = new TreeMap<>();
@@ -82,7 +87,7 @@ final class SessionKeeper {
   private final WillPublisher wills;
   private final SessionFences fences;
   private final Consumer<Consumer<Boolean>> confirmLeadership;
-  private final WillQueue dueWills = new WillQueue(this::attemptWill);
+  private final WillQueue<LeftWill> dueWills = new WillQueue<>(this::attemptWill);
 
   /** The wills that have records of their own: by session and topic, the oldest first. */
   private final Map<SessionName, Map<String, NavigableSet<Due>>> owed = new HashMap<>();
@@ -340,13 +345,13 @@ final class SessionKeeper {
       NavigableSet<Due> line = owed.getOrDefault(owner, Map.of()).get(target.topic());
       // Otherwise it is put on the agenda again when the will before it is settled.
       if (line == null || line.first().equals(due)) {
-        dueWills.add(new WillQueue.Entry(owner, left.connection()), target.route());
+        dueWills.add(new LeftWill(owner, left.connection()), target.route());
       }
     }
   }
 
   /** The record that has the will, or null if its connection has since said goodbye. */
-  private @Nullable SessionName recordOf(WillQueue.Entry will) {
+  private @Nullable SessionName recordOf(LeftWill will) {
     for (SessionName name : List.of(will.session().forWillOf(will.connection()), will.session())) {
       StoredSession left = sessions.get(name);
       if (left != null && left.connection() == will.connection() && left.terms().will() != null) {
@@ -357,7 +362,7 @@ final class SessionKeeper {
   }
 
   /** If this node no longer leads, the session may have been resumed elsewhere. */
-  private void attemptWill(WillQueue.Entry will, Consumer<Boolean> isSettled) {
+  private void attemptWill(LeftWill will, Consumer<Boolean> isSettled) {
     long fence = fences.of(will.session());
     log.whenSaved(
         () ->
@@ -376,7 +381,7 @@ final class SessionKeeper {
   }
 
   private void onAttempted(
-      WillQueue.Entry will, long fence, WillPublisher.Result result, Consumer<Boolean> isSettled) {
+      LeftWill will, long fence, WillPublisher.Result result, Consumer<Boolean> isSettled) {
     switch (result) {
       case SETTLED -> {
         for (SessionName name; (name = recordOf(will)) != null; ) {

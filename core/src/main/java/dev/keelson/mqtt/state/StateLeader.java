@@ -6,6 +6,7 @@ import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.mqtt.will.WillPublisher;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.record.decode.RecordReader;

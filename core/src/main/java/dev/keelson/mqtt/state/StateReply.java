@@ -1,7 +1,7 @@
 package dev.keelson.mqtt.state;
 
 import dev.keelson.mqtt.topic.StoredMessage;
-import dev.keelson.partition.Fence;
+import dev.keelson.partition.state.Fence;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.schema.TooNewException;

@@ -1,9 +1,9 @@
 package dev.keelson.partition.produce;
 
 import dev.keelson.loop.Scratch;
-import dev.keelson.partition.Fence;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.state.Fence;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;

@@ -1,6 +1,5 @@
 package dev.keelson.partition.produce;
 
-import dev.keelson.partition.Fence;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Duplicate;
 import dev.keelson.partition.Outcome.OutOfSequence;
@@ -11,6 +10,7 @@ import dev.keelson.partition.Outcome.Saved;
 import dev.keelson.partition.Outcome.Unknown;
 import dev.keelson.partition.Outcome.Used;
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.state.Fence;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;

@@ -1,6 +1,5 @@
 package dev.keelson.partition.state;
 
-import dev.keelson.partition.Fence;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.stream.LongStream;

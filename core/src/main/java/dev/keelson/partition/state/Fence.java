@@ -1,4 +1,6 @@
-package dev.keelson.partition;
+package dev.keelson.partition.state;
+
+import dev.keelson.partition.BatchSender;
 
 /**
  * A fencing token, packed in a {@code long}: a lane, and a generation within it. A partition stores
@@ -7,7 +9,7 @@ package dev.keelson.partition;
  * asks for a new one.
  */
 public final class Fence {
-  public static final long NONE = 0;
+  public static final long NONE = BatchSender.NO_FENCE;
 
   /** Tokens are stored, so this must never change. */
   private static final int LANES = 256;

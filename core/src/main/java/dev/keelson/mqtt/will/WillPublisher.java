@@ -1,4 +1,4 @@
-package dev.keelson.mqtt.state;
+package dev.keelson.mqtt.will;
 
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
