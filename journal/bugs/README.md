@@ -342,3 +342,11 @@ Models found these, as testers.
 - [BU8: A first transaction sets a stream's backup back](bu8-first-transaction-sets-back.md)
 - [BU9: The status is healthy while the backup is 90 s behind](bu9-healthy-beyond-a-minute.md)
 - [LE6: A new leader hides a stale backup](le6-new-leader-hides-backlog.md)
+- [J6: A deleted stream comes back without its last messages](j6-deletion-loses-last-messages.md)
+- [BU11: A deleted stream comes back without messages that were uploaded](bu11-restore-drops-uploaded.md)
+- [J6b: A group loses its place in a restored stream](j6b-group-loses-its-place.md)
+- [LE7: A deleted stream comes back with settings that had been replaced](le7-restore-has-old-settings.md)
+- [LE16: The grace ends during a restore](le16-grace-ends-during-restore.md)
+- [TA2: A jump of the clock ends a deletion's grace](ta2-clock-jump-ends-grace.md)
+- [J27: A restore undoes a revocation that was done](j27-restore-undoes-revocation.md)
+- [BU7: A restore loses old audit records](bu7-restore-loses-audit-records.md)

@@ -1,7 +1,9 @@
 package dev.keelson.cluster;
 
+import dev.keelson.archive.BackupView;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.ReplicaManager;
 import java.util.List;
@@ -94,6 +96,13 @@ public interface Cluster {
 
   /** Runs {@code listener} after each change to the metadata. */
   void onChange(Runnable listener);
+
+  /** Gives {@code listener} a snapshot of just one stream, as a change is about to delete it. */
+  void onDeletion(Consumer<MetadataUpdate.Snapshot> listener);
+
+  default BackupView backup() {
+    return BackupView.NONE;
+  }
 
   /** Tells {@code listener} of each partition for which a newer leader has been heard of. */
   void onLeaderChange(LongConsumer listener);

@@ -17,6 +17,11 @@ public record Unheard(Loop loop, Cluster cluster) {
   /** How an explanation begins. Kafka's protocol has no error of its own for this. */
   public static final String PENDING = "Pending:";
 
+  /** Explains a change to the accounts that every node has, and the backup lacks. */
+  public static final String NOT_BACKED_UP =
+      PENDING
+          + " the change holds on every node, but the archive lacks it, so a restore would undo it. See `keelson status`, and ask again.";
+
   private static final long PATIENCE_NANOS = Nanos.seconds(10);
 
   /** A node that is believed to be down may just be starting, or just have been removed. */

@@ -9,9 +9,10 @@ import dev.keelson.cluster.archive.CutSteps;
 import dev.keelson.cluster.archive.DeletedPartitions;
 import dev.keelson.cluster.archive.MetadataBackup;
 import dev.keelson.cluster.archive.Restores;
-import dev.keelson.cluster.archive.ReturningNodes;
-import dev.keelson.cluster.archive.WrongArchiveMark;
+import dev.keelson.cluster.archive.StoredBackup;
 import dev.keelson.cluster.member.ClusterMember;
+import dev.keelson.cluster.member.ReturningNodes;
+import dev.keelson.cluster.member.WrongArchiveMark;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;
@@ -88,13 +89,15 @@ public final class Core {
             settings.account,
             settings.unansweredBytes,
             settings.producers);
-    cluster = new ClusterMember(loop, links, replicas, replicas, store, settings.cluster);
+    var member = new ClusterMember(loop, links, replicas, replicas, store, settings.cluster);
+    cluster = member;
     setAsideFiles =
         archive == null ? store.setAsideFiles() : archive.withGivenUpObjects(store.setAsideFiles());
     new WrongArchiveMark(loop, cluster, archive);
     cutSteps = new CutSteps(loop, links, cluster, replicas, archive);
     if (archive != null) {
       new BucketWatch(loop, cluster, archive.client());
+      member.setBackup(new StoredBackup(loop, cluster, archive.client()));
       new ReturningNodes(loop, cluster, archive);
       new DeletedPartitions(loop, cluster, replicas, archive.client());
       var backup = new MetadataBackup(loop, cluster, replicas, archive);

@@ -136,4 +136,9 @@ public interface Partitions {
    * Calls the listener each time this node begins to lead a partition. Only for the control loop.
    */
   void onLeadership(Consumer<LeaderHandle> listener);
+
+  /** Whether this node has a log of the partition, even one that is about to go. */
+  default boolean hasReplica(long partitionId) {
+    return leadership(partitionId) != null;
+  }
 }

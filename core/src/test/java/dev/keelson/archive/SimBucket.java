@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A bucket in the simulator. Each job takes a little time, and then makes all its calls at once.
@@ -45,6 +46,9 @@ public final class SimBucket implements Bucket {
 
   /** Is told the key before each write. */
   public Consumer<String> beforePut = _ -> {};
+
+  /** Says which writes seem to succeed, and store nothing. */
+  public Predicate<String> loses = _ -> false;
 
   public long puts;
 
@@ -137,7 +141,9 @@ public final class SimBucket implements Bucket {
     beforePut.accept(key);
     var whole = new ByteArrayOutputStream();
     parts.forEach(whole::writeBytes);
-    change(() -> objects.put(key, whole.toByteArray()));
+    if (!loses.test(key)) {
+      change(() -> objects.put(key, whole.toByteArray()));
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command.DeleteTopics;
 import dev.keelson.cluster.Command.PutValue;
 import dev.keelson.group.state.GroupLimits;
@@ -209,5 +210,24 @@ class CommittedOffsetsTest {
 
     assertThat(full.await(reader.commit(7))).isEqualTo(Errors.NONE);
     assertThat(full.await(reader.fetch(0))).isEqualTo(7);
+  }
+
+  @Test
+  void aGroupKeepsItsPlaceInAStreamThatIsDeletedAndRestored() {
+    var archived =
+        new GroupCluster(
+            Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    ScriptedConsumer reader = archived.consumer();
+    archived.await(reader.commit(7));
+    var topic = requireNonNull(archived.cluster.metadata().topic(GroupCluster.TOPIC));
+    archived.cluster.submit(new DeleteTopics(List.of(topic.id())));
+    archived.cluster.runFor(seconds(130));
+
+    archived.cluster.restore(
+        (restores, reply) ->
+            restores.restoreDeleted(Actor.KEELSON, topic.name(), topic.name(), reply));
+    archived.cluster.runFor(seconds(1));
+
+    assertThat(archived.await(reader.fetch(0))).isEqualTo(7);
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.cluster;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -223,4 +224,7 @@ public final class ScriptedCluster implements Cluster {
   public boolean refusesClients(int node) {
     return full.contains(node);
   }
+
+  @Override
+  public void onDeletion(Consumer<MetadataUpdate.Snapshot> listener) {}
 }

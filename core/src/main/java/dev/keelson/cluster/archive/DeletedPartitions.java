@@ -5,9 +5,15 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.archive.RestorePoint;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -16,6 +22,9 @@ import java.util.regex.Pattern;
 /**
  * Empties the folders of deleted streams' partitions. The node that leads the controller lists the
  * folders once in each period of grace, and empties those that it had found deleted the last time.
+ *
+ * <p>A restore writes its seeds, and then checks that the stream is still on record. This class
+ * deletes the record, and then looks for seeds. So if the two race, one of them gives way.
  */
 public final class DeletedPartitions {
   private static final Pattern FOLDER = Pattern.compile("([1-8]\\d{18}|[1-9]\\d{0,17})/");
@@ -26,18 +35,35 @@ public final class DeletedPartitions {
   private final BucketClient client;
   private Set<Long> foundDeleted = new TreeSet<>();
   private long deletedPartitions;
+  private final ServiceClock clock;
+
+  /** When each seed was first seen in a folder that is due. */
+  private final Map<Long, Map<String, Long>> seedsSeenMillis = new HashMap<>();
 
   public DeletedPartitions(Loop loop, Cluster cluster, Partitions partitions, BucketClient client) {
     this.loop = loop;
     this.cluster = cluster;
     this.partitions = partitions;
     this.client = client;
+    clock = new ServiceClock(loop, 0);
     cluster.onChange(this::noteRestores);
     awaitNextRound();
   }
 
   private void awaitNextRound() {
-    loop.schedule(client.settings().graceNanos(), this::beginRound);
+    beginRoundAt(clock.millis() + Nanos.toMillis(client.settings().graceNanos()));
+  }
+
+  private void beginRoundAt(long serviceMillis) {
+    loop.schedule(
+        Nanos.millis(Math.max(1, serviceMillis - clock.millis())),
+        () -> {
+          if (clock.millis() < serviceMillis) {
+            beginRoundAt(serviceMillis);
+          } else {
+            beginRound();
+          }
+        });
   }
 
   private void beginRound() {
@@ -57,6 +83,7 @@ public final class DeletedPartitions {
           } else if (names.isEmpty()) {
             var due = new ArrayDeque<>(deleted.stream().filter(foundDeleted::contains).toList());
             foundDeleted = deleted;
+            seedsSeenMillis.keySet().retainAll(deleted);
             forget(due);
           } else {
             names.stream()
@@ -109,15 +136,39 @@ public final class DeletedPartitions {
       awaitNextRound();
       return;
     }
+    long partitionId = due.getFirst();
+    client.call(
+        bucket -> RestorePoint.seedsIn(bucket, client.folderOf(partitionId)),
+        seeds -> {
+          if (seeds == null || mayBeRestoring(partitionId, seeds)) {
+            due.removeFirst();
+            empty(due);
+          } else {
+            emptyFirst(due);
+          }
+        });
+  }
+
+  private boolean mayBeRestoring(long partitionId, List<String> seeds) {
+    Map<String, Long> seen = seedsSeenMillis.computeIfAbsent(partitionId, _ -> new HashMap<>());
+    seeds.forEach(seed -> seen.putIfAbsent(seed, clock.millis()));
+    long settledMillis = clock.millis() - 2 * Nanos.toMillis(client.settings().intervalNanos());
+    return seen.values().stream().anyMatch(millis -> millis > settledMillis);
+  }
+
+  private void emptyFirst(ArrayDeque<Long> due) {
     String folder = client.folderOf(due.getFirst());
     client.call(
         bucket -> bucket.list(folder, "").stream().filter(name -> !name.endsWith("/")).toList(),
         names -> {
-          if (names == null || names.isEmpty() || !foundDeleted.contains(due.getFirst())) {
+          if (names == null
+              || names.isEmpty()
+              || !client.isTrusted()
+              || !foundDeleted.contains(due.getFirst())) {
             due.removeFirst();
             empty(due);
           } else {
-            client.delete(folder, names, _ -> empty(due));
+            client.delete(folder, names, _ -> emptyFirst(due));
           }
         });
   }

@@ -19,15 +19,26 @@ import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a stream's leaders, over the gossip links, to bring back its expired messages. */
+/**
+ * Asks a stream's replicas, over the gossip links, for their part in a restore: the leaders to
+ * bring back its expired messages, or those of a deleted stream whether they have saved their last
+ * ones.
+ */
 final class ExpiredMessages {
   private static final long PAUSE_NANOS = Nanos.millis(250);
   private static final long PATIENCE_NANOS = Nanos.seconds(30);
 
-  /** A node answers once its metadata has {@code version}, and so the mended retention. */
-  private record Question(long order, long version, UUID topic) {
+  /**
+   * A node answers once its metadata has {@code version}, and so the mended retention.
+   *
+   * @param deleted if there are any, a node only names those partitions of which it still has a log
+   */
+  private record Question(long order, long version, UUID topic, List<Long> deleted) {
     ByteBuffer encode() {
-      return new Encoder().bits(order).number(version).uuid(topic).end().written();
+      var out = new Encoder().bits(order).number(version).uuid(topic);
+      return out.tagged(1, deleted, List.<Long>of(), ids -> out.list(ids, out::number))
+          .end()
+          .written();
     }
   }
 
@@ -49,7 +60,13 @@ final class ExpiredMessages {
             cluster::neighbours,
             bytes -> {
               var in = new Decoder(bytes);
-              Question question = in.end(new Question(in.bits(), in.number(), in.uuid()));
+              Question question =
+                  in.end(
+                      new Question(
+                          in.bits(),
+                          in.number(),
+                          in.uuid(),
+                          in.tagged(1, () -> in.list(in::number), List.of())));
               return reply -> reply.accept(answer(question));
             });
   }
@@ -57,7 +74,13 @@ final class ExpiredMessages {
   private ByteBuffer answer(Question question) {
     Topic topic = cluster.metadata().topic(question.topic);
     var starts = new TreeMap<Integer, Long>();
-    if (archive != null && topic != null && cluster.metadata().version() >= question.version) {
+    if (!question.deleted.isEmpty()) {
+      question.deleted.stream()
+          .filter(partitions::hasReplica)
+          .forEach(id -> starts.put(starts.size(), id));
+    } else if (archive != null
+        && topic != null
+        && cluster.metadata().version() >= question.version) {
       for (int i = 0; i < topic.partitions(); i++) {
         int partition = i;
         if (partitions.leadership(topic.partitionId(i)) != null) {
@@ -73,9 +96,35 @@ final class ExpiredMessages {
         .written();
   }
 
+  /** Runs {@code then} once no node within reach is still saving the deleted stream. */
+  void awaitFinalPoints(RestoreOrder run, Topic topic, Runnable then) {
+    run.report("Waiting for the nodes to upload its last messages");
+    query.ask(
+        new Question(0, Long.MAX_VALUE, topic.id(), topic.partitionIds()).encode(),
+        () -> false,
+        answers -> {
+          if (entriesIn(answers).isEmpty() || cluster.metadata().topic(topic.id()) != null) {
+            then.run();
+          } else {
+            run.loop().schedule(PAUSE_NANOS, () -> awaitFinalPoints(run, topic, then));
+          }
+        });
+  }
+
+  private static Map<Integer, Long> entriesIn(ByteBuffer answers) {
+    var entries = new TreeMap<Integer, Long>();
+    for (ByteBuffer answer : ClusterQuery.split(answers)) {
+      var in = new Decoder(answer);
+      in.list(() -> Map.entry(in.integer(), in.number()))
+          .forEach(each -> entries.put(each.getKey(), each.getValue()));
+    }
+    return entries;
+  }
+
   void restore(RestoreOrder run, Topic topic) {
     var question =
-        new Question(run.loop().random().nextLong(), cluster.metadata().version(), topic.id());
+        new Question(
+            run.loop().random().nextLong(), cluster.metadata().version(), topic.id(), List.of());
     ask(run, topic, question, new TreeMap<>(), run.loop().nanos());
   }
 
@@ -91,11 +140,7 @@ final class ExpiredMessages {
         question.encode(),
         () -> false,
         answers -> {
-          for (ByteBuffer answer : ClusterQuery.split(answers)) {
-            var in = new Decoder(answer);
-            in.list(() -> Map.entry(in.integer(), in.number()))
-                .forEach(each -> starts.put(each.getKey(), each.getValue()));
-          }
+          starts.putAll(entriesIn(answers));
           long nowNanos = run.loop().nanos();
           long sinceNanos = starts.size() > answered ? nowNanos : progressNanos;
           if (starts.headMap(topic.partitions()).size() == topic.partitions()) {

@@ -4,6 +4,7 @@ import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.archive.MetadataFolder.Mark;
+import dev.keelson.cluster.audit.AuditBackup;
 import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -19,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the metadata in the bucket. Three times in each interval, the node that leads the
  * controller has its copy confirmed, and then stores a snapshot, or notes that the last one is
- * still current.
+ * still current. A change to the accounts is stored at once, since its answer waits for that.
  */
 public final class MetadataBackup {
   private static final int ROUNDS_PER_INTERVAL = 3;
+
+  /** Many changes to the accounts cause uploads of 10 MB a second at most. */
+  private static final long HURRIED_NANOS_PER_BYTE = 100;
 
   private final Loop loop;
   private final Cluster cluster;
@@ -34,7 +38,9 @@ public final class MetadataBackup {
   private @Nullable Snapshot stored;
 
   private long storedContentVersion;
+  private long confirmedMillis;
   private long dueAtNanos;
+  private long hurryAtNanos;
   private boolean isBusy;
   private long ticks;
   private @Nullable LeaderHandle lastLeadership;
@@ -50,6 +56,8 @@ public final class MetadataBackup {
     this.archive = archive;
     client = archive.client();
     loop.every(client.settings().retryNanos(), this::tick);
+    hurryAtNanos = loop.nanos();
+    cluster.onChange(this::storeAccounts);
   }
 
   private void tick() {
@@ -66,17 +74,29 @@ public final class MetadataBackup {
     long lateNanos = loop.nanos() - dueAtNanos;
     boolean isLate = lateNanos > client.settings().intervalNanos();
     archive.setBacklogAge(Cluster.CONTROLLER_PARTITION, isLate ? Nanos.toMillis(lateNanos) : -1);
-    if (isBusy || lateNanos < 0 || !client.isTrusted()) {
-      return;
+    if (lateNanos < 0 || !client.isTrusted()) {
+      storeAccounts();
     } else if (round == null) {
       round =
           new Round(
               isChanged() ? cluster.confirmMetadata() : leadsForARound(leadership),
               loop.wallMillis(),
               loop.nanos());
-    } else if (round.isConfirmed.getAsBoolean()) {
-      store(round);
-      round = null;
+    } else if (!isBusy && round.isConfirmed.getAsBoolean()) {
+      store();
+    } else {
+      storeAccounts();
+    }
+  }
+
+  private void storeAccounts() {
+    if (!isBusy
+        && stored != null
+        && cluster.metadata().accountsVersion() > stored.version()
+        && client.isTrusted()
+        && loop.nanos() >= hurryAtNanos) {
+      hurryAtNanos = loop.nanos() + HURRIED_NANOS_PER_BYTE * cluster.metadata().sizeBytes();
+      store();
     }
   }
 
@@ -101,24 +121,31 @@ public final class MetadataBackup {
     return client.settings().intervalNanos() / ROUNDS_PER_INTERVAL;
   }
 
-  private void store(Round confirmed) {
+  /**
+   * Ends the round if that is confirmed. Otherwise the snapshot claims only the last one's time.
+   */
+  private void store() {
+    Round confirmed = round != null && round.isConfirmed.getAsBoolean() ? round : null;
+    if (confirmed != null) {
+      confirmedMillis = confirmed.wallMillis;
+      round = null;
+    }
+    var audit = new AuditBackup(cluster.metadata());
     Snapshot before = stored;
     long contentVersion = cluster.metadata().contentVersion();
     boolean isNew = isChanged();
     LeaderHandle leadership = lastLeadership;
     Snapshot snapshot = before == null || isNew ? Snapshot.of(cluster.metadata()) : before;
-    var mark = new Mark(snapshot.version(), confirmed.wallMillis);
+    var mark = new Mark(snapshot.version(), confirmedMillis);
     isBusy = true;
     client.call(
         bucket -> {
           var folder = new MetadataFolder(bucket, client.clusterFolder());
-          if (folder.newest().isEmpty()) {
-            replace(folder, null, snapshot, mark); // The folder has been lost, or deleted.
-          } else if (isNew) {
-            replace(folder, before, snapshot, mark);
-          } else {
-            folder.confirm(mark);
+          boolean isLost = folder.newest().isEmpty();
+          if (isNew || isLost) {
+            return replace(folder, isLost ? null : before, snapshot, mark, audit);
           }
+          folder.confirm(mark);
           return snapshot;
         },
         result -> {
@@ -126,22 +153,29 @@ public final class MetadataBackup {
           if (result != null && Objects.equals(leadership, lastLeadership)) {
             stored = result;
             storedContentVersion = contentVersion;
-            dueAtNanos = confirmed.nanos + roundNanos();
+            dueAtNanos = confirmed == null ? dueAtNanos : confirmed.nanos + roundNanos();
+            loop.schedule(Math.max(0, hurryAtNanos - loop.nanos()), this::storeAccounts);
           }
         });
   }
 
-  private void replace(
-      MetadataFolder folder, @Nullable Snapshot known, Snapshot snapshot, Mark mark)
+  private Snapshot replace(
+      MetadataFolder folder,
+      @Nullable Snapshot known,
+      Snapshot snapshot,
+      Mark mark,
+      AuditBackup audit)
       throws IOException {
     Snapshot before = known != null ? known : lastLeaders(folder, snapshot);
     if (known == null) {
       folder.writeFirstCut(mark.wallMillis());
     }
     folder.keepDeleted(before, snapshot);
-    folder.write(mark, snapshot);
+    Snapshot whole = audit.complete(snapshot, before, client, folder.bucket());
+    folder.write(mark, whole);
     client.requireStored(folder.bucket(), folder.keyOf(mark));
     folder.deleteWellBefore(mark);
+    return whole;
   }
 
   /** A damaged snapshot must not keep the next from being stored. */

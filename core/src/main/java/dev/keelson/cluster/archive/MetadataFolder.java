@@ -1,7 +1,5 @@
 package dev.keelson.cluster.archive;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.Sealed;
 import dev.keelson.cluster.metadata.Change;
@@ -15,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -155,20 +154,15 @@ record MetadataFolder(Bucket bucket, String clusterFolder) {
     List<Topic> deleted = topicsIn(before).filter(topic -> !left.contains(topic.id())).toList();
     Metadata old = deleted.isEmpty() ? new Metadata(0, 0, 0) : before.toMetadata();
     for (Topic topic : deleted) {
-      var changes = new ArrayList<Change>();
-      topic
-          .partitionIds()
-          .forEach(id -> changes.add(new Change.Placed(requireNonNull(old.placement(id)))));
-      changes.add(new Change.TopicPut(topic));
-      String name =
-          prefixOf(topic.name())
-              + Sealed.newestFirst(before.version())
-              + "-"
-              + topic.partitionId(0);
-      write(
-          deletedFolder() + name,
-          new Snapshot(before.version(), before.clusterId(), 0, 0, changes));
+      keepDeleted(Snapshot.of(topic, old));
     }
+  }
+
+  void keepDeleted(Snapshot stream) throws IOException {
+    Topic topic = topicsIn(stream).findFirst().orElseThrow();
+    String name =
+        prefixOf(topic.name()) + Sealed.newestFirst(stream.version()) + "-" + topic.partitionId(0);
+    write(deletedFolder() + name, stream);
   }
 
   private static Stream<Topic> topicsIn(Snapshot snapshot) {
@@ -185,8 +179,12 @@ record MetadataFolder(Bucket bucket, String clusterFolder) {
   /**
    * Metadata with the last stream of that name that is gone. The newest snapshot may still have it.
    */
-  Optional<Metadata> findDeleted(String streamName, Predicate<Topic> isGone) throws IOException {
+  Optional<Metadata> findDeleted(
+      String streamName, List<Snapshot> unrecorded, Predicate<Topic> isGone) throws IOException {
     var found = new ArrayList<Metadata>();
+    unrecorded.stream()
+        .filter(stream -> topicsIn(stream).anyMatch(topic -> topic.name().equals(streamName)))
+        .forEach(stream -> found.add(stream.toMetadata()));
     for (Mark snapshot : newest().stream().toList()) {
       found.add(read(snapshot).toMetadata());
     }
@@ -195,7 +193,7 @@ record MetadataFolder(Bucket bucket, String clusterFolder) {
     }
     return found.stream()
         .filter(each -> Optional.ofNullable(each.topic(streamName)).filter(isGone).isPresent())
-        .findFirst();
+        .max(Comparator.comparingLong(Metadata::version));
   }
 
   /** From now on, the deleted streams with these partitions cannot be restored. */

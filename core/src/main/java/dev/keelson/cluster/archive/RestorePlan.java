@@ -148,6 +148,7 @@ final class RestorePlan {
     Optional<RestorePoint.Stored> found =
         RestorePoint.toRestore(
             id, before, transactions == null ? null : transactions.points(), source, folder);
+    found = origin == null ? RestorePoint.orFinal(found, before, source, folder) : found;
     PartitionState state =
         found.map(stored -> stored.point().leadersState()).orElseGet(PartitionState::new);
     long term =

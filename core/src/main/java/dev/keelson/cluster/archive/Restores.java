@@ -8,6 +8,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
@@ -32,6 +33,7 @@ public final class Restores {
   private final Cluster cluster;
   private final @Nullable BucketClient bucket;
   private final ExpiredMessages expired;
+  private final @Nullable DeletedStreams deleted;
   private final Map<String, RestoreOrder> runs = new HashMap<>();
 
   public Restores(
@@ -40,6 +42,7 @@ public final class Restores {
     this.peers = peers;
     this.cluster = cluster;
     bucket = archive == null ? null : archive.client();
+    deleted = bucket == null ? null : new DeletedStreams(loop, cluster, partitions, bucket);
     expired = new ExpiredMessages(loop, peers, cluster, partitions, archive);
   }
 
@@ -80,42 +83,50 @@ public final class Restores {
   /** Brings back the last deleted stream of that name, as {@code newName}. */
   public void restoreDeleted(
       Actor actor, String name, String newName, Consumer<RestoreResult> done) {
-    Metadata present = cluster.metadata();
     order(
         "deleted " + name + " " + newName,
         done,
         (run, client) ->
-            run.attempt(
-                own ->
-                    new MetadataFolder(own, client.clusterFolder())
-                        .findDeleted(name, topic -> present.topic(topic.id()) == null),
-                found ->
-                    found.ifPresentOrElse(
-                        old -> {
-                          List<Topic> topic =
-                              List.of(requireNonNull(old.topic(name)).withName(newName));
-                          new RestorePlan(
-                                  run,
-                                  client,
-                                  old,
-                                  topic,
-                                  null,
-                                  lastJumpOfTerms(),
-                                  planned ->
-                                      submit(
-                                          run,
-                                          actor,
-                                          new Command.RestoreTopic(
-                                              name, planned.topics().getFirst()),
-                                          planned.growths()))
-                              .start();
-                        },
-                        () ->
-                            run.refuse(
-                                "The archive has no deleted stream named %s. It keeps one for --archive-grace."
-                                    .formatted(name))),
-                failure ->
-                    run.refuse("Nothing was restored from the archive: %s.".formatted(failure))));
+            findDeleted(
+                run,
+                name,
+                old -> {
+                  Topic topic = requireNonNull(old.topic(name)).withName(newName);
+                  // The grace may end meanwhile. If it has not once the seeds are there, they keep
+                  // the folders from being emptied: see DeletedPartitions.
+                  Consumer<RestorePlan.Result> whenPlanned =
+                      plan ->
+                          findDeleted(
+                              run,
+                              name,
+                              _ ->
+                                  submit(
+                                      run,
+                                      actor,
+                                      new Command.RestoreTopic(name, plan.topics().getFirst()),
+                                      plan.growths()));
+                  var plan =
+                      new RestorePlan(
+                          run, client, old, List.of(topic), null, lastJumpOfTerms(), whenPlanned);
+                  expired.awaitFinalPoints(run, topic, plan::start);
+                }));
+  }
+
+  private void findDeleted(RestoreOrder run, String name, Consumer<Metadata> ifFound) {
+    Metadata present = cluster.metadata();
+    List<Snapshot> unrecorded = requireNonNull(deleted).recent();
+    run.attempt(
+        own ->
+            new MetadataFolder(own, requireNonNull(bucket).clusterFolder())
+                .findDeleted(name, unrecorded, topic -> present.topic(topic.id()) == null),
+        found ->
+            found.ifPresentOrElse(
+                ifFound,
+                () ->
+                    run.refuse(
+                        "The archive has no deleted stream named %s. It keeps one for --archive-grace."
+                            .formatted(name))),
+        failure -> run.refuse("Nothing was restored from the archive: %s.".formatted(failure)));
   }
 
   /** A recovery of any partition raises its nodes' term ceilings, and so their others' terms. */

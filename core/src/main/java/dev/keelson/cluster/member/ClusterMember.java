@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.archive.BackupView;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -25,6 +26,7 @@ import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -79,6 +81,7 @@ public final class ClusterMember implements Cluster {
   private final Partitions partitions;
   private final ReplicaManager replicaManager;
   private final ClusterSettings settings;
+  private volatile BackupView backup = BackupView.NONE;
   private final MetadataCache cache = new MetadataCache();
   private final Gossip gossip;
   private final CoalescedTask relink;
@@ -269,6 +272,20 @@ public final class ClusterMember implements Cluster {
   @Override
   public void onChange(Runnable listener) {
     cache.onChange(_ -> listener.run());
+  }
+
+  @Override
+  public void onDeletion(Consumer<MetadataUpdate.Snapshot> listener) {
+    cache.onDeletion(listener);
+  }
+
+  @Override
+  public BackupView backup() {
+    return backup;
+  }
+
+  public void setBackup(BackupView view) {
+    backup = view;
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class MetadataCache {
   public record Changed(List<Node> nodes, List<Long> partitionIds, @Nullable ByteBuffer delta) {}
 
   private final List<Consumer<Changed>> listeners = new ArrayList<>();
+  private final List<Consumer<Snapshot>> deletionListeners = new ArrayList<>();
 
   /** The newest deltas, by the version to which each applies. */
   private final NavigableMap<Long, ByteBuffer> recent = new TreeMap<>();
@@ -45,6 +46,11 @@ public final class MetadataCache {
 
   public void onChange(Consumer<Changed> listener) {
     listeners.add(listener);
+  }
+
+  /** Tells of the deletions in deltas. Those that a snapshot passes over are not told. */
+  public void onDeletion(Consumer<Snapshot> listener) {
+    deletionListeners.add(listener);
   }
 
   /**
@@ -110,7 +116,13 @@ public final class MetadataCache {
         case Change.Placed(Placement placement) -> partitionIds.add(placement.partitionId());
         case Change.TopicPut(Topic topic) ->
             partitionIds.addAll(partitionIdsOf(metadata.topic(topic.id())));
-        case Change.TopicDeleted(var id) -> partitionIds.addAll(partitionIdsOf(metadata.topic(id)));
+        case Change.TopicDeleted(var id) -> {
+          Topic topic = metadata.topic(id);
+          if (topic != null) {
+            partitionIds.addAll(topic.partitionIds());
+            deletionListeners.forEach(each -> each.accept(Snapshot.of(topic, metadata)));
+          }
+        }
         case Change.ValuePut _, Change.ValueDeleted _, Change.Copysets _, Change.Receipt _ -> {}
         case Change.FeatureLevel _, Change.Prepared _ -> {}
         case Change.PendingDeletion _, Change.Checkpointed _ -> {}

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -49,6 +50,16 @@ public sealed interface MetadataUpdate {
           metadata.nextPartitionId(),
           metadata.receiptsForgottenUpTo(),
           metadata.asChanges());
+    }
+
+    /** Of just one topic, with its placements. The topic is the last change. */
+    public static Snapshot of(Topic topic, Metadata metadata) {
+      var changes = new ArrayList<Change>();
+      for (long id : topic.partitionIds()) {
+        changes.add(new Change.Placed(Objects.requireNonNull(metadata.placement(id))));
+      }
+      changes.add(new Change.TopicPut(topic));
+      return new Snapshot(metadata.version(), metadata.clusterId(), 0, 0, changes);
     }
 
     public Metadata toMetadata() {

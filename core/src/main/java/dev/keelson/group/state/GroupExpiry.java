@@ -38,6 +38,8 @@ public record GroupExpiry(
   /** Any other record counts for this many, since it may activate a group. */
   private static final int OFFSETS_PER_RECORD = 8;
 
+  private static final double FULLNESS_FOR_DELETED = 0.6;
+
   private static final long STEP_NANOS = Nanos.millis(10);
   private static final long REST_NANOS = Nanos.seconds(60);
 
@@ -46,11 +48,17 @@ public record GroupExpiry(
    *
    * @param starts of the partitions in which the previous walk found idle offsets
    * @param idleIn the partitions in which this walk has found some
+   * @param wereGone the deleted partitions in which the previous walk found offsets, and since when
+   * @param areGone the same for this walk
    */
-  private record Walk(Map<Long, Long> starts, NavigableSet<Long> idleIn) {}
+  private record Walk(
+      Map<Long, Long> starts,
+      NavigableSet<Long> idleIn,
+      Map<Long, Long> wereGone,
+      Map<Long, Long> areGone) {}
 
   public void start() {
-    stepAfter(null, new Walk(Map.of(), new TreeSet<>()));
+    stepAfter(null, new Walk(Map.of(), new TreeSet<>(), Map.of(), new HashMap<>()));
   }
 
   private void stepAfter(@Nullable GroupRecordKey visited, Walk walk) {
@@ -61,7 +69,7 @@ public record GroupExpiry(
     for (int work = 0; work < OFFSETS_PER_STEP && !state.isBacklogged(); ) {
       var next = state.table().after(last);
       if (next == null) {
-        loop.schedule(REST_NANOS, () -> findStarts(walk.idleIn(), new HashMap<>()));
+        loop.schedule(REST_NANOS, () -> findStarts(walk, new HashMap<>()));
         return;
       }
       last = next.getKey();
@@ -77,10 +85,10 @@ public record GroupExpiry(
   }
 
   /** Asks the partitions' leaders in turn, and then begins the next walk. */
-  private void findStarts(NavigableSet<Long> unasked, Map<Long, Long> starts) {
-    Long partitionId = unasked.pollFirst();
+  private void findStarts(Walk last, Map<Long, Long> starts) {
+    Long partitionId = last.idleIn().pollFirst();
     if (partitionId == null || leadership.isOver()) {
-      stepAfter(null, new Walk(starts, new TreeSet<>()));
+      stepAfter(null, new Walk(starts, new TreeSet<>(), last.areGone(), new HashMap<>()));
       return;
     }
     partitions.read(
@@ -92,7 +100,7 @@ public record GroupExpiry(
           if (result instanceof ReadResult.OutOfRange range) {
             starts.put(partitionId, range.startOffset());
           }
-          loop.schedule(STEP_NANOS, () -> findStarts(unasked, starts));
+          loop.schedule(STEP_NANOS, () -> findStarts(last, starts));
         });
   }
 
@@ -105,8 +113,18 @@ public record GroupExpiry(
         yield alone && emptyMillis(key.group()) > GroupLimits.EMPTY_GROUP_MILLIS;
       }
       case Offset offset ->
-          cluster.metadata().isGone(offset.partitionId()) || hasExpired(key.group(), offset, walk);
+          cluster.metadata().isGone(offset.partitionId())
+              ? !mayBeRestored(offset.partitionId(), walk)
+              : hasExpired(key.group(), offset, walk);
     };
+  }
+
+  /** A deleted stream's offsets stay while it can be restored, unless live ones need the room. */
+  private boolean mayBeRestored(long partitionId, Walk walk) {
+    long sinceMillis = walk.wereGone().getOrDefault(partitionId, state.nowMillis());
+    walk.areGone().put(partitionId, sinceMillis);
+    return state.nowMillis() - sinceMillis < cluster.backup().restorableMillis()
+        && state.table().fullness() < FULLNESS_FOR_DELETED;
   }
 
   private boolean hasExpired(String group, Offset offset, Walk walk) {

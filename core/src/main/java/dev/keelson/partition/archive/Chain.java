@@ -36,6 +36,11 @@ public record Chain(
     return new Chain(offset, offset, followsObjects ? 0 : Long.MAX_VALUE, 0, List.of());
   }
 
+  /** Whether a log with the messages between these offsets can go on with it. */
+  public boolean endsBetween(long logStartOffset, long logEndOffset) {
+    return !copies.isEmpty() && endOffset >= logStartOffset && endOffset <= logEndOffset;
+  }
+
   /** Without what lies below an offset that it has reached. */
   public Chain from(long offset) {
     List<Copy> kept = copies.stream().filter(copy -> copy.endOffset > offset).toList();

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public record RestorePoint(
     boolean needsCut) {
   private static final int FORMAT = 1;
   private static final String SEED = "seed-";
+  private static final String FINAL = "final-";
 
   /** Precedes a partition's first object, so that points which are lost differ from none so far. */
   static final String NONE_YET = Stamp.POINT + "none";
@@ -54,6 +56,27 @@ public record RestorePoint(
     put(bucket, folder + Stamp.POINT + stamp, stamp.term());
   }
 
+  /** Blocks. See {@link FinalPoint}. */
+  void putFinal(Bucket bucket, String folder, Stamp stamp) throws IOException {
+    bucket.put(folder + NONE_YET, List.of());
+    put(bucket, folder + FINAL + stamp, stamp.term());
+  }
+
+  /** Blocks. The given point, or else a {@link FinalPoint} that has got at least as far. */
+  public static Optional<Stored> orFinal(
+      Optional<Stored> last, RecoveryPoint recovery, Bucket bucket, String folder)
+      throws IOException {
+    Optional<Stored> best = last;
+    for (String name : bucket.listAll(folder, FINAL + Sealed.newestFirst(recovery.version()))) {
+      Stored found = read(bucket, folder, name);
+      if (found.term > recovery.seedTerm()
+          && (best.isEmpty() || found.point.index >= best.get().point.index)) {
+        best = Optional.of(found);
+      }
+    }
+    return best;
+  }
+
   /** Blocks. A seed counts only if the metadata comes to name its term. */
   public void putSeed(Bucket bucket, String folder, long term) throws IOException {
     put(bucket, folder + SEED + term, term);
@@ -68,6 +91,11 @@ public record RestorePoint(
   /** Blocks. */
   public static RestorePoint seed(Bucket bucket, String folder, long term) throws IOException {
     return read(bucket, folder, SEED + term).point;
+  }
+
+  /** Blocks. */
+  public static List<String> seedsIn(Bucket bucket, String folder) throws IOException {
+    return bucket.listAll(folder, SEED);
   }
 
   /** Blocks. The newest point that a leader has written since the recovery or restore. */
@@ -162,7 +190,7 @@ public record RestorePoint(
     Predicate<String> isOld =
         name ->
             name.startsWith(SEED)
-                || ((name.startsWith(Stamp.POINT) || name.startsWith(Stamp.COPY))
+                || (Stream.of(Stamp.POINT, Stamp.COPY, FINAL).anyMatch(name::startsWith)
                     && stamp.isAfter(name)
                     && !kept.contains(name));
     for (List<String> page = bucket.list(folder, Stamp.COPY);

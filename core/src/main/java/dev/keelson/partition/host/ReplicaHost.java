@@ -484,4 +484,9 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
         .map(Replica::partitionId)
         .toList();
   }
+
+  @Override
+  public boolean hasReplica(long partitionId) {
+    return leaderships.has(partitionId);
+  }
 }

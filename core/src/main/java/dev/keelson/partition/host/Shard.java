@@ -679,7 +679,11 @@ final class Shard {
           && replica.mayBeDeleted(
               recoveries.apply(replica.partitionId()),
               recoveries.apply(ReplicaManager.CONTROLLER_PARTITION),
-              this::reportSetAside);
+              this::reportSetAside)
+          && (tiering == null
+              || tiering.mayBeDeleted(
+                  () -> node.directory.versionsOf(replica.partitionId()) == null,
+                  this::reportSetAside));
     }
 
     void delete() {

@@ -295,10 +295,7 @@ final class PointWriter implements CutMember {
 
   private void copyOrWrite(Capture captured, Chain before) {
     Extent extent = captured.extent;
-    boolean goesOn =
-        !before.copies().isEmpty()
-            && before.endOffset() >= extent.startOffset
-            && before.endOffset() <= extent.endOffset;
+    boolean goesOn = before.endsBetween(extent.startOffset, extent.endOffset);
     Chain present = goesOn ? before.from(extent.startOffset) : newChain(extent.startOffset);
     long tieredOffset = Math.max(extent.startOffset, replica.state().archive().endOffset());
     chain = present;

@@ -10,6 +10,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.archive.Archive;
+import dev.keelson.partition.archive.FinalPoint;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.node.LoopLinks;
@@ -58,6 +59,7 @@ public final class Tiering {
   /** Each point starts one period at most, so an idle partition makes no requests. */
   private PointWriter.@Nullable Written countedPoint;
 
+  private @Nullable FinalPoint finalPoint;
   private boolean isSeeding;
   private boolean isUntrimming;
 
@@ -138,6 +140,41 @@ public final class Tiering {
         expiredPoint = null;
       }
     }
+  }
+
+  /**
+   * Whether the log of a replica that has lost its slot may go. If its stream has been deleted,
+   * this first begins a {@link FinalPoint}, and {@code retry} runs after that.
+   */
+  public boolean mayBeDeleted(BooleanSupplier isStreamDeleted, Runnable retry) {
+    if (finalPoint != null) {
+      return finalPoint.isOver();
+    }
+    Assignment assignment = replica.assignment();
+    BooleanSupplier mustGiveUp =
+        () -> !isStreamDeleted.getAsBoolean() || links.health().report().isFull();
+    if (assignment == null
+        || !assignment.policy().isBackedUp()
+        || replica.isFenced()
+        || replica.state().endOffset() == 0
+        || log.lacksRetainedData()
+        || log.endOffset() < replica.state().endOffset()
+        || mustGiveUp.getAsBoolean()) {
+      return true;
+    }
+    boolean wasLeader = replica.raft().isLeader();
+    replica.fence();
+    var source =
+        new FinalPoint.Source(
+            log,
+            replica.state(),
+            assignment.recovery(),
+            replica.raft().term(),
+            replica.startOffset(),
+            localRetention(assignment.policy()) != null);
+    finalPoint = new FinalPoint(loop, archive, source, mustGiveUp, retry);
+    finalPoint.start(wasLeader);
+    return false;
   }
 
   private void noteEndOfTerm() {

@@ -18,6 +18,7 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Stories;
+import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -449,5 +450,23 @@ class AuditLogTest {
 
     assertThat(ran).isEqualTo(Map.of(mallory, false, ANN, true));
     assertThat(readAll(node).getLast().actor()).isEqualTo(ANN);
+  }
+
+  @Test
+  void aRestoreHasTheRecordsThatMovedToATopicWhoseBackupIsBehind() {
+    cluster = Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start();
+    via = cluster.node(1);
+    IntStream.range(0, 50).forEach(i -> submit(put(i)));
+    cluster.runFor(seconds(2));
+    List<String> old = targets(readAll(via));
+    cluster.bucket().loses = key -> key.contains("/partitions/") && key.contains("/point-f");
+    IntStream.range(50, 1_000).forEach(i -> submit(put(i)));
+    cluster.runFor(seconds(2));
+
+    cluster = Simulation.setup(3).startInPlaceOf(cluster);
+    assertThat(cluster.restore()).isInstanceOf(RestoreResult.Done.class);
+    cluster.runFor(seconds(2));
+
+    assertThat(targets(readAll(cluster.node(1)))).containsAll(old);
   }
 }

@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.archive.ArchiveSettings;
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.Outcome;
@@ -22,6 +23,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.transactions.TransactionWorkload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -214,5 +216,30 @@ class SoundBackupTest {
 
     assertThat(cluster.restore()).isInstanceOf(RestoreResult.Done.class);
     assertThat(cluster.readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void aRevocationIsDoneOnlyOnceARestoreWouldHaveIt() {
+    Simulation cluster = atProductionPace().cluster;
+    cluster.submit(new Command.PutValue("u/leaver/1", UTF_8.encode("secret"), false));
+    cluster.runFor(seconds(50));
+    cluster.bucket().stall();
+    cluster.submit(cluster.node(2), new Command.DeleteValue("u/leaver/1"));
+    assertThat(areAccountsBackedUp(cluster)).isFalse();
+
+    cluster.bucket().heal();
+
+    assertThat(areAccountsBackedUp(cluster)).isTrue();
+    assertThat(restored(cluster).metadata().value("u/leaver/1")).isNull();
+  }
+
+  private static boolean areAccountsBackedUp(Simulation cluster) {
+    var answers = new ArrayList<Boolean>();
+    cluster
+        .node(2)
+        .<Boolean>request(
+            (core, reply) -> core.cluster().backup().awaitAccounts(reply), false, answers::add);
+    cluster.await("an answer", () -> !answers.isEmpty());
+    return answers.getFirst();
   }
 }

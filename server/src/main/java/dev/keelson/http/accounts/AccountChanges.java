@@ -65,7 +65,10 @@ record AccountChanges(Cluster cluster, @Nullable Accounts accountsIfSecured) {
     submit(exchange, List.of(StoredAccounts.touch(user)), then);
   }
 
-  /** Answers 204 once the changes hold on every node, or else 202 with the nodes that lack them. */
+  /**
+   * Answers 204 once the changes hold on every node and in the backup, or else 202 with the nodes
+   * that lack them.
+   */
   void carryOut(Exchange exchange, List<Command> commands) {
     submit(
         exchange,
@@ -76,7 +79,7 @@ record AccountChanges(Cluster cluster, @Nullable Accounts accountsIfSecured) {
               .onceHeard(
                   exchange,
                   pending -> pending.awaitedForAccounts(version),
-                  () -> exchange.reply(Response.noContent()));
+                  () -> new CommandSubmitter(cluster).replyOnceAccountsAreBackedUp(exchange));
         });
   }
 

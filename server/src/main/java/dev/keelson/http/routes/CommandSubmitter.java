@@ -12,6 +12,7 @@ import dev.keelson.http.network.Response;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -56,11 +57,20 @@ public record CommandSubmitter(Cluster cluster) {
                 exchange.attempt(nodes.isEmpty() ? done : () -> replyPending(exchange, nodes)));
   }
 
+  /** Answers 204 once a restore would keep the accounts as they are, or else 202. */
+  public void replyOnceAccountsAreBackedUp(Exchange exchange) {
+    Runnable done = () -> exchange.reply(Response.noContent());
+    Runnable pending = () -> replyPending(exchange, new TreeSet<>());
+    cluster.backup().awaitAccounts(isStored -> exchange.attempt(isStored ? done : pending));
+  }
+
   private void replyPending(Exchange exchange, SortedSet<Integer> nodes) {
     var pending =
         new Pending(
             nodes.stream().map(Unheard::idOf).distinct().sorted().toList(),
-            new Unheard(exchange.loop(), cluster).explain(nodes));
+            nodes.isEmpty()
+                ? Unheard.NOT_BACKED_UP
+                : new Unheard(exchange.loop(), cluster).explain(nodes));
     exchange.offLoop(() -> Response.json(HttpResponseStatus.ACCEPTED, pending), exchange::reply);
   }
 

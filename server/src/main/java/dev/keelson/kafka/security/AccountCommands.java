@@ -88,12 +88,26 @@ final class AccountCommands {
     unheard.await(
         pending -> pending.awaitedForAccounts(version),
         nodes -> {
-          if (!nodes.isEmpty()) {
-            var error = new ApiError(Errors.REQUEST_TIMED_OUT, unheard.explain(nodes));
-            revocations.forEach(revocation -> revocation.accept(error));
+          if (nodes.isEmpty()) {
+            cluster
+                .backup()
+                .awaitAccounts(
+                    isStored -> {
+                      if (!isStored) {
+                        failRevocations(Unheard.NOT_BACKED_UP);
+                      }
+                      done.run();
+                    });
+          } else {
+            failRevocations(unheard.explain(nodes));
+            done.run();
           }
-          done.run();
         });
+  }
+
+  private void failRevocations(String explanation) {
+    var error = new ApiError(Errors.REQUEST_TIMED_OUT, explanation);
+    revocations.forEach(revocation -> revocation.accept(error));
   }
 
   private void submitRest(Runnable whenAllDecided) {

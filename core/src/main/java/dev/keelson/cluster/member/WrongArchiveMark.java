@@ -1,4 +1,4 @@
-package dev.keelson.cluster.archive;
+package dev.keelson.cluster.member;
 
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;

@@ -1,0 +1,29 @@
+package dev.keelson.archive;
+
+import java.util.function.Consumer;
+
+/** What the layers above the cluster need to know of its backup. */
+public interface BackupView {
+  /** That of a node with no archive. */
+  BackupView NONE =
+      new BackupView() {
+        @Override
+        public long restorableMillis() {
+          return 0;
+        }
+
+        @Override
+        public void awaitAccounts(Consumer<Boolean> isStored) {
+          isStored.accept(true);
+        }
+      };
+
+  /** For how long a deleted stream may come back. Any loop may ask. */
+  long restorableMillis();
+
+  /**
+   * Waits a little until a restore would have the users, rules and revocations that this node has
+   * now, or later ones. Only for the control loop.
+   */
+  void awaitAccounts(Consumer<Boolean> isStored);
+}

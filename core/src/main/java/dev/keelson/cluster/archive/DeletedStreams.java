@@ -1,0 +1,77 @@
+package dev.keelson.cluster.archive;
+
+import dev.keelson.archive.BucketClient;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.Partitions;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Records each stream in the bucket as it was at its deletion. The node that leads the controller
+ * does so. The others remember it for a while, in case they come to lead, or are asked to restore
+ * it. For what they all miss, {@link MetadataBackup} records the stream as its last snapshot had
+ * it.
+ */
+final class DeletedStreams {
+  private static final int INTERVALS_REMEMBERED = 4;
+  private static final int STREAMS_PER_JOB = 256;
+
+  private record Deletion(Snapshot stream, long atNanos) {}
+
+  private final Loop loop;
+  private final Partitions partitions;
+  private final BucketClient client;
+  private final ArrayDeque<Deletion> unrecorded = new ArrayDeque<>();
+  private boolean isBusy;
+
+  DeletedStreams(Loop loop, Cluster cluster, Partitions partitions, BucketClient client) {
+    this.loop = loop;
+    this.partitions = partitions;
+    this.client = client;
+    cluster.onDeletion(stream -> unrecorded.add(new Deletion(stream, loop.nanos())));
+    cluster.onChange(this::record);
+    loop.every(client.settings().retryNanos(), this::record);
+  }
+
+  /** Those that the bucket may not know of yet, and whose grace cannot have ended. */
+  List<Snapshot> recent() {
+    return unrecorded.stream()
+        .filter(each -> loop.nanos() - each.atNanos < client.settings().graceNanos() / 2)
+        .map(Deletion::stream)
+        .toList();
+  }
+
+  private void record() {
+    if (isBusy) {
+      return;
+    }
+    long oldestNanos = loop.nanos() - INTERVALS_REMEMBERED * client.settings().intervalNanos();
+    while (!unrecorded.isEmpty() && unrecorded.getFirst().atNanos < oldestNanos) {
+      unrecorded.removeFirst();
+    }
+    if (unrecorded.isEmpty()
+        || !client.isTrusted()
+        || partitions.leadership(Cluster.CONTROLLER_PARTITION) == null) {
+      return;
+    }
+    List<Deletion> some = unrecorded.stream().limit(STREAMS_PER_JOB).toList();
+    isBusy = true;
+    client.call(
+        bucket -> {
+          for (Deletion deletion : some) {
+            new MetadataFolder(bucket, client.clusterFolder()).keepDeleted(deletion.stream);
+          }
+          client.requireMarker(bucket);
+          return some;
+        },
+        recorded -> {
+          isBusy = false;
+          if (recorded != null) {
+            recorded.forEach(_ -> unrecorded.removeFirst());
+            record();
+          }
+        });
+  }
+}

@@ -1,0 +1,157 @@
+package dev.keelson.partition.archive;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.partition.archive.RestoreTest.put;
+import static dev.keelson.partition.archive.RestoreTest.restored;
+import static dev.keelson.partition.archive.RestoreTest.undelete;
+import static dev.keelson.partition.archive.RestoreTest.unexpire;
+import static dev.keelson.partition.archive.SoundBackupTest.atProductionPace;
+import static dev.keelson.partition.archive.TieredStream.NAME;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.sim.SimNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A stream that is deleted by mistake comes back as it was at that moment. */
+class DeletedStreamTest {
+  private static void delete(TieredStream stream) {
+    stream.cluster.submit(new Command.DeleteTopics(List.of(stream.topicId())));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"delete,-2,0", "delete,100,0", "delete,-2,100", "compact,-2,0"})
+  void itHasAllThatWasSavedSinceItsLastPoint(String policy, int localMillis, int afterSeconds) {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, localMillis);
+    stream.set(TopicSetting.CLEANUP_POLICY, policy);
+    put(stream, "first", "old");
+    stream.cluster.runFor(seconds(50));
+    IntStream.range(0, 100).forEach(i -> put(stream, "key" + i, "x".repeat(500)));
+    stream.cluster.runFor(seconds(3));
+    put(stream, "last", "new");
+    delete(stream);
+    stream.cluster.runFor(seconds(afterSeconds));
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+    stream.assertWhole();
+    put(stream, "next", "newer");
+    stream.cluster.runFor(seconds(60));
+    assertThat(SoundBackupTest.isHealthy(stream.cluster)).isTrue();
+    assertThat(restored(stream.cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void itsFollowersSaveItIfItsLeaderHasJustDied() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(1);
+    stream.cluster.runFor(seconds(50));
+    stream.publish(10);
+    stream.cluster.runFor(seconds(1));
+    var leader = stream.leader();
+    delete(stream);
+    leader.crash();
+    stream.cluster.runFor(seconds(10));
+    leader.start();
+    stream.cluster.runFor(seconds(10));
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+    stream.assertWhole();
+  }
+
+  @Test
+  void itHasTheSettingsThatItWasGivenLast() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.RETENTION_MS, 100_000);
+    stream.cluster.runFor(seconds(50));
+    stream.set(TopicSetting.RETENTION_MS, -1);
+    var settings = requireNonNull(stream.cluster.metadata().topic(NAME)).settings();
+    delete(stream);
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+    assertThat(requireNonNull(stream.cluster.metadata().topic(NAME)).settings())
+        .isEqualTo(settings);
+  }
+
+  @Test
+  void aTrimThatWasUndoneStaysUndone() {
+    var stream = atProductionPace().withHistory(10);
+    stream.cluster.trimBefore(stream.partitionId, 10);
+    stream.cluster.runFor(seconds(100));
+    unexpire(stream);
+    delete(stream);
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+    stream.assertWhole();
+  }
+
+  @Test
+  void aStreamThatNoSnapshotHadComesBack() {
+    var stream = atProductionPace();
+    stream.cluster.runFor(seconds(20));
+    delete(stream);
+    stream.cluster.withStream(NAME);
+    stream.cluster.await("a message", stream.cluster.publish(NAME, "brief")::isSaved);
+    delete(stream);
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+    assertThat(stream.cluster.readAll(NAME)).containsExactly("brief");
+  }
+
+  @Test
+  void aFailingBucketDoesNotKeepItsFilesForLong() {
+    var stream = new TieredStream(3);
+    stream.bucket.failures = 1;
+    stream.publish(10);
+    delete(stream);
+    stream.cluster.runFor(seconds(5));
+
+    assertThat(stream.cluster.nodes()).allMatch(node -> node.log(stream.partitionId) == null);
+  }
+
+  @Test
+  void jumpsOfTheClocksDoNotEndItsGrace() {
+    var stream = atProductionPace().withHistory(10);
+    delete(stream);
+    for (int jump = 0; jump < 3; jump++) {
+      stream.cluster.runFor(seconds(10));
+      for (SimNode node : stream.cluster.nodes()) {
+        node.loop().jumpWallClock(4_000_000);
+        node.loop().jumpMonotonicClock(seconds(4_000));
+      }
+    }
+    stream.cluster.runFor(seconds(10));
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+    stream.assertWhole();
+  }
+
+  @Test
+  void aRestoreThatCommitsAsTheGraceEndsKeepsItsSeed() {
+    var stream = new TieredStream(3).withHistory(10);
+    delete(stream);
+    stream.cluster.runFor(seconds(1));
+    stream.cluster.nodes().forEach(node -> node.disk().freeze());
+    stream.cluster.world.every(
+        millis(300),
+        () -> {
+          if (stream.bucket.objects.keySet().stream().noneMatch(key -> key.contains("/deleted/"))) {
+            stream.cluster.after(
+                millis(300), () -> stream.cluster.nodes().forEach(node -> node.disk().thaw()));
+          }
+        });
+
+    assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
+    stream.cluster.runFor(seconds(10));
+    stream.assertWhole();
+  }
+}

@@ -1,0 +1,13 @@
+# J27: A restore undoes a revocation that was done
+
+**Found by** the project's own review, by a model, before 0.4.0.
+
+**How it showed.** A user whose deletion had been answered as done read from the restored cluster.
+
+**Cause.** The metadata was stored every 15 s, and no answer waited for that.
+
+**Fix.** A change to the accounts is stored at once, and its answer waits until the bucket has it.
+
+**Cost.** A snapshot's upload for each such change. While the bucket fails the answer is "pending", after 8 s, though the change holds.
+
+**Test.** `SoundBackupTest.aRevocationIsDoneOnlyOnceARestoreWouldHaveIt`.
