@@ -283,6 +283,13 @@ Models found these, as testers.
 - [KA7: A search by time finds a marker](ka7-time-search-finds-marker.md)
 - [KA8: One read_committed replay fills the heap](ka8-replay-fills-heap.md)
 - [KA9: A partition that is down holds back another stream's readers](ka9-timed-out-transaction-holds-readers.md)
+- [J12: Two late commits end the next transaction](j12-late-commits-end-the-next.md)
+- [J15: A read after an acknowledged commit lacks it](j15-read-after-commit-lacks-it.md)
+- [KA6: kafkajs cannot commit after its coordinator has moved](ka6-moved-coordinator-refuses-commit.md)
+- [TD1: After an abort, a wide transaction is refused for ever](td1-wide-transaction-refused.md)
+- [TD2: A message that is sent again is lost to its aborted copy](td2-resent-message-lost-to-aborted-copy.md)
+- [TD3: A late retry joins the next transaction](td3-late-retry-joins-the-next.md)
+- [TD4: An abort is acknowledged for a transaction that has committed](td4-abort-granted-after-commit.md)
 - [LE1: MQTT used up a full disk's reserve](le1-state-eats-the-reserve.md)
 - [LE10, LE11: A merge tears a committed transaction](le10-merge-tears-transaction.md)
 - [LE12: Dropping a returned stream takes messages that nobody has seen](le12-drop-takes-unread.md)

@@ -6,10 +6,10 @@
 
 **Cause.** The kernel went on sending for the closed socket. The late batch joined the next transaction, whose own batch was then taken for a duplicate: only first batches were compared.
 
-**Fix.** In an epoch that several transactions share, every duplicate is compared with the log, and a difference makes the producer abort. Besides, `LateWrites` refuses the batches and offsets of a connection that has been quiet for half a second across an abort, until it repeats one.
+**Fix.** In an epoch that several transactions share, every duplicate is compared with the log, and a difference makes the producer abort. Besides, `LateWrites` refuses the batches and offsets of each connection after an abort, until it repeats one.
 
 **Cost.** With the older protocol, one retry on each such connection, also after a change of coordinator. A duplicate takes a read of the log. The reply of a coordinator has a new ignorable field.
 
-**What is left.** [TX4](tx4-late-batch-joins-the-next.md): a late write can still be added to the next transaction, if its connection was opened or used within that half second, or while the coordinator runs 0.4.0.
+**What is left.** [TX4](tx4-late-batch-joins-the-next.md): a late write can still be added to the next transaction, if it comes twice on one connection, or while the coordinator runs 0.4.0.
 
 **Test.** `TransactionApisTest.aLateBatchCannotPassForALaterBatchOfTheNextTransaction` and `writesThatACutHeldUpAcrossAnAbortStayOutOfTheNextTransaction`.

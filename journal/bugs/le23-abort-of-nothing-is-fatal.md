@@ -2,12 +2,10 @@
 
 **Found by** a tester, a model, on 0.4.0.
 
-**How it showed.** AddPartitionsToTxn was lost, and the abort got `INVALID_TXN_STATE`.
+**How it showed.** AddPartitionsToTxn was lost, and the abort got `INVALID_TXN_STATE`. Kafka does the same.
 
-**Cause.** It was taken for an abort of the last transaction, which had committed.
+**Cause.** It is taken for an abort of the last transaction, which has committed.
 
-**Fix.** It is granted, and changes nothing. In an epoch's first transaction it now counts as that transaction, so that a late copy cannot end the next.
+**What is left.** All of it. The two requests have the same bytes. To grant both was tried, and acknowledged the abort of a committed transaction ([TD4](td4-abort-granted-after-commit.md)), which is worse. In an epoch's first transaction an abort of nothing is granted, and counts as that transaction.
 
-**Cost.** The older protocol cannot tell it from an abort that follows a commit of the same transaction. That is granted too, and the commit stands.
-
-**Test.** `TransactionsTest.theOlderProtocolMayAbortATransactionThatNeverReachedItsCoordinator`.
+**Test.** `TransactionsTest.theOlderProtocolMayAbortATransactionThatNeverReachedItsCoordinator`, which is expected to fail.

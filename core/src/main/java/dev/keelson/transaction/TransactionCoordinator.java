@@ -8,7 +8,9 @@ import dev.keelson.record.ChangeLog;
 import dev.keelson.transaction.TransactionReply.Description;
 import dev.keelson.transaction.TransactionalId.Decision;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,10 +37,12 @@ final class TransactionCoordinator {
   private static final long SAVE_COMPLETION_AFTER_MILLIS = 500;
 
   private static final long MAX_WAIT_FOR_MARKERS_NANOS = Nanos.seconds(1);
-  private static final long LOOK_FOR_MARKERS_NANOS = Nanos.millis(5);
 
   /** Keeps the clock from going back far at a change of leader, which would put timeouts off. */
   private static final long SAVE_CLOCK_AFTER_MILLIS = 5_000;
+
+  /** An answer that is sent once its ID has all its markers, or else at the deadline. */
+  private record Held(long deadlineNanos, Runnable send) {}
 
   private final Loop loop;
   private final LeaderHandle leadership;
@@ -52,6 +56,8 @@ final class TransactionCoordinator {
 
   /** An ID's markers go to groups in order, since a later offset must replace an earlier one. */
   private final Map<String, Queue<Runnable>> turnsAtGroups = new HashMap<>();
+
+  private final Map<TransactionalId, List<Held>> awaitingMarkers = new LinkedHashMap<>();
 
   private boolean isLoaded;
   private volatile List<Description> lasting = List.of();
@@ -120,11 +126,7 @@ final class TransactionCoordinator {
     }
     unanswered.add(asker);
     TransactionReply reply = rules.apply(request);
-    long deadlineNanos = loop.nanos() + MAX_WAIT_FOR_MARKERS_NANOS;
-    Runnable send =
-        request instanceof TransactionRequest.Init init && reply.error() == Errors.NONE
-            ? () -> answerAfterMarkers(init.holder().id(), asker, reply, deadlineNanos)
-            : () -> answer(asker, reply);
+    Runnable send = () -> answerInDueTime(request, asker, reply);
     // A deposed leader's answer may be stale. A commit of what is appended from now on shows that
     // this one still leads.
     log.whenSaved(
@@ -135,18 +137,39 @@ final class TransactionCoordinator {
                     leads -> (leads ? send : (Runnable) this::sendAskersOnIfOver).run()));
   }
 
-  /** A new holder reads what its predecessor has committed, and so must find all of that. */
+  /**
+   * Whoever hears of a commit must find all of it, and so must a new holder of the ID. While a
+   * participant lacks its marker, they get an error that clients retry.
+   */
+  private void answerInDueTime(
+      TransactionRequest request, Consumer<TransactionReply> asker, TransactionReply reply) {
+    boolean isGranted = reply.error() == Errors.NONE;
+    if (isGranted && request instanceof TransactionRequest.Init init) {
+      answerAfterMarkers(init.holder().id(), asker, reply, Errors.CONCURRENT_TRANSACTIONS);
+    } else if (isGranted && request instanceof TransactionRequest.End end && end.commits()) {
+      answerAfterMarkers(end.holder().id(), asker, reply, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    } else {
+      answer(asker, reply);
+    }
+  }
+
   private void answerAfterMarkers(
-      String name, Consumer<TransactionReply> asker, TransactionReply reply, long deadlineNanos) {
+      String name, Consumer<TransactionReply> asker, TransactionReply reply, Errors notYet) {
     TransactionalId id = ids.named(name);
     if (id == null || id.decisions.isEmpty()) {
       answer(asker, reply);
-    } else if (loop.nanos() >= deadlineNanos) {
-      boolean hidesCommit = id.decisions.stream().anyMatch(Decision::commits);
-      answer(asker, hidesCommit ? TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS) : reply);
-    } else {
-      loop.schedule(
-          LOOK_FOR_MARKERS_NANOS, () -> answerAfterMarkers(name, asker, reply, deadlineNanos));
+      return;
+    }
+    Runnable send = () -> answer(asker, id.hidesCommit() ? TransactionReply.of(notYet) : reply);
+    awaitingMarkers
+        .computeIfAbsent(id, _ -> new ArrayList<>(1))
+        .add(new Held(loop.nanos() + MAX_WAIT_FOR_MARKERS_NANOS, send));
+  }
+
+  private void sendHeldAnswers(TransactionalId id) {
+    List<Held> held = awaitingMarkers.remove(id);
+    if (held != null) {
+      held.forEach(each -> each.send.run());
     }
   }
 
@@ -191,6 +214,9 @@ final class TransactionCoordinator {
           if (left.decrementAndGet() == 0) {
             rules.onAllMarked(id, decision);
             gate.onWritten();
+            if (id.decisions.isEmpty() || (decision.commits() && !id.hidesCommit())) {
+              sendHeldAnswers(id);
+            }
           }
         };
     markers.insist(
@@ -236,6 +262,11 @@ final class TransactionCoordinator {
       onOver.accept(this);
       return;
     }
+    awaitingMarkers.entrySet().stream()
+        .filter(each -> each.getValue().getFirst().deadlineNanos <= loop.nanos())
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::sendHeldAnswers);
     if (isLoaded && log.unsentBytes() <= MAX_UNSENT_BYTES) {
       review(ids.active());
       ids.expireSome();

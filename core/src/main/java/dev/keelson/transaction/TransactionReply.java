@@ -12,9 +12,15 @@ import org.apache.kafka.common.protocol.Errors;
  * @param current the holder's present transaction, or its next
  * @param abortedBelow the serial that follows the last of its transactions that may have aborted
  *     within an epoch, or 0
+ * @param openMillis if an EndTxn is refused since it may be late, the least time for which the
+ *     transaction has been open. Otherwise -1.
  */
 public record TransactionReply(
-    Errors error, Transaction current, List<Description> descriptions, long abortedBelow) {
+    Errors error,
+    Transaction current,
+    List<Description> descriptions,
+    long abortedBelow,
+    long openMillis) {
   /** No leader has answered. The request may have been carried out all the same. */
   public static final TransactionReply NOT_HERE = of(Errors.NOT_COORDINATOR);
 
@@ -57,11 +63,25 @@ public record TransactionReply(
   }
 
   public static TransactionReply of(Errors error) {
-    return new TransactionReply(error, Transaction.firstOf(-1, -1), List.of(), 0);
+    return new TransactionReply(error, Transaction.firstOf(-1, -1), List.of(), 0, -1);
   }
 
   static TransactionReply of(List<Description> descriptions) {
-    return new TransactionReply(Errors.NONE, NOT_HERE.current, descriptions, 0);
+    return new TransactionReply(Errors.NONE, NOT_HERE.current, descriptions, 0, -1);
+  }
+
+  /** It has a {@code current} transaction only if that began under another coordinator. */
+  static TransactionReply describing(Description id, boolean isInherited) {
+    return new TransactionReply(
+        Errors.NONE, isInherited ? id.transaction : NOT_HERE.current, List.of(id), 0, -1);
+  }
+
+  static TransactionReply doubting(Transaction open, long openMillis) {
+    return new TransactionReply(Errors.CONCURRENT_TRANSACTIONS, open, List.of(), 0, openMillis);
+  }
+
+  public boolean namesTransaction() {
+    return !current.equals(NOT_HERE.current);
   }
 
   Encoder write(Encoder out) {
@@ -70,6 +90,7 @@ public record TransactionReply(
         .flag(false) // True would let a node of 0.4.0 store batches before it asks.
         .list(descriptions, each -> each.write(out))
         .ignorable(1, abortedBelow, 0L, out::number)
+        .ignorable(2, openMillis, -1L, out::number)
         .end();
   }
 
@@ -79,6 +100,10 @@ public record TransactionReply(
     in.flag();
     return in.end(
         new TransactionReply(
-            error, current, in.list(() -> Description.read(in)), in.tagged(1, in::number, 0L)));
+            error,
+            current,
+            in.list(() -> Description.read(in)),
+            in.tagged(1, in::number, 0L),
+            in.tagged(2, in::number, -1L)));
   }
 }

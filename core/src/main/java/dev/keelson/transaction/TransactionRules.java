@@ -9,13 +9,13 @@ import dev.keelson.transaction.TransactionalId.Decision;
 import dev.keelson.transaction.TransactionalId.Ending;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -80,9 +80,7 @@ final class TransactionRules {
       case TransactionRequest.End end -> end(end);
       case TransactionRequest.Inquire inquiry -> inquire(inquiry.transaction(), inquiry.asker());
       case TransactionRequest.Abort abort -> abort(abort.producerId(), abort.epoch());
-      case TransactionRequest.Describe(String name) ->
-          TransactionReply.of(
-              Stream.ofNullable(ids.named(name)).map(id -> id.describe(true)).toList());
+      case TransactionRequest.Describe(String name) -> describe(name);
       case TransactionRequest.ListAfter(_, String name) ->
           TransactionReply.of(
               ids.after(name)
@@ -90,6 +88,14 @@ final class TransactionRules {
                   .map(id -> id.describe(false))
                   .toList());
     };
+  }
+
+  private TransactionReply describe(String name) {
+    TransactionalId id = ids.named(name);
+    if (id == null) {
+      return TransactionReply.of(List.of());
+    }
+    return TransactionReply.describing(id.describe(true), id.isInherited);
   }
 
   private TransactionReply ifHeld(Holder holder, Function<TransactionalId, TransactionReply> then) {
@@ -143,7 +149,11 @@ final class TransactionRules {
     if (isOvertaken(origin, id) || (!id.isOpen() && id.decisions.size() >= MAX_DECISIONS)) {
       return TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS);
     }
-    id.origin = origin.equals(Origin.NONE) ? id.origin : origin;
+    if (!origin.equals(Origin.NONE)) {
+      // If two connections add to one transaction, either may be the one that is late.
+      id.origin =
+          !id.isOpen() || origin.connection() == id.origin.connection() ? origin : Origin.NONE;
+    }
     if (id.participants.include(more)) {
       return id.granted();
     }
@@ -198,10 +208,8 @@ final class TransactionRules {
   private TransactionReply endWithinEpoch(TransactionalId id, Ending wanted, Origin origin) {
     boolean isFirstOfEpoch = !id.current.sharesEpoch();
     if (!id.isOpen() && !isFirstOfEpoch) {
-      // A repeat, or the abort of a transaction none of whose requests has arrived.
-      return wanted == Ending.ABORTED || id.ending == wanted
-          ? id.granted()
-          : TransactionReply.of(Errors.INVALID_TXN_STATE);
+      // An abort may mean the transaction that has just committed, and must not seem to undo it.
+      return id.ending == wanted ? id.granted() : TransactionReply.of(Errors.INVALID_TXN_STATE);
     } else if (isOvertaken(origin, id)) {
       return TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS);
     }
@@ -210,7 +218,7 @@ final class TransactionRules {
         origin.connection() == id.doubted.connection() && origin.number() > id.doubted.number();
     if (!isFirstOfEpoch && origin.connection() != id.origin.connection() && !isRetry) {
       id.doubted = origin;
-      return TransactionReply.of(Errors.CONCURRENT_TRANSACTIONS);
+      return TransactionReply.doubting(id.current, clock.millis() - id.beganMillis);
     }
     id.origin = origin;
     if (wanted == Ending.ABORTED) {
@@ -296,6 +304,7 @@ final class TransactionRules {
     }
     id.participants = Participants.NONE;
     id.doubted = Origin.NONE;
+    id.isInherited = false;
     id.previous = id.current;
     id.ending = ending;
     id.current = next;

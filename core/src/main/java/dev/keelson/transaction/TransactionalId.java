@@ -66,6 +66,9 @@ final class TransactionalId {
   /** See {@link TransactionReply}. It is not stored, so a new coordinator assumes the worst. */
   long abortedBelow;
 
+  /** Whether the open transaction began under another coordinator. It is not stored. */
+  boolean isInherited;
+
   /** The lowest leader epoch since the last recovery of the coordinator's partition. */
   int recoveryEpoch;
 
@@ -90,6 +93,11 @@ final class TransactionalId {
     return !isOpen() && decisions.isEmpty();
   }
 
+  /** Whether readers may still lack a transaction that has committed. */
+  boolean hidesCommit() {
+    return decisions.stream().anyMatch(Decision::commits);
+  }
+
   /** The producer IDs that a participant may ask about. */
   List<Long> producerIds() {
     return Stream.concat(Stream.of(current), decisions.stream().map(Decision::transaction))
@@ -110,7 +118,7 @@ final class TransactionalId {
 
   TransactionReply granted() {
     return new TransactionReply(
-        Errors.NONE, current, List.of(), current.sharesEpoch() ? abortedBelow : 0);
+        Errors.NONE, current, List.of(), current.sharesEpoch() ? abortedBelow : 0, -1);
   }
 
   Description describe(boolean withParticipants) {
@@ -151,6 +159,7 @@ final class TransactionalId {
     var id = new TransactionalId(name, in.text(), Transaction.read(in));
     id.abortedBelow = id.current.serial();
     id.participants = Participants.read(in);
+    id.isInherited = id.isOpen();
     id.previous = Transaction.read(in);
     id.origin = Origin.read(in);
     id.ending = in.constant(Ending.values());

@@ -185,6 +185,10 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
         : cluster.metadata().node(cluster.isUp(leader.node()) ? leader.node() : cluster.self());
   }
 
+  public @Nullable Node thisNode() {
+    return cluster.metadata().node(cluster.self());
+  }
+
   /**
    * The partitions whose IDs this node lists, or null while one has no leader that is up. A client
    * asks every node, and nodes hear of a new leader at different times. So the old one goes on

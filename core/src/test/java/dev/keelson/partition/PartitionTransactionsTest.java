@@ -68,6 +68,17 @@ class PartitionTransactionsTest {
   }
 
   @Test
+  void aBatchIsNoDuplicateOfAnEqualOneThatAnAbortedTransactionStoredLate() {
+    var aborted = new Transaction(16, 1);
+    var next = new Transaction(16, 2);
+    write(next, "debit");
+    write(aborted, "credit");
+
+    assertThat(publish(next, SimBatches.transactional(16, (short) 0, 1, 5, "credit")))
+        .isInstanceOf(Outcome.Reused.class);
+  }
+
+  @Test
   void aBatchThatComesAfterItsCommitCanBeAbortedAlone() {
     var transaction = new Transaction(16, 0);
     write(transaction, "in time");
@@ -217,13 +228,15 @@ class PartitionTransactionsTest {
   }
 
   private void save(Transaction transaction, ByteBuffer batch) {
-    Outcome outcome =
-        this.<Outcome>ask(
-            (core, reply) ->
-                core.partitions()
-                    .publish(cluster.partitionOf(stream), transaction.serial(), batch, reply),
-            new Outcome.Unknown());
-    assertThat(outcome).isInstanceOf(Outcome.Saved.class);
+    assertThat(publish(transaction, batch)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private Outcome publish(Transaction transaction, ByteBuffer batch) {
+    return this.<Outcome>ask(
+        (core, reply) ->
+            core.partitions()
+                .publish(cluster.partitionOf(stream), transaction.serial(), batch, reply),
+        new Outcome.Unknown());
   }
 
   private List<String> readMessages() {

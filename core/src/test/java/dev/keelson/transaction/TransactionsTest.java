@@ -137,7 +137,6 @@ class TransactionsTest {
   }
 
   @Test
-  @KnownBug(id = "J15", failsWith = "a read after the acknowledgment")
   void aReadThatBeginsAfterACommitsAcknowledgmentHasIt() {
     Holder holder = init("a", TIMEOUT_MILLIS);
     write(holder, 0, "committed");
@@ -148,17 +147,16 @@ class TransactionsTest {
   }
 
   @Test
-  @KnownBug(id = "KA6", failsWith = "CONCURRENT_TRANSACTIONS")
-  void theOlderProtocolCommitsAtOnceOnAConnectionThatIsNewerThanTheTransaction() {
+  void aCommitIsAcknowledgedOnlyOnceAParticipantThatWasDownHasItsMarker() {
     Holder holder = init("a", TIMEOUT_MILLIS);
-    writeInOlderProtocol(holder, 0, "one");
-    ask(new TransactionRequest.End(holder, true, false, via.nextOrigin()));
-    writeInOlderProtocol(holder, 1, "two");
+    SimNode down = joinPartitionThatGoesDown(holder);
 
-    via = nodes.connect(cluster.node(2));
+    assertThat(end(holder, true).error()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(end(holder, true).error()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    down.start();
+    cluster.runFor(seconds(5));
 
-    assertThat(ask(new TransactionRequest.End(holder, true, false, via.nextOrigin())).error())
-        .isEqualTo(Errors.NONE);
+    assertThat(end(holder, true).error()).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -181,33 +179,48 @@ class TransactionsTest {
     return down;
   }
 
+  /** On the wire this is the same as an abort of the transaction that has committed. */
   @Test
+  @KnownBug(id = "LE23", failsWith = "INVALID_TXN_STATE")
   void theOlderProtocolMayAbortATransactionThatNeverReachedItsCoordinator() {
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    writeInOlderProtocol(holder, 0, "one");
+    ask(new TransactionRequest.End(holder, true, false, via.nextOrigin()));
+
+    assertThat(ask(new TransactionRequest.End(holder, false, false, via.nextOrigin())).error())
+        .isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void anAbortOfATransactionThatHasCommittedIsRefused() {
     Holder holder = init("a", TIMEOUT_MILLIS);
     writeInOlderProtocol(holder, 0, "one");
     var commit = new TransactionRequest.End(holder, true, false, via.nextOrigin());
     ask(commit);
 
     assertThat(ask(new TransactionRequest.End(holder, false, false, via.nextOrigin())).error())
-        .isEqualTo(Errors.NONE);
+        .isEqualTo(Errors.INVALID_TXN_STATE);
 
     assertThat(ask(commit).error()).as("a repeat of the commit").isEqualTo(Errors.NONE);
     assertThat(read()).containsExactly("one");
   }
 
   @Test
-  @KnownBug(id = "J12", failsWith = "two late commits")
-  void twoLateCommitsOnOneConnectionDoNotEndTheNextTransaction() {
+  void aLateRequestToJoinDoesNotLetTheLateCommitBehindItEndTheNextTransaction() {
     Holder holder = init("a", TIMEOUT_MILLIS);
     writeInOlderProtocol(holder, 0, "one");
-    var late = List.of(via.nextOrigin(), via.nextOrigin());
+    var lateJoin =
+        new TransactionRequest.Join(
+            holder, Participants.ofPartitions(List.of(orders)), via.nextOrigin());
+    var lateCommit = new TransactionRequest.End(holder, true, false, via.nextOrigin());
     via = nodes.connect(cluster.node(2));
     ask(new TransactionRequest.End(holder, true, false, via.nextOrigin()));
     writeInOlderProtocol(holder, 1, "two");
 
-    late.forEach(origin -> ask(new TransactionRequest.End(holder, true, false, origin)));
+    ask(lateJoin);
+    ask(lateCommit);
 
-    assertThat(read()).as("two late commits").containsExactly("one");
+    assertThat(read()).containsExactly("one");
   }
 
   @Test
@@ -313,8 +326,10 @@ class TransactionsTest {
     assertThat(read()).containsExactly("one");
   }
 
-  @Test
-  void aTransactionTakesTwoSyncsWhileItsCoordinatorsDiskIsFrozen() {
+  /** Its partition joins, its batch and its decision are saved, and a commit awaits its marker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTransactionTakesOneSyncForEachStepWhileItsCoordinatorsDiskIsFrozen(boolean commits) {
     Holder holder = after(end(init("a", TIMEOUT_MILLIS), true));
     write(holder, 0, "first");
     holder = after(end(holder, true));
@@ -327,9 +342,9 @@ class TransactionsTest {
     cluster.node(requireNonNull(nodes.on(cluster.node(1)).nodeFor("a")).id()).disk().freeze();
     beforeNanos = cluster.nanos();
     write(holder, 0, "second");
-    assertThat(end(holder, true).error()).isEqualTo(Errors.NONE);
+    assertThat(end(holder, commits).error()).isEqualTo(Errors.NONE);
 
-    assertThat(cluster.nanos() - beforeNanos).isLessThan(3 * publishNanos);
+    assertThat(cluster.nanos() - beforeNanos).isLessThan((commits ? 4 : 3) * publishNanos);
   }
 
   @Test

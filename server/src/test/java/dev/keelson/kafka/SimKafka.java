@@ -74,13 +74,19 @@ public final class SimKafka {
     return ask(node, channel, request.highestSupportedVersion(), request);
   }
 
-  static AbstractResponse ask(
+  static RequestHeader send(
       SimNode node, EmbeddedChannel channel, short version, ApiMessage request) {
     var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, "test", 1);
     ByteBuffer body =
         RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
     ByteBuf sent = Unpooled.buffer().writeInt(body.remaining()).writeBytes(body);
     node.loop().execute(() -> channel.writeInbound(sent));
+    return header;
+  }
+
+  static AbstractResponse ask(
+      SimNode node, EmbeddedChannel channel, short version, ApiMessage request) {
+    RequestHeader header = send(node, channel, version, request);
     node.simulation.await("an answer", () -> !channel.outboundMessages().isEmpty());
     ByteBuf frame = channel.readOutbound();
     try {

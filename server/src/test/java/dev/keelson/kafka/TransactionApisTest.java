@@ -32,6 +32,7 @@ import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -164,6 +165,7 @@ class TransactionApisTest {
     addPartition(3);
 
     sequence = 0;
+    assertThat(produce(11, "new")).as("perhaps late").containsOnly(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(produce(11, "new")).containsOnly(Errors.UNKNOWN_PRODUCER_ID);
     sequence = 1;
     assertThat(produce(11, "next")).containsOnly(Errors.NONE);
@@ -227,9 +229,107 @@ class TransactionApisTest {
     assertThat(fetchOffset(true).committedOffset()).isEqualTo(-1);
   }
 
-  /** Its connection reaches the node only after the abort, so nothing shows that it is late. */
   @Test
-  @KnownBug(id = "TX4", failsWith = "a late batch")
+  void aRetryThatIsHeldUpAcrossASecondAbortStaysOutOfTheNextTransaction() {
+    var cut = new Client(cluster.leaderOf(ORDERS));
+    cluster.runFor(seconds(1));
+    for (int aborts = 0; aborts < 2; aborts++) {
+      addPartition(3);
+      end(3, false);
+      addPartition(3);
+
+      assertThat(cut.errorsOf(11, request("aborted").setTransactionalId("a")))
+          .containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    }
+  }
+
+  @Test
+  void aRetryIsAdmittedHoweverManyWritesWereRefusedBehindIt() {
+    addPartition(3);
+    end(3, false);
+    cluster.runFor(seconds(1));
+    addPartition(3);
+    for (sequence = 0; sequence < 300; sequence++) {
+      assertThat(produce(11, "wide")).containsOnly(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    sequence = 0;
+    assertThat(produce(11, "wide")).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void twoLateCommitsOnOneConnectionDoNotEndTheNextTransaction() {
+    var late = new Client(cluster.node(1));
+    commitOneAndWriteTwo();
+
+    for (int i = 0; i < 2 && late.channel.isOpen(); i++) {
+      SimKafka.send(late.node, late.channel, (short) 3, ending(true));
+      cluster.runFor(millis(300));
+    }
+
+    assertThat(committedValues()).contains("one").doesNotContain("two");
+  }
+
+  /** A proxy that connects late makes a late commit look just the same. */
+  @Test
+  @KnownBug(id = "KA6", failsWith = "CONCURRENT_TRANSACTIONS")
+  void theOlderProtocolCommitsAtOnceOnAConnectionThatIsNewerThanTheTransaction() {
+    commitOneAndWriteTwo();
+    cluster.runFor(millis(300));
+
+    assertThat(new Client(cluster.node(2)).errorsOf(1, ending(true))).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void aClientThatLooksUpItsMovedCoordinatorCommitsAtOnceOnAnOldConnection() {
+    List<Client> idle = cluster.nodes().stream().map(Client::new).toList();
+    commitOneAndWriteTwo();
+    int former = client.findCoordinator();
+    cluster.node(former).crash();
+    cluster.runFor(seconds(5));
+
+    int named = idle.get(former % 3).findCoordinator();
+
+    assertThat(idle.get(named - 1).errorsOf(1, ending(true))).containsOnly(Errors.NONE);
+  }
+
+  @Test
+  void aCommitGetsNoErrorWhileMostDisksAreFrozenForTenSeconds() {
+    commitOneAndWriteTwo();
+    cluster.followersOf(ORDERS).forEach(node -> node.disk().freeze());
+    cluster.after(seconds(10), () -> cluster.nodes().forEach(node -> node.disk().thaw()));
+
+    assertThat(end(1, true)).containsOnly(Errors.NONE);
+  }
+
+  private void commitOneAndWriteTwo() {
+    addPartition(3);
+    produce(11, "one");
+    end(3, true);
+    addPartition(3);
+    produce(11, "two");
+  }
+
+  private List<String> committedValues() {
+    return KafkaRequests.values(client.fetch(IsolationLevel.READ_COMMITTED).records());
+  }
+
+  /** The second copy looks like a living client's answer to the refusal of the first. */
+  @Test
+  @KnownBug(id = "TX4", failsWith = "two late copies")
+  void twoLateCopiesOfABatchOnOneConnectionStayOutOfTheNextTransaction() {
+    var late = new Client(cluster.leaderOf(ORDERS));
+    addPartition(3);
+    end(3, false);
+    addPartition(3);
+    late.ask(11, request("aborted").setTransactionalId("a"));
+    late.ask(11, request("aborted").setTransactionalId("a"));
+    end(3, true);
+
+    assertThat(committedValues()).as("two late copies").doesNotContain("aborted");
+  }
+
+  @Test
   void aLateBatchOfTheOlderProtocolStaysOutOfATransactionThatWritesNothingThere() {
     addPartition(3);
     ProduceRequestData late = request("aborted").setTransactionalId("a");
@@ -410,14 +510,16 @@ class TransactionApisTest {
     return client.errorsOf(version, request);
   }
 
+  private EndTxnRequestData ending(boolean commits) {
+    return new EndTxnRequestData()
+        .setTransactionalId("a")
+        .setProducerId(producer.producerId())
+        .setProducerEpoch(producer.producerEpoch())
+        .setCommitted(commits);
+  }
+
   private Set<Errors> end(int version, boolean commits) {
-    var request =
-        new EndTxnRequestData()
-            .setTransactionalId("a")
-            .setProducerId(producer.producerId())
-            .setProducerEpoch(producer.producerEpoch())
-            .setCommitted(commits);
-    var response = (EndTxnResponseData) client.ask(version, request).data();
+    var response = (EndTxnResponseData) client.ask(version, ending(commits)).data();
     if (response.producerEpoch() > 0) {
       producer.setProducerEpoch(response.producerEpoch());
       sequence = 0;
@@ -487,6 +589,11 @@ class TransactionApisTest {
       for (byte type = 0; type < 2; type++) {
         ask(3, new FindCoordinatorRequestData().setKeyType(type).setKey("a"));
       }
+    }
+
+    int findCoordinator() {
+      var request = new FindCoordinatorRequestData().setKeyType((byte) 1).setKey("a");
+      return ((FindCoordinatorResponseData) ask(2, request).data()).nodeId();
     }
 
     PartitionData fetch(IsolationLevel level) {

@@ -4,6 +4,7 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
+import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.record.decode.RecordReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -158,6 +159,9 @@ final class RetryComparison extends Comparison {
   }
 
   private boolean matches(ByteBuffer stored, int number) throws IOException {
+    if (isOfAnotherTransaction(stored)) {
+      return false;
+    }
     try (var records = RecordReader.ofStored(Payload.batch(stored))) {
       while (records.next() && number + records.offsetDelta() < end) {
         scans.charge(records.recordBytes());
@@ -171,6 +175,13 @@ final class RetryComparison extends Comparison {
       }
     }
     return true;
+  }
+
+  /** Equal messages will not do then, since they end as that transaction does. */
+  private boolean isOfAnotherTransaction(ByteBuffer stored) {
+    return Payload.isTransactional(stored)
+        && !TransactionalBatches.transactionOf(stored)
+            .equals(TransactionalBatches.transactionOf(publish.payload()));
   }
 
   private long[] sentDigests() throws IOException {

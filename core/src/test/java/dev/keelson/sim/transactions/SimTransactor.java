@@ -75,7 +75,7 @@ final class SimTransactor {
   }
 
   private static TransactionReply carrying(long offset) {
-    return new TransactionReply(Errors.NONE, new Transaction(0, offset), List.of(), 0);
+    return new TransactionReply(Errors.NONE, new Transaction(0, offset), List.of(), 0, -1);
   }
 
   private void adopt(Transaction next) {
@@ -204,7 +204,8 @@ final class SimTransactor {
   private void onReply(TransactionReply reply, Runnable again, Consumer<TransactionReply> done) {
     switch (reply.error()) {
       case NONE -> done.accept(reply);
-      case CONCURRENT_TRANSACTIONS -> simulation.after(millis(10), again);
+      case CONCURRENT_TRANSACTIONS, COORDINATOR_LOAD_IN_PROGRESS ->
+          simulation.after(millis(10), again);
       case NOT_COORDINATOR -> {
         connection.close();
         connection = workload.nodes.connect(dice.pick(simulation.nodes()));

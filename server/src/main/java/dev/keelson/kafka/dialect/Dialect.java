@@ -10,6 +10,7 @@ import static dev.keelson.kafka.dialect.Quirk.MERGES_GROUP_LISTS;
 import static dev.keelson.kafka.dialect.Quirk.NAMES_MEMBER_WITHOUT_JOINING;
 import static dev.keelson.kafka.dialect.Quirk.RENUMBERS_AFTER_GAP;
 import static dev.keelson.kafka.dialect.Quirk.RESETS_OFFSETS_ONCE;
+import static dev.keelson.kafka.dialect.Quirk.RETRIES_END_OF_TRANSACTION;
 import static dev.keelson.kafka.dialect.Quirk.RETRIES_GROUP_DELETIONS;
 import static dev.keelson.kafka.dialect.Quirk.RETRIES_NETWORK_ERROR;
 import static dev.keelson.kafka.dialect.Quirk.SHOWS_COORDINATOR_ERROR;
@@ -41,11 +42,13 @@ public final class Dialect {
               RENUMBERS_AFTER_GAP,
               SHOWS_COORDINATOR_ERROR,
               RETRIES_GROUP_DELETIONS,
+              RETRIES_END_OF_TRANSACTION,
               TRIES_LEADER_BESIDE_ERROR,
               MERGES_GROUP_LISTS),
           new Dialect(
               ".*rdkafka.*|confluent-kafka.*|karafka.*",
               INSISTS_ON_OLDEST_BATCH,
+              RETRIES_END_OF_TRANSACTION,
               NAMES_MEMBER_WITHOUT_JOINING,
               RESETS_OFFSETS_ONCE,
               CHANGES_METADATA_ONCE,
@@ -55,11 +58,16 @@ public final class Dialect {
           new Dialect(
               "kafka-python.*",
               INSISTS_ON_OLDEST_BATCH,
+              RETRIES_END_OF_TRANSACTION,
               NAMES_MEMBER_WITHOUT_JOINING,
               CHANGES_METADATA_ONCE),
           // librdkafka goes by many more names. Allowing for these of its quirks harms no other
           // client.
-          new Dialect(".+", INSISTS_ON_OLDEST_BATCH, NAMES_MEMBER_WITHOUT_JOINING));
+          new Dialect(
+              ".+",
+              INSISTS_ON_OLDEST_BATCH,
+              RETRIES_END_OF_TRANSACTION,
+              NAMES_MEMBER_WITHOUT_JOINING));
 
   private final Pattern softwareNames;
   private final Set<Quirk> quirks = EnumSet.noneOf(Quirk.class);

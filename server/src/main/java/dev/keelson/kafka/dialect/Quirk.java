@@ -35,6 +35,9 @@ public enum Quirk {
   /** It repeats the deletion of a group, or of offsets, when the coordinator says to ask again. */
   RETRIES_GROUP_DELETIONS,
 
+  /** It repeats an EndTxn that gets a retriable error. kafkajs, which gives no name, does not. */
+  RETRIES_END_OF_TRANSACTION,
+
   /** Its admin call that commits a group's offsets is never repeated, whatever the error. */
   RESETS_OFFSETS_ONCE,
 

@@ -5,6 +5,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.transactions.TransactionRelay;
 import dev.keelson.transaction.Transactions;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
@@ -42,7 +43,10 @@ record FindCoordinatorApi(Groups groups, Transactions transactions)
     if (keys.stream().noneMatch(key -> errorFor(call, request.keyType(), key) == Errors.NONE)) {
       answer.run();
     } else if (isForTransactions(request.keyType())) {
-      transactions.prepare(answer);
+      transactions.prepare(
+          batched || call.client().has(Quirk.RETRIES_END_OF_TRANSACTION)
+              ? answer
+              : () -> answerAfterAsking(call, request.key()));
     } else {
       groups.prepare(answer);
     }
@@ -57,7 +61,24 @@ record FindCoordinatorApi(Groups groups, Transactions transactions)
     if (error != Errors.NONE) {
       return result.setErrorCode(error.code());
     }
-    Node node = isForTransactions(keyType) ? transactions.nodeFor(key) : groups.nodeFor(key);
+    return naming(
+        isForTransactions(keyType) ? transactions.nodeFor(key) : groups.nodeFor(key), key);
+  }
+
+  /** See {@link TransactionRelay#lookUp}. */
+  private void answerAfterAsking(Call call, String id) {
+    TransactionRelay.lookUp(
+        transactions,
+        call,
+        id,
+        reply -> {
+          Node node = reply.namesTransaction() ? transactions.thisNode() : transactions.nodeFor(id);
+          call.reply(single(naming(reply.error() == Errors.NONE ? node : null, id)));
+        });
+  }
+
+  private static Coordinator naming(@Nullable Node node, String key) {
+    var result = new Coordinator().setKey(key).setNodeId(-1).setPort(-1);
     return node == null
         ? result.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
         : result.setNodeId(node.id()).setHost(node.kafka().bareHost()).setPort(node.kafka().port());

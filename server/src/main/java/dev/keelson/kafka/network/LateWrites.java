@@ -1,29 +1,22 @@
 package dev.keelson.kafka.network;
 
-import dev.keelson.loop.Nanos;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * Keeps one connection's late batches or offsets out of a later transaction. In the older protocol
  * they do not name theirs, and a kernel goes on sending for a socket that its client has closed. So
- * a connection that has been quiet across an abort is refused until it repeats a refused write,
- * which only a living client does.
+ * after each abort a connection is refused until it repeats a refused write, as a living client
+ * does.
  */
 public final class LateWrites {
-  /** A client waits longer than this before it gives a connection up. */
-  private static final long FRESH_NANOS = Nanos.millis(500);
+  private static final int FIRST_REMEMBERED = 64;
 
-  private static final int MAX_REFUSED = 64;
-
-  private final SequencedSet<Long> refused = new LinkedHashSet<>();
-  private long admittedSerial = -1;
-  private long admittedAtNanos;
-
-  public LateWrites(long openedAtNanos) {
-    admittedAtNanos = openedAtNanos;
-  }
+  private final Set<Long> refused = new HashSet<>();
+  private long refusals;
+  private long refusedForAbortBelow;
+  private long admittedSerial;
 
   /**
    * Whether a request may join the transaction with this serial.
@@ -31,21 +24,27 @@ public final class LateWrites {
    * @param abortedBelow the serial that follows the producer's last abort, or 0
    * @param writes a hash for each of the request's writes, which a retry has too
    */
-  public boolean admit(long serial, long abortedBelow, List<Long> writes, long nowNanos) {
-    boolean isInDoubt =
-        abortedBelow > Math.max(0, admittedSerial) && nowNanos - admittedAtNanos >= FRESH_NANOS;
-    if (isInDoubt && writes.stream().noneMatch(refused::contains)) {
-      for (long write : writes) {
-        refused.add(write);
-        if (refused.size() > MAX_REFUSED) {
-          refused.removeFirst();
-        }
-      }
+  public boolean admit(long serial, long abortedBelow, List<Long> writes) {
+    if (abortedBelow != refusedForAbortBelow) {
+      refusedForAbortBelow = abortedBelow;
+      refused.clear();
+      refusals = 0;
+    }
+    if (abortedBelow > admittedSerial && writes.stream().noneMatch(refused::contains)) {
+      writes.forEach(this::noteRefusal);
       return false;
     }
-    refused.clear();
     admittedSerial = serial;
-    admittedAtNanos = nowNanos;
     return true;
+  }
+
+  /**
+   * The first are retried first. They may all go to another node, so ever fewer of the later ones
+   * are remembered too.
+   */
+  private void noteRefusal(long write) {
+    if (++refusals <= FIRST_REMEMBERED || Long.bitCount(refusals) == 1) {
+      refused.add(write);
+    }
   }
 }

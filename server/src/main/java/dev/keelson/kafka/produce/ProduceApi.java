@@ -235,8 +235,8 @@ public final class ProduceApi implements Api<ProduceRequest> {
 
       private boolean mayBeLate(TransactionReply verdict) {
         return !producer
-            .lateWrites(call.connectionOpenedAtNanos())
-            .admit(verdict.current().serial(), verdict.abortedBelow(), writes, loop.nanos());
+            .lateWrites()
+            .admit(verdict.current().serial(), verdict.abortedBelow(), writes);
       }
 
       void refuse(Errors verdict) {

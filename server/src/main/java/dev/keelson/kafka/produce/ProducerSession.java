@@ -75,9 +75,9 @@ public final class ProducerSession {
     return key;
   }
 
-  LateWrites lateWrites(long openedAtNanos) {
+  LateWrites lateWrites() {
     if (lateWrites == null) {
-      lateWrites = new LateWrites(openedAtNanos);
+      lateWrites = new LateWrites();
     }
     return lateWrites;
   }

@@ -1,20 +1,29 @@
 package dev.keelson.kafka.transactions;
 
+import dev.keelson.kafka.dialect.Quirk;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Holder;
+import dev.keelson.transaction.TransactionRequest.Origin;
 import java.security.Signature;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.EndTxnRequest;
 
 /**
- * Commits or aborts a transaction. The answer comes once the decision is saved, and the markers
- * follow.
+ * Commits or aborts a transaction. An abort is answered once it is saved, and a commit once its
+ * markers are too.
  */
 record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
+  private static final long PATIENCE_NANOS = Nanos.seconds(60);
+  private static final long PAUSE_NANOS = Nanos.millis(20);
+
   @Override
   public Signature<EndTxnRequestData> signature() {
     return new Signature<>(ApiKeys.END_TXN, 0, 5, EndTxnRequestData::new);
@@ -22,22 +31,53 @@ record EndTxnApi(TransactionRelay relay) implements Api<EndTxnRequestData> {
 
   @Override
   public void handle(Call call, EndTxnRequestData request) {
+    ask(call, request, relay.originOf(call), relay.loop().nanos() + PATIENCE_NANOS);
+  }
 
+  private void ask(Call call, EndTxnRequestData request, Origin origin, long deadlineNanos) {
     var holder =
         new Holder(request.transactionalId(), request.producerId(), request.producerEpoch());
     boolean raisesEpoch = call.version() > EndTxnRequest.LAST_STABLE_VERSION_BEFORE_TRANSACTION_V2;
+    Loop loop = relay.loop();
     relay.send(
         call,
         TransactionRelay.refusalOf(call, holder.id()),
-        new TransactionRequest.End(holder, request.committed(), raisesEpoch, relay.originOf(call)),
-        reply ->
-            call.reply(
-                new EndTxnResponseData()
-                    .setErrorCode(
-                        TransactionRelay.codeOf(
-                            reply.error(),
-                            call.version() >= TransactionRelay.FIRST_VERSION_WITH_FENCED))
-                    .setProducerId(reply.current().producerId())
-                    .setProducerEpoch(reply.current().epoch())));
+        new TransactionRequest.End(holder, request.committed(), raisesEpoch, origin),
+        reply -> {
+          boolean isDoubted = reply.openMillis() >= 0;
+          if (isDoubted && reply.current().equals(TransactionRelay.lookedUpBy(call).get())) {
+            ask(call, request, relay.originOf(call), deadlineNanos);
+          } else if (isDoubted && mayBeOlderThanTransaction(call, reply)) {
+            call.disconnect();
+          } else if (!raisesEpoch && wouldGiveUp(call, reply) && loop.nanos() < deadlineNanos) {
+            loop.schedule(
+                PAUSE_NANOS, () -> call.attempt(() -> ask(call, request, origin, deadlineNanos)));
+          } else {
+            answer(call, reply);
+          }
+        });
+  }
+
+  /**
+   * The coordinator takes a repeat for a sign of life, but such a connection may have more late
+   * requests to come. A living client repeats its request on a new one.
+   */
+  private boolean mayBeOlderThanTransaction(Call call, TransactionReply reply) {
+    return relay.loop().nanos() - call.connectionOpenedAtNanos() > Nanos.millis(reply.openMillis());
+  }
+
+  private static boolean wouldGiveUp(Call call, TransactionReply reply) {
+    return (reply.error() == Errors.NOT_COORDINATOR
+            || reply.error() == Errors.COORDINATOR_LOAD_IN_PROGRESS)
+        && !call.client().has(Quirk.RETRIES_END_OF_TRANSACTION);
+  }
+
+  private static void answer(Call call, TransactionReply reply) {
+    boolean knowsFenced = call.version() >= TransactionRelay.FIRST_VERSION_WITH_FENCED;
+    call.reply(
+        new EndTxnResponseData()
+            .setErrorCode(TransactionRelay.codeOf(reply.error(), knowsFenced))
+            .setProducerId(reply.current().producerId())
+            .setProducerEpoch(reply.current().epoch()));
   }
 }

@@ -3,6 +3,7 @@ package dev.keelson.kafka.transactions;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.TransactionReply;
 import dev.keelson.transaction.TransactionRequest;
 import dev.keelson.transaction.TransactionRequest.Origin;
@@ -25,6 +26,34 @@ public record TransactionRelay(Loop loop, Transactions transactions) {
 
   private static final AttributeKey<AtomicReference<Origin>> LAST_ORIGIN =
       AttributeKey.valueOf("keelson.transactionOrigin");
+
+  private static final AttributeKey<AtomicReference<Transaction>> LOOKED_UP =
+      AttributeKey.valueOf("keelson.lookedUpTransaction");
+
+  /**
+   * A client that never retries EndTxn looks up its coordinator before it sends one. If that has
+   * moved, the request would come on another connection than the transaction's, and be refused as
+   * perhaps late. So such a client is told to stay on this connection, whose next requests are
+   * known to have been sent after the transaction began.
+   *
+   * @param done gets a reply that names the transaction if the client is to stay
+   */
+  public static void lookUp(
+      Transactions transactions, Call call, String id, Consumer<TransactionReply> done) {
+    call.holdLaterRequests();
+    transactions.ask(
+        new TransactionRequest.Describe(id),
+        reply ->
+            call.attempt(
+                () -> {
+                  lookedUpBy(call).set(reply.current());
+                  done.accept(reply);
+                }));
+  }
+
+  static AtomicReference<Transaction> lookedUpBy(Call call) {
+    return call.client().state(LOOKED_UP, _ -> new AtomicReference<>());
+  }
 
   /** The next place among the requests of the call's connection. */
   Origin originOf(Call call) {

@@ -34,6 +34,9 @@ import org.apache.kafka.common.resource.ResourceType;
 record TxnOffsetCommitApi(
     TransactionRelay relay, Groups groups, Cluster cluster, MetadataWaiters waiters)
     implements Api<TxnOffsetCommitRequestData> {
+  /** The only error of this call that kafkajs retries too. */
+  private static final Errors TRY_AGAIN = Errors.UNKNOWN_TOPIC_OR_PARTITION;
+
   private static final AttributeKey<LateWrites> LATE_WRITES =
       AttributeKey.valueOf("keelson.lateOffsets");
 
@@ -61,7 +64,7 @@ record TxnOffsetCommitApi(
                 asked,
                 reply -> {
                   if (reply.error() == Errors.NONE && mayBeLate(call, request, reply)) {
-                    call.reply(failed(request, Errors.COORDINATOR_LOAD_IN_PROGRESS));
+                    call.reply(failed(request, TRY_AGAIN));
                   } else if (reply.error() == Errors.NONE) {
                     commit(call, request, reply.current());
                   } else {
@@ -84,12 +87,11 @@ record TxnOffsetCommitApi(
   private static boolean mayBeLate(
       Call call, TxnOffsetCommitRequestData request, TransactionReply reply) {
     return !call.client()
-        .state(LATE_WRITES, _ -> new LateWrites(call.connectionOpenedAtNanos()))
+        .state(LATE_WRITES, _ -> new LateWrites())
         .admit(
             reply.current().serial(),
             reply.abortedBelow(),
-            List.of((long) request.topics().hashCode()),
-            call.loop().nanos());
+            List.of((long) request.topics().hashCode()));
   }
 
   private void commit(Call call, TxnOffsetCommitRequestData request, Transaction transaction) {

@@ -1,0 +1,15 @@
+# J12: Two late commits end the next transaction
+
+**Found by** a tester, a model, on 0.4.0.
+
+**How it showed.** With raw requests of the older protocol, two late EndTxn on one connection tore the next transaction.
+
+**Cause.** The second was taken for a living client's repeat of the first. A late AddPartitionsToTxn also made its connection the trusted one.
+
+**Fix.** The refusal says how long the transaction has been open, and the node closes a connection that may be older. A transaction that two connections have added to trusts neither.
+
+**Cost.** After a change of coordinator a client may have to connect again. The reply of a coordinator has another ignorable field.
+
+**What is left.** It takes both nodes to be newer than 0.4.0. A proxy that connects late defeats it if the client sends EndTxn twice on a connection that has never answered; Java and librdkafka wait for ApiVersions first.
+
+**Test.** `TransactionApisTest.twoLateCommitsOnOneConnectionDoNotEndTheNextTransaction`, and `TransactionsTest.aLateRequestToJoinDoesNotLetTheLateCommitBehindItEndTheNextTransaction`.
