@@ -1,5 +1,6 @@
 package dev.keelson.access;
 
+import java.util.function.Predicate;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.metadata.Topic;
 import java.util.List;
@@ -58,7 +59,7 @@ record Account(
         .and(fleets.on(operation, type, name, keys, device));
   }
 
-  boolean managesSomeTopic() {
-    return own.managesSomeTopic() || (device == null ? everyones : fleets).managesSomeTopic();
+  boolean isGranted(Predicate<Rules> byRules) {
+    return byRules.test(own) || byRules.test(device == null ? everyones : fleets);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.access;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.AccountKeys;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * loop may ask. What is decoded in the middle of a change is kept only under the old version.
  */
 public final class Accounts {
-  private record Trusted(Rules rules, List<Long> anchors) {
-    static final Trusted NOBODY = new Trusted(Rules.NONE, List.of());
+  private record Trusted(Rules rules, Map<Long, Long> anchors) {
+    static final Trusted NOBODY = new Trusted(Rules.NONE, Map.of());
   }
 
   /** What has been decoded of one version of the metadata. It has nothing for each device. */
@@ -164,7 +165,7 @@ public final class Accounts {
     boolean isUpheld =
         fleet == null
             ? account.credentials().stream().anyMatch(claim::restsOn)
-            : trusted(decoded(), fleet).anchors().contains(claim.anchor())
+            : trusted(decoded(), fleet).anchors().containsKey(claim.anchor())
                 && (claim.publishedKey() == 0 || published.keys().contains(claim.publishedKey()))
                 && !Revocation.anyCovers(claim, fleet, cluster.metadata());
     return isUpheld ? account : null;
@@ -172,7 +173,12 @@ public final class Accounts {
 
   /** Whether a rule lets the user create or configure a topic, whatever its name. */
   public boolean managesSomeTopic(String user) {
-    return account(user).managesSomeTopic();
+    return account(user).isGranted(Rules::managesSomeTopic);
+  }
+
+  /** Whether the user may read or write a topic, whatever its name. */
+  public boolean usesSomeTopic(String user) {
+    return isAdministrator(user) || account(user).isGranted(Rules::usesSomeTopic);
   }
 
   /** The topics that a user may describe under the present rules. Any thread may use the test. */
@@ -187,6 +193,15 @@ public final class Accounts {
   /** Below that level, some node may know a password only by {@link Credential#anchor}. */
   boolean knowsPasswordsBySalt() {
     return cluster.metadata().isOn(Feature.CLAIMS_BY_SALT);
+  }
+
+  /** A device's claim, as one that outlives a renewal of its authority or a restatement of its key. */
+  Claim byKey(Claim claim) {
+    String fleet = requireNonNull(AccountKeys.fleetOf(claim.user()));
+    Long anchor = trusted(decoded(), fleet).anchors().get(claim.anchor());
+    return anchor != null && cluster.metadata().isOn(Feature.CLAIMS_BY_KEY)
+        ? claim.restingOn(anchor)
+        : claim;
   }
 
   String nameForRules(String topic) {

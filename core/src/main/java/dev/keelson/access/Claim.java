@@ -60,6 +60,10 @@ public record Claim(
     return issuedMillis - (id.startsWith(TOKEN_ID) ? SKEW_MILLIS : 0) < millis;
   }
 
+  Claim restingOn(long newAnchor) {
+    return new Claim(user, newAnchor, publishedKey, id, issuedMillis, expiresMillis);
+  }
+
   public Claim withoutExpiry() {
     return new Claim(user, anchor, publishedKey, id, issuedMillis, NEVER);
   }

@@ -1,5 +1,16 @@
 package dev.keelson.access;
 
+import javax.security.auth.x500.X500Principal;
+import java.util.regex.MatchResult;
+import java.util.Map;
+import java.util.HexFormat;
+import java.util.HashMap;
+import java.security.cert.X509Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateException;
+import java.io.ByteArrayInputStream;
+import static java.util.stream.Collectors.joining;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.AccountKeys;
@@ -61,6 +72,9 @@ public record Fleet(List<String> authorities, NameField nameField, @Nullable Tok
   /** Nothing here separates or widens anything in a rule, a stored key or an MQTT topic. */
   private static final Pattern DEVICE_NAME = Pattern.compile("[A-Za-z0-9._@:|=~-]{1,128}");
 
+  /** The members that make up a public key (RFC 7638, section 3.2). */
+  private static final Pattern KEY_NUMBER = Pattern.compile("(?<=[{,])\"(crv|e|n|x|y)\":\"[^\"]*\"");
+
   public static boolean isName(String name) {
     return NAME.matcher(name).matches();
   }
@@ -73,11 +87,41 @@ public record Fleet(List<String> authorities, NameField nameField, @Nullable Tok
     return Hash.of(nameField + "\n" + authority);
   }
 
-  /** A {@link Claim} holds while its anchor is among these, so a new key disturbs no device. */
-  List<Long> anchors() {
-    Stream<Long> ofTokens =
-        tokens == null ? Stream.empty() : tokens.keys().stream().map(tokens::anchorOf);
-    return Stream.concat(authorities.stream().map(this::anchorOf), ofTokens).toList();
+  /**
+   * A {@link Claim} holds while its anchor is among these, so a new key disturbs no device. Each
+   * leads to the anchor that stands for the same public key in whatever text it is given.
+   */
+  Map<Long, Long> anchors() {
+    var anchors = new HashMap<Long, Long>();
+    authorities.forEach(each -> anchors.put(anchorOf(each), anchorOf(subjectAndKeyIn(each))));
+    if (tokens != null) {
+      for (String key : tokens.keys()) {
+        anchors.put(tokens.anchorOf(key), tokens.anchorOf(numbersIn(key)));
+      }
+    }
+    List.copyOf(anchors.values()).forEach(byKey -> anchors.put(byKey, byKey));
+    return anchors;
+  }
+
+  private static String subjectAndKeyIn(String authority) {
+    try {
+      var certificate =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(authority.getBytes(UTF_8)));
+      return certificate.getSubjectX500Principal().getName(X500Principal.CANONICAL)
+          + "\n"
+          + HexFormat.of().formatHex(certificate.getPublicKey().getEncoded());
+    } catch (CertificateException _) {
+      return authority; // No device can sign in with it.
+    }
+  }
+
+  /** A stored key's members are sorted, and have no white space. An address stands for itself. */
+  private static String numbersIn(String key) {
+    return key.startsWith("{")
+        ? KEY_NUMBER.matcher(key).results().map(MatchResult::group).collect(joining())
+        : key;
   }
 
   /** Whether one token could be of both fleets. */

@@ -29,7 +29,10 @@ public final class Identity implements Rights {
 
   /** The claim, in the form in which it may be stored. */
   public Claim claim() {
-    return stamp == null && accounts.knowsPasswordsBySalt() ? claim.bySalt() : claim;
+    if (stamp != null) {
+      return accounts.byKey(claim);
+    }
+    return accounts.knowsPasswordsBySalt() ? claim.bySalt() : claim;
   }
 
   /** A user's name, or {@code FLEET:DEVICE}. */

@@ -54,6 +54,7 @@ final class Rules {
   private final Map<String, List<Rule>> byExactName = new HashMap<>();
   private final List<Rule> byPattern = new ArrayList<>();
   private final boolean writesSomeTopic;
+  private final boolean readsSomeTopic;
   private final boolean managesSomeTopic;
 
   static Rules of(List<AclBinding> rules) {
@@ -70,6 +71,7 @@ final class Rules {
       }
     }
     writesSomeTopic = allowOnSomeTopic(rules, AclOperation.WRITE);
+    readsSomeTopic = allowOnSomeTopic(rules, AclOperation.READ);
     managesSomeTopic =
         allowOnSomeTopic(rules, AclOperation.CREATE)
             || allowOnSomeTopic(rules, AclOperation.ALTER_CONFIGS);
@@ -77,6 +79,10 @@ final class Rules {
 
   private static boolean allowOnSomeTopic(List<AclBinding> rules, AclOperation operation) {
     return rules.stream().anyMatch(r -> say(r, operation, ResourceType.TOPIC) == Ruling.ALLOW);
+  }
+
+  boolean usesSomeTopic() {
+    return readsSomeTopic || writesSomeTopic;
   }
 
   boolean managesSomeTopic() {

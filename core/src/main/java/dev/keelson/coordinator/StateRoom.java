@@ -1,5 +1,6 @@
 package dev.keelson.coordinator;
 
+import java.util.function.Predicate;
 import dev.keelson.quota.Quotas;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,21 +13,38 @@ import java.util.function.LongSupplier;
  */
 public final class StateRoom {
   private static final int HELD_PER_FREE = 3;
+  private static final int SMALL_SHARES = 64;
 
   private final LongSupplier limitBytes;
+  private final Predicate<String> hasNoUse;
   private final Map<String, Long> bytesByUser = new HashMap<>();
   private final AtomicLong usedBytes = new AtomicLong();
 
   public StateRoom(LongSupplier limitBytes) {
-    this.limitBytes = limitBytes;
+    this(limitBytes, _ -> false);
   }
 
+  /** A user that {@code hasNoUse} for the state, for lack of rights, gets only a little room. */
+  public StateRoom(LongSupplier limitBytes, Predicate<String> hasNoUse) {
+    this.limitBytes = limitBytes;
+    this.hasNoUse = hasNoUse;
+  }
+
+  /** For a new entry. */
   public boolean allows(String user, long moreBytes) {
+    return allows(user, moreBytes, false);
+  }
+
+  /** An entry that {@code isKnown} may grow into most of the {@linkplain #hasReserve reserve}. */
+  public boolean allows(String user, long moreBytes, boolean isKnown) {
     if (moreBytes <= 0) {
       return true;
     }
     long heldBytes = user.equals(Quotas.ANONYMOUS) ? 0 : bytesByUser.getOrDefault(user, 0L);
-    return heldBytes <= HELD_PER_FREE * (limitBytes.getAsLong() - usedBytes.get() - moreBytes);
+    long roomBytes = limitBytes.getAsLong();
+    long freeBytes = (isKnown ? roomBytes * 7 / 5 : roomBytes) - usedBytes.get() - moreBytes;
+    return heldBytes <= HELD_PER_FREE * freeBytes
+        && (heldBytes + moreBytes <= roomBytes / SMALL_SHARES || !hasNoUse.test(user));
   }
 
   /**

@@ -49,7 +49,7 @@ public final class Conversation {
   private static final int MAX_UNRELEASED = 16 * Inflow.WINDOW;
 
   /** No client gives a connection up sooner. */
-  private static final long LONG_PAUSE_NANOS = Nanos.seconds(1);
+  public static final long LONG_PAUSE_NANOS = Nanos.seconds(1);
 
   private static final long RECHECK_MEMORY_NANOS = Nanos.millis(10);
   private static final long ORDINARY_BYTES = 1 << 10;
@@ -216,8 +216,27 @@ public final class Conversation {
                           : ReasonCode.UNAVAILABLE));
     } else if (asked.clientId().isEmpty() && asked.expirySeconds() == 0 && will == null) {
       open(false);
-    } else {
+    } else if (will == null) {
       withState(this::claim);
+    } else {
+      oncePaid(Quota.PRODUCER_BYTE_RATE, () -> withState(this::claim));
+    }
+  }
+
+  /** Runs {@code task} once the user's present debt is paid, whichever connections ran it up. */
+  private void oncePaid(Quota quota, Runnable task) {
+    if (door.quota().limits(user.name())) {
+      door.quota().awaitDebt(quota);
+    }
+    afterQuotasWait(task);
+  }
+
+  private void afterQuotasWait(Runnable task) {
+    long waitNanos = Math.min(door.quota().waitNanos(), QuotaMeter.RECHECK_NANOS);
+    if (phase != Phase.CLOSED && waitNanos == 0) {
+      task.run();
+    } else if (phase != Phase.CLOSED) {
+      broker.loop().schedule(waitNanos, () -> peer.execute(() -> afterQuotasWait(task)));
     }
   }
 
@@ -248,10 +267,13 @@ public final class Conversation {
     stoodStillNanos = broker.state().stoodStillNanos();
     claimed.claim(
         terms,
+        peer::isConnectLate,
         reply -> {
           if (!(reply
               instanceof StateReply.Granted(boolean isResumed, ByteBuffer contents, var granted))) {
             fail(reply);
+          } else if (peer.isConnectLate() && peer.hasSentMore()) {
+            close(ReasonCode.UNAVAILABLE); // Those packets could follow the client's newer ones.
           } else if (phase == Phase.CONNECTING) {
             standing = granted;
             restore(contents);
@@ -378,7 +400,6 @@ public final class Conversation {
   // Messages from the client.
 
   public void publish(int packetId, ApplicationMessage sent, int packetBytes) {
-
     door.quota().chargeRequest(packetBytes);
     door.quota().chargePublished(packetBytes);
     Destination to = broker.topics.destinationOf(sent.topic());
@@ -552,7 +573,13 @@ public final class Conversation {
             .mapToLong(
                 each -> 2L * each.text().length() + LEVEL_BYTES * each.filter().levels().size())
             .sum();
-    door.quota().chargeRequest((long) SUBSCRIPTION_WORK_BYTES * asked.size());
+    if (door.quota().limits(user.name())) {
+      door.quota().chargeRequest((long) SUBSCRIPTION_WORK_BYTES * asked.size());
+    }
+    afterQuotasWait(() -> subscribeNow(packetId, asked));
+  }
+
+  private void subscribeNow(int packetId, List<Interest> asked) {
     Runnable carryOut =
         () ->
             subscriber()
@@ -616,7 +643,7 @@ public final class Conversation {
     @Override
     public boolean send(
         int packetId, ApplicationMessage message, boolean isRepeat, List<Integer> subscriptionIds) {
-      door.quota().chargeFetched(message.topic().length() + (long) message.payload().remaining());
+      door.quota().chargeFetched(message.contentBytes());
       broker.delivered.increment();
       return peer.deliver(packetId, message, isRepeat, subscriptionIds);
     }
@@ -677,6 +704,9 @@ public final class Conversation {
     if (held != null) {
       // A client that was never accepted has left no will.
       SessionTerms last = phase == Phase.OPEN ? terms : terms.withoutWill();
+      if (last.will() != null && door.quota().limits(user.name())) {
+        door.quota().chargePublished(last.will().sealed().remaining());
+      }
       ByteBuffer contents = saver == null ? null : contents();
       farewell = () -> held.leave(last, contents, inflow.isInDoubt());
     }

@@ -64,6 +64,7 @@ public final class MqttBroker {
     topics = settings.topics();
     var creator = new StreamCreator(control, parts.cluster(), settings.newStreamPartitions());
     Loops loops = control.loops();
+    Accounts accounts = parts.accounts();
     state =
         new MqttState(
             control,
@@ -71,7 +72,8 @@ public final class MqttBroker {
             parts.partitions(),
             parts.cluster(),
             new PageMaker(topics, parts.workers()),
-            stateBytes);
+            stateBytes,
+ user -> accounts != null && !accounts.usesSomeTopic(user));
     inflows = new Inflow.Shared(loops, creator, state, heap.share(messageBytes));
     state.publishWillsWith(new Wills(inflows, parts.door(), parts.accounts()));
     var feeds =

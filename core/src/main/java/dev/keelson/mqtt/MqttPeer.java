@@ -19,6 +19,12 @@ public interface MqttPeer extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Whether this node has stood still for so long that the client may have gone to another. */
+  boolean isConnectLate();
+
+  /** Whether anything has come that the conversation has yet to take. */
+  boolean hasSentMore();
+
   /** Sends CONNACK. */
   void accept(boolean isResumed, String clientId, long expirySeconds);
 

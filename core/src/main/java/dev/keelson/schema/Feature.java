@@ -21,6 +21,7 @@ public enum Feature {
   READ_POSITIONS(5, "an HTTP reader's position names its stream and its history"),
   RETURNED_STREAMS(5, "messages that a recovery gave up come back with their disks"),
   ARCHIVED_OBJECTS(5, "partitions keep their history in the bucket that --archive names"),
+  CLAIMS_BY_KEY(6, "a device's will outlives the renewal of its fleet's authority"),
   SESSION_FENCES(6, "an MQTT client's late message or will is not stored after its newer ones"),
   CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password");
 

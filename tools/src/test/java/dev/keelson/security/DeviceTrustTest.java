@@ -1,5 +1,6 @@
 package dev.keelson.security;
 
+import dev.keelson.access.Claim;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -54,6 +55,20 @@ class DeviceTrustTest {
     assertThat(userOf(device("CN=late", renewed))).isEqualTo("trucks:late");
     trust("trucks", old);
     assertRefused(device("CN=early", old));
+  }
+
+  @Test
+  void storedClaimOutlivesARenewalOfItsAuthorityButNotANamesake() throws Exception {
+    Holder old = authority("CN=Fleet", null);
+    trust("trucks", old);
+    long anchor = fleetOf(old).anchorOf(Pem.of(old.certificate()));
+    Claim stored =
+        signIn.accounts().identify(new Claim("trucks:a", anchor, 0, "", 0, Claim.NEVER)).claim();
+
+    trust("trucks", certify("CN=Fleet", old.keys(), null, true, 2 * DAY_SECONDS));
+    assertThat(signIn.accounts().identify(stored).isRevoked()).isFalse();
+    trust("trucks", authority("CN=Fleet", null));
+    assertThat(signIn.accounts().identify(stored).isRevoked()).isTrue();
   }
 
   @Test

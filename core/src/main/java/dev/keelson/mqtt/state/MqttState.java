@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.state;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -64,6 +65,7 @@ public final class MqttState {
   private final PageMaker pages;
   private final ServiceClock clock;
   private final long nodeBytes;
+  private final Predicate<String> hasNoStream;
   private final long run;
   private final SettledMetadata settled;
   private @Nullable WillPublisher wills;
@@ -72,14 +74,16 @@ public final class MqttState {
   private final Map<Long, StateLeader> leaders = new ConcurrentHashMap<>();
   private final Map<Long, StateCalls> calls = new ConcurrentHashMap<>();
 
-  /** {@code nodeBytes} is the heap for all the partitions that this node may come to lead. */
+  /** {@code nodeBytes} is the heap for all the partitions that this node may come to lead. {@code hasNoStream} tells whether a user may neither read nor write any. */
   public MqttState(
       Loop control,
       Function<Loop, PeerRpc> rpcs,
       Partitions partitions,
       Cluster cluster,
       PageMaker pages,
-      long nodeBytes) {
+      long nodeBytes,
+      Predicate<String> hasNoStream) {
+    this.hasNoStream = hasNoStream;
     this.pages = pages;
     this.loops = control.loops();
     this.rpcs = rpcs;
@@ -275,7 +279,7 @@ public final class MqttState {
       if (leadership == null || leadership.isOver() || !partitionIds().contains(partitionId)) {
         return null;
       }
-      var room = new StateRoom(() -> limitBytes(partitionId));
+      var room = new StateRoom(() -> limitBytes(partitionId), hasNoStream);
       leader =
           new StateLeader(
               loops.shardOf(partitionId),

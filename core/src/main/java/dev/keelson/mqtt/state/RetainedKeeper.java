@@ -93,7 +93,7 @@ final class RetainedKeeper {
         holds -> reply.accept(holds ? StateReply.Plain.DONE : StateReply.Plain.NOT_HERE);
     if (earlier != null) {
       answer.accept(earlier.fromOffset >= 0);
-    } else if (hasRoom || room.allows(request.user(), moreBytes)) {
+    } else if (hasRoom || room.allows(request.user(), moreBytes, old != null && !old.isRemoval())) {
       announced.open(new Announcement(request, Math.max(noteBytes, moreBytes)), answer);
     } else {
       reply.accept(StateReply.Plain.NO_ROOM);

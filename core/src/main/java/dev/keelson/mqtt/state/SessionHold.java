@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.state;
 
+import java.util.function.BooleanSupplier;
 import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
@@ -33,13 +34,14 @@ public final class SessionHold {
 
   /**
    * Claims the session until that is granted or refused, or the connection leaves. After a grant,
-   * {@code done} is called again, with {@code LOST}, if the session is taken away.
+   * {@code done} is called again, with {@code LOST}, if the session is taken away. A claim that
+   * {@code isLate} takes no session from another connection, which may be the newer one.
    */
-  public void claim(SessionTerms terms, Consumer<StateReply> done) {
-    claim(terms, 0, done);
+  public void claim(SessionTerms terms, BooleanSupplier isLate, Consumer<StateReply> done) {
+    claim(terms, 0, isLate, done);
   }
 
-  private void claim(SessionTerms terms, long predecessor, Consumer<StateReply> done) {
+  private void claim(SessionTerms terms, long predecessor, BooleanSupplier isLate, Consumer<StateReply> done) {
     if (hasLeft) {
       return;
     }
@@ -49,9 +51,17 @@ public final class SessionHold {
         CLAIM_PATIENCE_NANOS,
         reply -> {
           if (reply instanceof StateReply.ClaimAgain(long last, long waitNanos)) {
-            calls.loop.schedule(waitNanos, () -> home.execute(() -> claim(terms, last, done)));
+            Runnable again =
+                () -> {
+                  if (last != predecessor && isLate.getAsBoolean()) {
+                    done.accept(StateReply.Plain.LOST);
+                  } else {
+                    claim(terms, last, isLate, done);
+                  }
+                };
+            calls.loop.schedule(waitNanos, () -> home.execute(again));
           } else if (reply == StateReply.Plain.NOT_HERE) {
-            home.execute(() -> claim(terms, predecessor, done));
+            home.execute(() -> claim(terms, predecessor, isLate, done));
           } else {
             atHome.accept(reply);
             if (reply instanceof StateReply.Granted) {

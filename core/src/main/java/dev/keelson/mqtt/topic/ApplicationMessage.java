@@ -162,10 +162,15 @@ public record ApplicationMessage(
 
   /** About how much heap it holds. */
   public int weightBytes() {
-    int bytes = OVERHEAD_BYTES + topic.length() + payload.remaining();
+    return OVERHEAD_BYTES + HEADER_OVERHEAD_BYTES * headers.size() + contentBytes();
+  }
+
+  /** About what the message takes in a packet. */
+  public int contentBytes() {
+    int bytes = topic.length() + payload.remaining();
     for (int i = 0; i < headers.size(); i++) {
       bytes +=
-          HEADER_OVERHEAD_BYTES + headers.get(i).key().length() + headers.get(i).value().length;
+          headers.get(i).key().length() + headers.get(i).value().length;
     }
     return bytes;
   }

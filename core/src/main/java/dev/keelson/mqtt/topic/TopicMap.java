@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.topic;
 
+import java.util.stream.Stream;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Topic;
 import java.util.List;
@@ -11,10 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which stream and key a topic stands for. The first rule that matches decides. With none, the
  * topic's first level names the stream, and the rest is the key. A leading slash or dollar sign is
- * passed over, but the topics that MQTT's servers keep for themselves go nowhere.
+ * passed over, but the topics that MQTT's servers keep for themselves go nowhere, except a bridge's state.
  */
 public record TopicMap(List<TopicRule> rules) {
   public static final TopicMap DEFAULT = new TopicMap(List.of());
+
+  private static final String SYS = "$SYS";
+
+  /** It follows the operator's rules. A Mosquitto bridge says there whether it is connected. */
+  private static final TopicRule BRIDGES =
+      new TopicRule(TopicFilter.of(SYS + "/broker/connection/+/state"), 3, "mqtt-bridges");
 
   /** Nodes of different releases compare it. */
   public long digest() {
@@ -34,6 +41,9 @@ public record TopicMap(List<TopicRule> rules) {
             rule.stream(), rule.keyLevel() < 0 ? topic : levels.get(rule.keyLevel()));
       }
     }
+    if (topic.startsWith(SYS) && BRIDGES.filter().matches(TopicFilter.levelsOf(topic))) {
+      return new Destination(BRIDGES.stream(), TopicFilter.levelsOf(topic).get(BRIDGES.keyLevel()));
+    }
     int start = topic.startsWith("/") ? 1 : 0;
     int slash = topic.indexOf('/', start);
     String stream = streamNamedBy(topic.substring(start, slash < 0 ? topic.length() : slash));
@@ -43,7 +53,7 @@ public record TopicMap(List<TopicRule> rules) {
   }
 
   private static @Nullable String streamNamedBy(String level) {
-    boolean hasSign = level.startsWith("$") && !level.equals("$SYS") && !level.equals("$share");
+    boolean hasSign = level.startsWith("$") && !level.equals(SYS) && !level.equals("$share");
     String name = hasSign ? level.substring(1) : level;
     return Topic.isValidName(name) ? name : null;
   }
@@ -92,7 +102,7 @@ public record TopicMap(List<TopicRule> rules) {
     }
     String named = streamNamedBy(first);
     var streams = new TreeSet<String>(named == null ? Set.of() : Set.of(named));
-    rules.stream()
+    Stream.concat(rules.stream(), Stream.of(BRIDGES))
         .filter(rule -> rule.filter().overlaps(levels))
         .forEach(rule -> streams.add(rule.stream()));
     return streams;

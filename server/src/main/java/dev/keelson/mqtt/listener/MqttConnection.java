@@ -45,6 +45,10 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   private static final int MAX_UNSENT_BYTES = 64 << 10;
 
   private static final long CONNECT_WITHIN_NANOS = Nanos.seconds(10);
+
+  /** The CONNECT of a client that has left gets this long, since its next may come at any time. */
+  private static final long HASTY_WITHIN_NANOS = Nanos.seconds(2);
+
   private static final int CONNECT_BYTE = MqttMessageType.CONNECT.value() << 4;
 
   private static final long UNCHECKED = Long.MIN_VALUE;
@@ -63,6 +67,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   private final LoopSocket socket;
   private final Runnable onSignIn;
   private final LongConsumer onHeldBytes;
+  private final long stoodStillBeforeNanos;
   private final PacketBuffer input = new PacketBuffer();
   private final ShardAffinity affinity = new ShardAffinity();
   private final Runnable takePackets = this::takePackets;
@@ -92,6 +97,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
    */
   private long checkedVersion = UNCHECKED;
 
+  private boolean hasClientLeft;
   private boolean isTaking;
   private boolean isWaiting;
   private boolean isFlushDue;
@@ -103,6 +109,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
     this.channel = channel;
     this.onSignIn = onSignIn;
     this.onHeldBytes = onHeldBytes;
+    stoodStillBeforeNanos = listener.stoodStillBeforeArrivalNanos();
     socket = new LoopSocket(channel, listener.control, listener.pollers, this);
     writer = new PacketWriter(client, listener.codecsFor(client), this::send, this::sendShort);
     heardNanos = listener.clock.awakeNanos();
@@ -288,6 +295,10 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
       var begun = new Conversation(listener.broker, this, user, client.isVersion5());
       conversation = begun;
       reader = new PacketReader(begun, writer);
+      if (hasClientLeft) { // Its room belongs to this loop.
+        begun.connect(client.opening());
+        return;
+      }
       moveTo(
           listener.seats.emptiest(),
           () -> {
@@ -298,8 +309,19 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   }
 
   @Override
+  public boolean isConnectLate() {
+    return listener.broker.state().stoodStillNanos() - stoodStillBeforeNanos
+        > Conversation.LONG_PAUSE_NANOS;
+  }
+
+  @Override
+  public boolean hasSentMore() {
+    return state != State.CLOSED && input.readableBytes() > 0;
+  }
+
+  @Override
   public void accept(boolean isResumed, String clientId, long expirySeconds) {
-    state = State.OPEN;
+    state = hasClientLeft ? State.ORPHANED : State.OPEN;
     heardNanos = listener.clock.awakeNanos();
     long keepAliveNanos = Nanos.seconds(client.keepAliveSeconds());
     maxSilentNanos = keepAliveNanos == 0 ? Long.MAX_VALUE : keepAliveNanos * 3 / 2;
@@ -505,16 +527,27 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   @Override
   public void onClosed() {
     releaseRoom();
+    // A client need not wait for its CONNACK. One that has waited, and leaves, has given up.
+    boolean isHasty =
+        state == State.CONNECTING
+            && isWaiting
+            && isPublishNext()
+            && listener.clock.awakeNanos() - heardNanos < Conversation.LONG_PAUSE_NANOS;
     // The port's budgets no longer count the connection, so what it has left needs room of its own.
-    boolean hasLeftPackets = state == State.OPEN && input.readableBytes() > 0;
+    boolean hasLeftPackets = isHasty || (state == State.OPEN && hasSentMore());
     ReservationPool.Reservation granted =
         hasLeftPackets ? listener.largePackets.tryReserve(input.heldBytes() + SMALL_BYTES) : null;
     if (granted == null) {
       dispose();
     } else {
       keep(granted);
-      state = State.ORPHANED;
-      takePackets();
+      hasClientLeft = true;
+      if (isHasty) {
+        maxSilentNanos = HASTY_WITHIN_NANOS;
+      } else {
+        state = State.ORPHANED;
+        takePackets();
+      }
     }
   }
 

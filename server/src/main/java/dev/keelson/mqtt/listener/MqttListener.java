@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.listener;
 
+import dev.keelson.mqtt.Conversation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -38,6 +39,9 @@ public final class MqttListener {
 
   /** A node that has only stood still for a moment must not cost all its clients a handshake. */
   private static final long CUT_OFF_NANOS = Nanos.seconds(2);
+
+  /** Connections that the kernel took while this node stood still are accepted within this. */
+  private static final long BACKLOG_NANOS = Nanos.seconds(1);
 
   /** One loop's connections. To walk the set for each tick would be a chain of cache misses. */
   private static final class Connections {
@@ -83,6 +87,11 @@ public final class MqttListener {
   private final LongAdder open = new LongAdder();
   private long inTouchNanos;
 
+  // How long this node had stood still at the last look, and before its last long pause.
+  private long stoodStillNanos;
+  private long stoodStillBeforeNanos;
+  private long backlogEndsNanos;
+
   /**
    * Starts with no connection.
    *
@@ -121,6 +130,21 @@ public final class MqttListener {
     open.increment();
     seats.take(control);
     onArrived(new MqttConnection(this, channel, onSignIn, onHeldBytes));
+  }
+
+  /** How long this node had stood still, at least, when a connection that is accepted now began. */
+  long stoodStillBeforeArrivalNanos() {
+    noteStandstill();
+    return clock.awakeNanos() < backlogEndsNanos ? stoodStillBeforeNanos : stoodStillNanos;
+  }
+
+  private void noteStandstill() {
+    long earlierNanos = stoodStillNanos;
+    stoodStillNanos = broker.state().stoodStillNanos();
+    if (stoodStillNanos - earlierNanos > Conversation.LONG_PAUSE_NANOS) {
+      stoodStillBeforeNanos = earlierNanos;
+      backlogEndsNanos = clock.awakeNanos() + BACKLOG_NANOS;
+    }
   }
 
   /** Starts no more publishes, so that those under way are answered before the node stops. */
@@ -242,6 +266,7 @@ public final class MqttListener {
    * connection.
    */
   private void tickAll() {
+    noteStandstill();
     long nowNanos = clock.awakeNanos();
     inTouchNanos = broker.parts().partitions().isCutOff() ? inTouchNanos : nowNanos;
     if (nowNanos - inTouchNanos > CUT_OFF_NANOS) {

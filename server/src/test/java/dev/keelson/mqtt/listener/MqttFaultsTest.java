@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.listener;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,12 +34,7 @@ class MqttFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyMessageIsStoredAndDeliveredInOrderAndOnceUnlessItIsPlainQos1(long seed) {
-    Simulation cluster =
-        Simulation.setup(seed % 2 == 0 ? 3 : 5)
-            .seed(seed)
-            .shards(1 + (int) (seed % 3))
-            .start()
-            .withStream("scans");
+    Simulation cluster = clusterFor(seed).withStream("scans");
     var mqtt = new SimMqtt(cluster);
     var trucks = new ArrayList<SimTruck>();
     for (SimTruck.Mode mode : SimTruck.Mode.values()) {
@@ -82,6 +78,39 @@ class MqttFaultsTest {
             .isEqualTo(publisher.published());
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyDeviceIsRetainedAsItIsAndEachWillStandsBetweenItsConnections(long seed) {
+    Simulation cluster = clusterFor(seed).withStream("status");
+    var mqtt = new SimMqtt(cluster);
+    List<SimBeacon> beacons =
+        IntStream.range(10, 30).mapToObj(i -> new SimBeacon(mqtt, "status/" + i)).toList();
+
+    inflictFaults(cluster, "status");
+    beacons.forEach(each -> each.mood = SimBeacon.Mood.STAYING);
+    cluster.runFor(Nanos.seconds(30));
+    assertThat(beacons).allMatch(SimBeacon::isOnline);
+    beacons.subList(0, 10).forEach(each -> each.mood = SimBeacon.Mood.DEAD);
+    cluster.runFor(Nanos.seconds(5));
+
+    List<String> stored = mqtt.values("status");
+    for (SimBeacon beacon : beacons) {
+      boolean isDead = beacon.mood == SimBeacon.Mood.DEAD;
+      String truth = beacon.state(isDead ? "over" : "on");
+      assertThat(stored.stream().filter(text -> text.startsWith(beacon.topic)).toList())
+          .isSorted()
+          .containsAll(beacon.acknowledged)
+          .containsAll(beacon.wills.subList(0, beacon.wills.size() - 1))
+          .endsWith(truth);
+      assertThat(mqtt.connect(1).subscribe(0, beacon.topic).soon())
+          .containsExactly("PUBLISH " + beacon.topic + " " + truth);
+    }
+  }
+
+  private static Simulation clusterFor(long seed) {
+    return Simulation.setup(seed % 2 == 0 ? 3 : 5).seed(seed).shards(1 + (int) (seed % 3)).start();
   }
 
   /** Half of them hit the stream's leader. */

@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.listener;
 
+import java.util.stream.IntStream;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -218,6 +219,49 @@ class MqttRightsTest {
     assertThat(mqtt.values("orders")).hasSize(wills);
     assertThat(cluster.nodes())
         .allMatch(node -> mqtt.listenerOf(node).broker.state().usedBytes() == 0);
+  }
+
+  @Test
+  void aWillOutlivesTheRestatementOfItsKey() throws GeneralSecurityException {
+    TokenIssuer issuer = trustFleet();
+    SimMqttClient truck = connectWithWill(issuer);
+
+    trustFleet(issuer.publicKeys().replace("\"one\"", "\"renamed\""));
+    truck.hangUp();
+    cluster.runFor(Nanos.seconds(2));
+
+    assertThat(mqtt.values("orders")).hasSize(1);
+  }
+
+  @Test
+  void aWillEndsWithTheReplacementOfItsKey() throws GeneralSecurityException {
+    SimMqttClient truck = connectWithWill(trustFleet());
+
+    trustFleet();
+    cluster.runFor(Nanos.seconds(2));
+
+    assertThat(truck.isOpen()).isFalse();
+    assertThat(mqtt.values("orders")).isEmpty();
+  }
+
+  @Test
+  void aUserWithNoRightToAnyStreamGetsLittleOfTheRoom() {
+    change(StoredAccounts.put("nobody", PASSWORD));
+    String[] filters =
+        IntStream.range(0, 40).mapToObj(i -> "+/" + "f".repeat(990) + i).toArray(String[]::new);
+
+    for (int i = 0; i < 40; i++) {
+      mqtt.attempt(1, as("nobody").clientId("idler-" + i).build())
+          .send(Packets.subscribe(1, filters))
+          .leave();
+    }
+
+    assertThat(
+            cluster.nodes().stream()
+                .mapToLong(node -> mqtt.listenerOf(node).broker.state().usedBytes())
+                .sum())
+        .isLessThan(300_000);
+    mqtt.connect(1, as("seven").build()).subscribe(1, filters);
   }
 
   private SimMqttClient connectWithWill(TokenIssuer issuer) {
