@@ -21,6 +21,6 @@ A message is retained only under an announcement that was open when it was store
 which is usually the client's repeat. If its own message is stored even later, the two publishes overlapped, so it may count as the older. It is then not acknowledged.
 An announcement whose message never came, on a topic that never gets another, would keep its keeper reading that partition for good.
 So it ends once the partition has answered in each of 15 minutes. Only a node that was frozen for so long, with its clock stopped too, can store the message later. That copy is neither retained nor acknowledged.
-A plain repeat is stored again and retained. A numbered repeat is a duplicate, and is retained only in place of an older message: see [MQ2](bugs/mq2-paused-node-stores-unretained.md).
+A plain repeat is stored again and retained. A numbered repeat is a duplicate, and is retained in place of an older message, or under the announcement, which stays on a topic with no value: see [MQ2](bugs/mq2-paused-node-stores-unretained.md).
 
 Paho's broker tests were run again with this: 33 of 37 pass, and the same four fail as before.

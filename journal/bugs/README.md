@@ -228,7 +228,7 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N75 | [A starved node takes its own unread input for a stalled link](n75-unread-input-ends-a-link.md) | fixed |
 | N76 | [A node that starts cut off from its neighbours looks for no relay](n76-lone-start-finds-no-relay.md) | fixed |
 | N77 | [Recent noise hides a leader that loses many packets](n77-noise-hides-a-lossy-leader.md) | **open** |
-| MQ2 | [A node that was paused stores a message that is not retained](mq2-paused-node-stores-unretained.md) | **in part** |
+| MQ2 | [A node that was paused stores a message that is not retained](mq2-paused-node-stores-unretained.md) | fixed |
 | TX4 | [A late batch of the older protocol joins the next transaction](tx4-late-batch-joins-the-next.md) | undecidable in part |
 
 ## The bugs of 0.4.0
@@ -242,6 +242,7 @@ Models found these, as testers.
 - [CO7: A retry got 503 when its leader's disk froze](co7-retry-refused-at-hand-off.md)
 - [DE1: One returning subscriber kills the nodes](de1-returning-subscriber-kills-nodes.md)
 - [DE10: First messages to new streams are refused for good](de10-first-messages-refused.md)
+- [DE11: A full room locks out known sessions](de11-full-room-locks-out-known.md)
 - [DE12: Adding partitions reorders a topic](de12-more-partitions-reorder-topic.md)
 - [DE13: A numbered message overtakes a plain one](de13-numbered-overtakes-plain.md)
 - [DE14: An expired command arrives as fresh](de14-expired-command-sent-again.md)
@@ -268,6 +269,7 @@ Models found these, as testers.
 - [GU15: Filters of 30,000 levels kill a node](gu15-deep-filters-fill-heap.md)
 - [GU2: Internal streams gave away denied ones](gu2-internal-streams-give-away.md)
 - [GU3: A pattern in ListTransactions holds a node up](gu3-pattern-freezes-nodes.md)
+- [GU4: Aliases, wills, subscriptions and properties escape the quotas](gu4-mqtt-escapes-quotas.md)
 - [GU5: Resumed sessions pass the limit on subscriptions](gu5-resumed-sessions-pass-the-limit.md)
 - [GU6: One user stops everyone's transactions](gu6-one-user-stops-transactions.md)
 - [GU7, LE15: One SUBSCRIBE fills the heap, or breaks the links between nodes](gu7-subscribe-fills-heap.md)
@@ -294,13 +296,18 @@ Models found these, as testers.
 - [LE10, LE11: A merge tears a committed transaction](le10-merge-tears-transaction.md)
 - [LE12: Dropping a returned stream takes messages that nobody has seen](le12-drop-takes-unread.md)
 - [LE13: Publishers at QoS 2 kill a node](le13-qos2-crowd-fills-heap.md)
+- [LE14: QoS 2 waits for a stranger's partition](le14-qos2-waits-for-other-partition.md)
 - [LE17: One dead partition of `__mqtt` stops clients that repeat a wildcard](le17-wildcard-holds-back-backlog.md)
+- [LE18: One dead partition has connected clients' wills published](le18-dead-partition-dismisses-others.md)
 - [LE19: A different message is taken for a repeat](le19-other-message-taken-for-repeat.md)
 - [LE21: UNSUBSCRIBE drops deliveries that had begun](le21-unsubscribe-drops-begun-delivery.md)
 - [LE23: An abort of nothing ends librdkafka's producer](le23-abort-of-nothing-is-fatal.md)
 - [LE4: An issuer's new key drops wills](le4-new-key-drops-wills.md)
 - [LE5: A full room drops accepted wills](le5-full-room-drops-wills.md)
+- [LE8: A late CONNECT wipes a newer session](le8-late-connect-wipes-session.md)
 - [LE9: One odd record hides the rest of its batch](le9-odd-record-hides-its-batch.md)
+- [MQ3: A user with no rights fills MQTT's room](mq3-user-without-rights-fills-room.md)
+- [MQ4: A renewed authority or a restated key drops wills](mq4-restated-key-drops-wills.md)
 - [OP1: A removed node makes sessions skip messages](op1-removed-node-skips-messages.md)
 - [OP10: Commands stayed with a paused first address](op10-commands-stay-with-paused-node.md)
 - [OP11: A session skips a stream that a merge brings back](op11-session-skips-merged-stream.md)
@@ -318,6 +325,8 @@ Models found these, as testers.
 - [OP8: A reset takes a group back to an open transaction](op8-reset-rewinds-to-open-transaction.md)
 - [OP9: `recover --read` prints aborted messages](op9-read-prints-aborted.md)
 - [PU1: A starting node refused good certificates for good](pu1-starting-node-refuses-certificates.md)
+- [PU10: A client that does not wait for its CONNACK loses its messages](pu10-hasty-client-loses-all.md)
+- [PU11: A default Mosquitto bridge cannot connect](pu11-bridge-cannot-connect.md)
 - [PU13: A negative serial number could not be revoked](pu13-negative-serial.md)
 - [PU14: A chain in another order was refused](pu14-chain-in-another-order.md)
 - [PU15: A subject with two attributes in one part named no device](pu15-subject-with-two-attributes.md)

@@ -6,7 +6,8 @@
 
 **Fix.** A node does not act on an answer that it asked for over 30 s ago. And a repeat replaces a retained message that lies before its original in the same partition.
 
-**What is left.** A node whose clock stood still too cannot tell. Until the client repeats the message, new subscribers get the older value. If the topic has no retained message, the repeat is not retained:
-the keeper forgets a removal after ten minutes, so to retain it could bring back a value that was removed, and that would take no fault but a lost acknowledgment.
+A node whose clock stood still too cannot tell that it is late. So on a topic with no value, an announcement that has been given up stays until a message is retained there. The client's repeat is retained under it, unless a removal has come since.
 
-**Tests.** In `MqttRetainedAndWillsTest`: `aNodeThatWasPausedUntilItsAnnouncementsEnded…`, `aNumberedRepeatReplacesAnOlderValue…`, and `aTopicsFirstValueIsRetained…`, which is expected to fail.
+**Cost.** Such an announcement keeps the room that its message would have taken.
+
+**Tests.** In `MqttRetainedAndWillsTest`: `aNodeThatWasPausedUntilItsAnnouncementsEnded…`, `aNumberedRepeatReplacesAnOlderValue…`, and `aTopicsFirstValueIsRetained…`.

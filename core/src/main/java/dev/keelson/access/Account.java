@@ -1,10 +1,10 @@
 package dev.keelson.access;
 
-import java.util.function.Predicate;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.metadata.Topic;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;

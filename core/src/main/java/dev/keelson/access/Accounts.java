@@ -195,7 +195,9 @@ public final class Accounts {
     return cluster.metadata().isOn(Feature.CLAIMS_BY_SALT);
   }
 
-  /** A device's claim, as one that outlives a renewal of its authority or a restatement of its key. */
+  /**
+   * A device's claim, as one that outlives a renewal of its authority or a restatement of its key.
+   */
   Claim byKey(Claim claim) {
     String fleet = requireNonNull(AccountKeys.fleetOf(claim.user()));
     Long anchor = trusted(decoded(), fleet).anchors().get(claim.anchor());

@@ -1,17 +1,8 @@
 package dev.keelson.access;
 
-import javax.security.auth.x500.X500Principal;
-import java.util.regex.MatchResult;
-import java.util.Map;
-import java.util.HexFormat;
-import java.util.HashMap;
-import java.security.cert.X509Certificate;
-import java.security.cert.CertificateFactory;
-import java.security.cert.CertificateException;
-import java.io.ByteArrayInputStream;
-import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Command;
@@ -19,9 +10,17 @@ import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.io.ByteArrayInputStream;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +72,8 @@ public record Fleet(List<String> authorities, NameField nameField, @Nullable Tok
   private static final Pattern DEVICE_NAME = Pattern.compile("[A-Za-z0-9._@:|=~-]{1,128}");
 
   /** The members that make up a public key (RFC 7638, section 3.2). */
-  private static final Pattern KEY_NUMBER = Pattern.compile("(?<=[{,])\"(crv|e|n|x|y)\":\"[^\"]*\"");
+  private static final Pattern KEY_NUMBER =
+      Pattern.compile("(?<=[{,])\"(crv|e|n|x|y)\":\"[^\"]*\"");
 
   public static boolean isName(String name) {
     return NAME.matcher(name).matches();

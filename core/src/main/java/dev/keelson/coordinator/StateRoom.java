@@ -1,11 +1,11 @@
 package dev.keelson.coordinator;
 
-import java.util.function.Predicate;
 import dev.keelson.quota.Quotas;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * The heap that one partition's state may take. A user may grow only while it holds less than three

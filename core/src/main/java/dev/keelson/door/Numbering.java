@@ -13,12 +13,18 @@ import java.nio.ByteBuffer;
  *
  * @param user see {@link BatchSender#user}
  * @param sequence that of the first message; each of the others takes the next
+ * @param firstSpread the producer has never published while its stream had fewer partitions than
+ *     this
  */
-public record Numbering(long key, int user, int sequence) {
+public record Numbering(long key, int user, int sequence, int firstSpread) {
   /** For messages without numbers, whose retry would be stored again. */
   public static final Numbering NONE = new Numbering(Partitions.NO_PRODUCER, 0, 0);
 
   public static final int MAX_ID_CHARS = 128;
+
+  public Numbering(long key, int user, int sequence) {
+    this(key, user, sequence, 1);
+  }
 
   public static Numbering of(String user, String producerId, int sequence) {
     return new Numbering(

@@ -74,6 +74,7 @@ final class Survey {
     } else if (areKeysSpread && topic.partitions() > 1) {
       spreads = new ArrayList<>(ONLY_THE_FIRST);
       spreads.addAll(topic.earlierCounts());
+      spreads.removeIf(earlier -> earlier < numbering.firstSpread());
       spreads.add(topic.partitions());
     } else {
       spreads = ONLY_THE_FIRST;

@@ -299,7 +299,10 @@ public final class Conversation {
   private ByteBuffer contents() {
     var out = new Encoder();
     unreleased.write(out);
-    return out.tagged(1, subscriber, null, each -> each.write(out)).end().written();
+    return out.tagged(1, subscriber, null, each -> each.write(out))
+        .tagged(2, unreleased.spreads(), null, all -> out.list(all, out::number))
+        .end()
+        .written();
   }
 
   private void restore(ByteBuffer contents) {
@@ -307,6 +310,7 @@ public final class Conversation {
       var in = new Decoder(contents);
       unreleased.read(in);
       subscriber = in.tagged(1, () -> subscriber().read(in));
+      unreleased.setSpreads(in.tagged(2, () -> in.list(in::integer), List.of()));
       in.end();
       if (subscriber != null) {
         subscriber.resume();
@@ -454,10 +458,23 @@ public final class Conversation {
   private void numberAndPublish(int packetId, ApplicationMessage message, Destination to) {
     Topic stream = broker.metadata().topic(to.stream());
     Unreleased.Numbered numbered =
-        unreleased.number(packetId, message, stream, user.name(), broker.loop().random());
-    onceSaved(
+        unreleased.number(
+            packetId,
+            message,
+            stream,
+            broker.parts().door().partitionFor(to.stream(), to.keyBytes()),
+            broker.metadata().isOn(Feature.TICKETS_WITH_SPREADS),
+            user.name(),
+            broker.loop().random());
+    Runnable add =
         inflow.setAside(
-            message, () -> inflow.add(packetId, numbered.message(), to, numbered.numbering())));
+            message, () -> inflow.add(packetId, numbered.message(), to, numbered.numbering()));
+    if (numbered.numbering().firstSpread() > (stream == null ? 1 : stream.partitions())) {
+      // The original may be in a partition that this node has yet to hear of.
+      withCurrentMetadata(() -> onceSaved(add));
+    } else {
+      onceSaved(add);
+    }
   }
 
   /** The client may use the packet id again after PUBCOMP, so its release is saved first. */
@@ -593,13 +610,17 @@ public final class Conversation {
                     });
     if (asked.stream().allMatch(subscriber()::mayRead)) {
       withState(carryOut);
-      return;
+    } else {
+      withCurrentMetadata(() -> withState(carryOut));
     }
+  }
+
+  private void withCurrentMetadata(Runnable task) {
     door.confirmations()
         .await(
             isConfirmed -> {
               if (isConfirmed && phase == Phase.OPEN) {
-                withState(carryOut);
+                task.run();
               } else {
                 close(ReasonCode.BUSY);
               }

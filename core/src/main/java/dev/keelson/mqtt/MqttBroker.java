@@ -73,7 +73,7 @@ public final class MqttBroker {
             parts.cluster(),
             new PageMaker(topics, parts.workers()),
             stateBytes,
- user -> accounts != null && !accounts.usesSomeTopic(user));
+            user -> accounts != null && !accounts.usesSomeTopic(user));
     inflows = new Inflow.Shared(loops, creator, state, heap.share(messageBytes));
     state.publishWillsWith(new Wills(inflows, parts.door(), parts.accounts()));
     var feeds =

@@ -22,6 +22,7 @@ public enum Feature {
   RETURNED_STREAMS(5, "messages that a recovery gave up come back with their disks"),
   ARCHIVED_OBJECTS(5, "partitions keep their history in the bucket that --archive names"),
   CLAIMS_BY_KEY(6, "a device's will outlives the renewal of its fleet's authority"),
+  TICKETS_WITH_SPREADS(6, "an MQTT message at QoS 2 needs no partition of its stream but its own"),
   SESSION_FENCES(6, "an MQTT client's late message or will is not stored after its newer ones"),
   CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password");
 

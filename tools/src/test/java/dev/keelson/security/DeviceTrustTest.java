@@ -1,10 +1,10 @@
 package dev.keelson.security;
 
-import dev.keelson.access.Claim;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.access.Claim;
 import dev.keelson.access.Fleet;
 import dev.keelson.http.ClientAuthorizer;
 import dev.keelson.http.network.HttpAuthorizer;

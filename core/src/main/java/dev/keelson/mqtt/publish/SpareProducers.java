@@ -15,26 +15,39 @@ import java.util.random.RandomGenerator;
 public final class SpareProducers {
   private static final int MAX_KEPT = 16_384;
 
+  /** A producer keeps to one partition, so its messages depend on no other. */
+  record Place(UUID stream, int partitions, int partition) implements Comparable<Place> {
+    private static final Comparator<Place> ORDER =
+        Comparator.comparing(Place::stream)
+            .thenComparingInt(Place::partitions)
+            .thenComparingInt(Place::partition);
+
+    @Override
+    public int compareTo(Place other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
   /** Every number before {@code next} is stored in the stream. */
-  record Producer(UUID stream, long id, int next) {
+  record Producer(Place place, long id, int next) {
     Producer afterOne() {
-      return new Producer(stream, id, next + 1);
+      return new Producer(place, id, next + 1);
     }
   }
 
   private final NavigableSet<Producer> kept =
       new ConcurrentSkipListSet<>(
-          Comparator.comparing(Producer::stream).thenComparingLong(Producer::id));
+          Comparator.comparing(Producer::place).thenComparingLong(Producer::id));
   private final AtomicInteger count = new AtomicInteger();
 
   /** A spare one if there is any, and otherwise a new one. */
-  Producer take(UUID stream, RandomGenerator random) {
-    Producer spare = kept.ceiling(new Producer(stream, Long.MIN_VALUE, 0));
-    if (spare != null && spare.stream().equals(stream) && kept.remove(spare)) {
+  Producer take(Place place, RandomGenerator random) {
+    Producer spare = kept.ceiling(new Producer(place, Long.MIN_VALUE, 0));
+    if (spare != null && spare.place().equals(place) && kept.remove(spare)) {
       count.decrementAndGet();
       return spare;
     }
-    return new Producer(stream, random.nextLong(), 0);
+    return new Producer(place, random.nextLong(), 0);
   }
 
   /** When it is full, another goes, so that those of deleted streams cannot keep all the room. */

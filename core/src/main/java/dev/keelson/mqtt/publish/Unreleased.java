@@ -2,12 +2,15 @@ package dev.keelson.mqtt.publish;
 
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.Numbering;
+import dev.keelson.mqtt.publish.SpareProducers.Place;
 import dev.keelson.mqtt.publish.SpareProducers.Producer;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.quota.Quotas;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -24,21 +27,26 @@ import org.jspecify.annotations.Nullable;
  * producer's next number is given out only once its last is known to be stored.
  */
 public final class Unreleased {
-  private static final int MAX_STREAMS = 64;
+  private static final int MAX_PLACES = 64;
   private static final int WEIGHT_BYTES = 100;
 
   /** A stream that is yet to be created has no id. */
-  private static final UUID NEW_STREAM = new UUID(0, 0);
+  private static final Place NEW_STREAM = new Place(new UUID(0, 0), 1, 0);
 
   /** {@code expirySeconds} is kept since a client may lower it in a repeat. It is -1 for none. */
-  private record Ticket(long producer, int sequence, int digest, long expirySeconds) {}
+  private record Ticket(
+      long producer, int sequence, int digest, long expirySeconds, int firstSpread) {
+    Ticket since(int spread) {
+      return new Ticket(producer, sequence, digest, expirySeconds, spread);
+    }
+  }
 
   /** A message as it is to be stored. */
   public record Numbered(ApplicationMessage message, Numbering numbering) {}
 
   private final SpareProducers spares;
   private final Map<Integer, Ticket> byPacketId = new TreeMap<>();
-  private final Map<UUID, Producer> idleByStream = new TreeMap<>();
+  private final Map<Place, Producer> idleByPlace = new TreeMap<>();
 
   /** The producer whose next number the message under way has, if this connection gave it that. */
   private @Nullable Producer busy;
@@ -52,7 +60,7 @@ public final class Unreleased {
   }
 
   public long weightBytes() {
-    return (long) WEIGHT_BYTES * (byPacketId.size() + idleByStream.size());
+    return (long) WEIGHT_BYTES * (byPacketId.size() + idleByPlace.size());
   }
 
   public boolean has(int packetId) {
@@ -67,6 +75,8 @@ public final class Unreleased {
       int packetId,
       ApplicationMessage message,
       @Nullable Topic stream,
+      int partition,
+      boolean maySaveSpread,
       String user,
       RandomGenerator random) {
     int digest = digestOf(message.without(ApplicationMessage.SESSION));
@@ -74,15 +84,17 @@ public final class Unreleased {
     busy = null;
     // The digest in a ticket that 0.4.0 saved covers the session's mark.
     if (ticket == null || (ticket.digest() != digest && ticket.digest() != digestOf(message))) {
-      UUID streamId = stream == null ? NEW_STREAM : stream.id();
-      Producer idle = idleByStream.remove(streamId);
-      busy = idle != null ? idle : spares.take(streamId, random);
+      Place place =
+          stream == null ? NEW_STREAM : new Place(stream.id(), stream.partitions(), partition);
+      Producer idle = idleByPlace.remove(place);
+      busy = idle != null ? idle : spares.take(place, random);
       ticket =
           new Ticket(
               busy.id(),
               busy.next(),
               digest,
-              ApplicationMessage.number(message.text(ApplicationMessage.EXPIRY_SECONDS)));
+              ApplicationMessage.number(message.text(ApplicationMessage.EXPIRY_SECONDS)),
+              maySaveSpread ? place.partitions() : 1);
       byPacketId.put(packetId, ticket);
     }
     // The key is nobody's, since the producer serves one user after another.
@@ -93,13 +105,16 @@ public final class Unreleased {
             : message.with(
                 ApplicationMessage.EXPIRY_SECONDS, Long.toString(ticket.expirySeconds())),
         new Numbering(
-            key, user.equals(Quotas.ANONYMOUS) ? 0 : BatchSender.userOf(user), ticket.sequence()));
+            key,
+            user.equals(Quotas.ANONYMOUS) ? 0 : BatchSender.userOf(user),
+            ticket.sequence(),
+            ticket.firstSpread()));
   }
 
   /** For a message that its client has numbered. */
   public void add(int packetId) {
     busy = null;
-    byPacketId.put(packetId, new Ticket(0, 0, 0, -1));
+    byPacketId.put(packetId, new Ticket(0, 0, 0, -1, 1));
   }
 
   /** It is never 0. */
@@ -111,11 +126,11 @@ public final class Unreleased {
   }
 
   public void onStored() {
-    if (idleByStream.size() == MAX_STREAMS) {
+    if (idleByPlace.size() == MAX_PLACES) {
       giveProducersBack();
     }
-    if (busy != null && !busy.stream().equals(NEW_STREAM) && busy.next() < Integer.MAX_VALUE - 1) {
-      idleByStream.put(busy.stream(), busy.afterOne());
+    if (busy != null && !busy.place().equals(NEW_STREAM) && busy.next() < Integer.MAX_VALUE - 1) {
+      idleByPlace.put(busy.place(), busy.afterOne());
     }
     busy = null;
   }
@@ -126,8 +141,8 @@ public final class Unreleased {
   }
 
   public void giveProducersBack() {
-    idleByStream.values().forEach(spares::give);
-    idleByStream.clear();
+    idleByPlace.values().forEach(spares::give);
+    idleByPlace.clear();
   }
 
   public void write(Encoder out) {
@@ -147,7 +162,20 @@ public final class Unreleased {
     in.list(
             () ->
                 Map.entry(
-                    in.integer(), new Ticket(in.bits(), in.integer(), in.integer(), in.number())))
+                    in.integer(),
+                    new Ticket(in.bits(), in.integer(), in.integer(), in.number(), 1)))
         .forEach(each -> byPacketId.put(each.getKey(), each.getValue()));
+  }
+
+  /** Each ticket's {@link Numbering#firstSpread}, in their order. Null if all are 1. */
+  public @Nullable List<Integer> spreads() {
+    List<Integer> all = byPacketId.values().stream().map(Ticket::firstSpread).toList();
+    return all.stream().allMatch(spread -> spread == 1) ? null : all;
+  }
+
+  /** Follows {@link #read}. */
+  public void setSpreads(List<Integer> spreads) {
+    Iterator<Integer> next = spreads.iterator();
+    byPacketId.replaceAll((_, ticket) -> next.hasNext() ? ticket.since(next.next()) : ticket);
   }
 }

@@ -4,22 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.coordinator.StateRoom;
+import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.mqtt.topic.TopicFilter;
 import dev.keelson.record.ChangeLog;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +42,31 @@ final class Announcements {
 
   private static final int MAX_ANSWERED_REVIEWS = 15;
 
+  /** A search that waits for rounds in so many partitions. It learns whether they all ended. */
+  private record Search(long endsMillis, AtomicInteger rounds, Consumer<Boolean> done) {
+    void onRound() {
+      if (rounds.decrementAndGet() == 0) {
+        done.accept(true);
+      }
+    }
+
+    void giveUp() {
+      if (rounds.getAndSet(0) > 0) {
+        done.accept(false);
+      }
+    }
+  }
+
   /** The announcements for one partition of a stream. It is read in rounds, each up to its end. */
   private final class Watch {
     final long partitionId;
     final String stream;
     final Set<Announcement> open = new LinkedHashSet<>();
-    final List<Runnable> waiting = new ArrayList<>();
+    final Queue<Search> waiting = new ArrayDeque<>();
+
+    /** How many of those came before the present round began. */
+    int served;
+
     long lastRoundMillis;
     long answeredMillis;
     boolean isReading;
@@ -56,13 +80,13 @@ final class Announcements {
       if (!isReading) {
         isReading = true;
         lastRoundMillis = clock.millis();
-        int served = waiting.size();
-        streams.findEnd(partitionId, end -> readUpTo(end, served));
+        served = waiting.size();
+        streams.findEnd(partitionId, this::readUpTo);
       }
     }
 
     /** {@code end} is -1 if the partition did not answer. The next tick then tries again. */
-    private void readUpTo(long end, int served) {
+    private void readUpTo(long end) {
       long from = open.stream().mapToLong(each -> each.fromOffset).min().orElse(end);
       if (from < end) {
         streams.read(
@@ -75,19 +99,26 @@ final class Announcements {
                 each.fromOffset =
                     each.fromOffset < from ? each.fromOffset : Math.max(each.fromOffset, next);
               }
-              readUpTo(next > from ? end : -1, served);
+              readUpTo(next > from ? end : -1);
             });
         return;
       }
       isReading = false;
       answeredMillis = end >= 0 ? lastRoundMillis : answeredMillis;
       if (end >= 0 || open.isEmpty()) {
-        List<Runnable> answered = List.copyOf(waiting.subList(0, served));
-        waiting.subList(0, served).clear();
-        answered.forEach(Runnable::run);
+        List<Search> answered = Stream.generate(waiting::remove).limit(served).toList();
+        answered.forEach(Search::onRound);
         if (!waiting.isEmpty()) {
           startRound();
         }
+      }
+    }
+
+    /** Their askers have asked again by now, so they would pile up while the partition is down. */
+    void endOldSearches() {
+      while (!waiting.isEmpty() && waiting.element().endsMillis() < clock.millis()) {
+        served = Math.max(0, served - 1);
+        waiting.remove().giveUp();
       }
     }
 
@@ -132,7 +163,9 @@ final class Announcements {
     if (value != null) {
       Announcement saved = Announcement.read(value);
       remember(saved);
-      watch(saved);
+      if (saved.answeredReviews < MAX_ANSWERED_REVIEWS) {
+        watch(saved);
+      }
     }
   }
 
@@ -168,48 +201,53 @@ final class Announcements {
     }
   }
 
-  /** Runs {@code task} once every matching message that is stored by now has been found. */
-  void catchUp(TopicFilter filter, Runnable task) {
+  /** Says whether every matching message that is stored by now has been found in time. */
+  void catchUp(TopicFilter filter, Consumer<Boolean> done) {
     List<Watch> concerned =
         watches.values().stream().filter(each -> each.concerns(filter)).toList();
-    var left = new AtomicInteger(concerned.size() + 1);
-    Runnable countDown =
-        () -> {
-          if (left.decrementAndGet() == 0) {
-            task.run();
-          }
-        };
+    var search =
+        new Search(
+            clock.millis() + Nanos.toMillis(StateRequest.TIMEOUT_NANOS),
+            new AtomicInteger(concerned.size() + 1),
+            done);
     for (Watch watch : concerned) {
-      watch.waiting.add(countDown);
+      watch.waiting.add(search);
       watch.startRound();
     }
-    countDown.run();
+    search.onRound();
   }
 
   /**
    * An announcement that is overtaken may end: its message then counts as older than the one that
    * is retained. So may one whose partition has worked for 15 minutes without getting the message,
    * since nodes give a publish up within a minute, and a paused node loses its links and its
-   * leaderships.
+   * leaderships. But a node whose clock stood still too may store it even later. So if its topic
+   * has no value, by whose offset the client's repeat could be judged, such an announcement stays
+   * for that repeat, and its partition is no longer read.
    */
-  void tick(LongPredicate isDeleted) {
+  void tick(LongPredicate isDeleted, Predicate<String> hasValue) {
     for (Announcement each : List.copyOf(byId.values())) {
+      boolean isGivenUp = each.answeredReviews == MAX_ANSWERED_REVIEWS;
       boolean isDue = each.fromOffset >= 0 && clock.millis() > each.savedMillis + REVIEW_MILLIS;
-      if (isDue
-          && requireNonNull(watches.get(each.said.partitionId())).answeredMillis
-              > each.savedMillis) {
-        each.answeredReviews++;
-      }
       if ((isDue && each.isOvertaken)
-          || each.answeredReviews == MAX_ANSWERED_REVIEWS
+          || (isGivenUp && hasValue.test(each.said.topic()))
           || isDeleted.test(each.said.partitionId())) {
         close(each.said.id());
-      } else if (isDue) {
-        save(each);
+      } else if (isDue && !isGivenUp) {
+        review(each);
       }
     }
+    List.copyOf(watches.values()).forEach(Watch::endOldSearches);
     List.copyOf(watches.values()).stream().filter(Watch::isDue).forEach(Watch::startRound);
     watches.values().removeIf(each -> each.open.isEmpty() && each.waiting.isEmpty());
+  }
+
+  private void review(Announcement open) {
+    Watch watch = requireNonNull(watches.get(open.said.partitionId()));
+    if (watch.answeredMillis > open.savedMillis && ++open.answeredReviews == MAX_ANSWERED_REVIEWS) {
+      watch.open.remove(open);
+    }
+    save(open);
   }
 
   private void remember(Announcement made) {

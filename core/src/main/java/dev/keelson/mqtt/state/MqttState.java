@@ -1,6 +1,5 @@
 package dev.keelson.mqtt.state;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
@@ -36,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +74,10 @@ public final class MqttState {
   private final Map<Long, StateLeader> leaders = new ConcurrentHashMap<>();
   private final Map<Long, StateCalls> calls = new ConcurrentHashMap<>();
 
-  /** {@code nodeBytes} is the heap for all the partitions that this node may come to lead. {@code hasNoStream} tells whether a user may neither read nor write any. */
+  /**
+   * {@code nodeBytes} is the heap for all the partitions that this node may come to lead. {@code
+   * hasNoStream} tells whether a user may neither read nor write any.
+   */
   public MqttState(
       Loop control,
       Function<Loop, PeerRpc> rpcs,

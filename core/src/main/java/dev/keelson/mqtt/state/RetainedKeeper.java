@@ -93,11 +93,16 @@ final class RetainedKeeper {
         holds -> reply.accept(holds ? StateReply.Plain.DONE : StateReply.Plain.NOT_HERE);
     if (earlier != null) {
       answer.accept(earlier.fromOffset >= 0);
-    } else if (hasRoom || room.allows(request.user(), moreBytes, old != null && !old.isRemoval())) {
+    } else if (hasRoom || room.allows(request.user(), moreBytes, hasValue(request.topic()))) {
       announced.open(new Announcement(request, Math.max(noteBytes, moreBytes)), answer);
     } else {
       reply.accept(StateReply.Plain.NO_ROOM);
     }
+  }
+
+  private boolean hasValue(String topic) {
+    Kept kept = byTopic.get(topic);
+    return kept != null && !kept.isRemoval();
   }
 
   /** A message whose announcement was dropped is not acknowledged, so its client sends it again. */
@@ -142,11 +147,16 @@ final class RetainedKeeper {
   /** The subscription began before its first page was asked for, so only that page has to wait. */
   void find(StateRequest.FindRetained request, Consumer<StateReply> reply) {
     TopicFilter filter = TopicFilter.of(request.filter());
-    Runnable answer = () -> reply.accept(page(filter, request.after(), request.roomBytes()));
+    Consumer<Boolean> answer =
+        isCaughtUp ->
+            reply.accept(
+                isCaughtUp
+                    ? page(filter, request.after(), request.roomBytes())
+                    : StateReply.Plain.NOT_HERE);
     if (request.after().isEmpty()) {
       announced.catchUp(filter, answer);
     } else {
-      answer.run();
+      answer.accept(true);
     }
   }
 
@@ -184,7 +194,7 @@ final class RetainedKeeper {
   }
 
   void tick() {
-    announced.tick(isDeleted);
+    announced.tick(isDeleted, this::hasValue);
     for (int i = 0; i < SWEPT_PER_TICK; i++) {
       Map.Entry<String, Kept> next = byTopic.higherEntry(sweptTo);
       sweptTo = next == null ? "" : next.getKey();

@@ -1,9 +1,9 @@
 package dev.keelson.mqtt.state;
 
-import java.util.function.BooleanSupplier;
 import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ public final class SessionHold {
     claim(terms, 0, isLate, done);
   }
 
-  private void claim(SessionTerms terms, long predecessor, BooleanSupplier isLate, Consumer<StateReply> done) {
+  private void claim(
+      SessionTerms terms, long predecessor, BooleanSupplier isLate, Consumer<StateReply> done) {
     if (hasLeft) {
       return;
     }

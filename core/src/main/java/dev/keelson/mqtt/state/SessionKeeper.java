@@ -415,7 +415,9 @@ final class SessionKeeper {
   private boolean fits(SessionName name, StoredSession session) {
     StoredSession old = sessions.get(name);
     return room.allows(
-        name.user(), session.weightBytes(name) - (old == null ? 0 : old.weightBytes(name)), old != null && old.terms().expirySeconds() > 0);
+        name.user(),
+        session.weightBytes(name) - (old == null ? 0 : old.weightBytes(name)),
+        old != null && old.terms().expirySeconds() > 0);
   }
 
   private void put(SessionName name, @Nullable StoredSession session) {

@@ -101,7 +101,9 @@ final class ShareKeeper {
     long moreBytes =
         ENTRY_BYTES
             * (1L + Math.max(0, report.positions().size() - share.offsetByPartition.size()));
-    if (isNew && !(report.isConnected() && room.allows(name.user(), moreBytes, shares.containsKey(name)))) {
+    if (isNew
+        && !(report.isConnected()
+            && room.allows(name.user(), moreBytes, shares.containsKey(name)))) {
       return StateReply.Plain.NO_ROOM;
     }
     if (shares.put(name, share) == null) {

@@ -1,9 +1,10 @@
 package dev.keelson.mqtt.state;
 
+import static dev.keelson.mqtt.state.StateRequest.TIMEOUT_NANOS;
+
 import dev.keelson.cluster.Cluster;
 import dev.keelson.coordinator.LeaderCalls;
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Encoder;
@@ -21,8 +22,6 @@ import java.util.function.Consumer;
  * hold sessions there, it renews this run's lease, and learns which of them have been displaced.
  */
 final class StateCalls {
-  private static final long TIMEOUT_NANOS = Nanos.seconds(2);
-
   final Loop loop;
   final long run;
   private final LeaderCalls<StateReply> leader;

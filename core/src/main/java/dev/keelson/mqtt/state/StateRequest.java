@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.state;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.StoredMessage;
 import dev.keelson.schema.Decoder;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * its connections. Neither is 0.
  */
 sealed interface StateRequest {
+  /** After so long with no reply, the node asks again. */
+  long TIMEOUT_NANOS = Nanos.seconds(2);
+
   /** Writes the kind's number, and then the fields. */
   Encoder write(Encoder out);
 
@@ -93,7 +97,7 @@ sealed interface StateRequest {
       return terms
           .write(name.write(out.number(2)).bits(connection))
           .tagged(1, contents, null, out::bytes)
-          .tagged(2, isInDoubt, false, out::flag);
+          .ignorable(2, isInDoubt, false, out::flag);
     }
   }
 
@@ -109,7 +113,7 @@ sealed interface StateRequest {
   record AnnounceWill(Announce announce) implements StateRequest {
     @Override
     public Encoder write(Encoder out) {
-      return announce.write(out).tagged(1, true, false, out::flag);
+      return announce.write(out).ignorable(1, true, false, out::flag);
     }
   }
 

@@ -169,8 +169,7 @@ public record ApplicationMessage(
   public int contentBytes() {
     int bytes = topic.length() + payload.remaining();
     for (int i = 0; i < headers.size(); i++) {
-      bytes +=
-          headers.get(i).key().length() + headers.get(i).value().length;
+      bytes += headers.get(i).key().length() + headers.get(i).value().length;
     }
     return bytes;
   }

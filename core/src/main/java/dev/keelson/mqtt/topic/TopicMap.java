@@ -1,18 +1,19 @@
 package dev.keelson.mqtt.topic;
 
-import java.util.stream.Stream;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Topic;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which stream and key a topic stands for. The first rule that matches decides. With none, the
  * topic's first level names the stream, and the rest is the key. A leading slash or dollar sign is
- * passed over, but the topics that MQTT's servers keep for themselves go nowhere, except a bridge's state.
+ * passed over, but the topics that MQTT's servers keep for themselves go nowhere, except a bridge's
+ * state.
  */
 public record TopicMap(List<TopicRule> rules) {
   public static final TopicMap DEFAULT = new TopicMap(List.of());

@@ -1,6 +1,5 @@
 package dev.keelson.mqtt.listener;
 
-import dev.keelson.mqtt.Conversation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +13,7 @@ import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.loop.WaitingLine;
 import dev.keelson.metrics.Metrics;
+import dev.keelson.mqtt.Conversation;
 import dev.keelson.mqtt.MqttBroker;
 import dev.keelson.mqtt.feed.Feeds;
 import dev.keelson.mqtt.publish.MqttUser;

@@ -1,6 +1,5 @@
 package dev.keelson.mqtt.listener;
 
-import io.netty.handler.codec.mqtt.MqttProperties;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_3_1_1;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,6 +14,7 @@ import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders.ConnectBuilder;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -113,13 +113,15 @@ class MqttAdmissionTest {
   @Test
   void aBridgesNotificationsAreStoredLikeAnyOtherMessages() {
     String topic = "$SYS/broker/connection/depot/state";
-    SimMqttClient bridge = mqtt.connect(1, withWill(Packets.resume(MQTT_3_1_1, "depot"), topic, "0"));
+    SimMqttClient bridge =
+        mqtt.connect(1, withWill(Packets.resume(MQTT_3_1_1, "depot"), topic, "0"));
     assertThat(bridge.send(retained(topic, "1")).next()).startsWith("PUBACK");
     SimMqttClient watcher = mqtt.connect(2).subscribe(0, "$SYS/#");
 
     bridge.hangUp();
 
-    assertThat(watcher.soon()).containsExactly("PUBLISH " + topic + " 1", "PUBLISH " + topic + " 0");
+    assertThat(watcher.soon())
+        .containsExactly("PUBLISH " + topic + " 1", "PUBLISH " + topic + " 0");
   }
 
   @Test

@@ -1,17 +1,20 @@
 package dev.keelson.mqtt.listener;
 
-import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.cluster.Command.NewTopic;
-import io.netty.handler.codec.mqtt.MqttMessage;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.List;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.Simulation;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A partition that is down holds up only the clients that need it. */
@@ -58,8 +61,25 @@ class MqttOutageTest {
   }
 
   @Test
+  void repeatsAtQos2StillFindTheirOriginalsAfterPartitionsAreAdded() {
+    Supplier<MqttMessage[]> scans =
+        () ->
+            IntStream.rangeClosed(1, 20)
+                .mapToObj(id -> Packets.publish("scans/" + id, "m", 2, id))
+                .toArray(MqttMessage[]::new);
+    SimMqttClient office = mqtt.connect(3).subscribe(0, "scans/#");
+    mqtt.resume(1, "truck", 10).send(scans.get()).soon();
+    cluster.submit(
+        new Command.AddPartitions(requireNonNull(cluster.metadata().topic("scans")).id(), 7));
+
+    assertThat(mqtt.resume(2, "truck", 10).send(scans.get()).soon()).endsWith("PUBREC 20");
+    assertThat(office.soon()).hasSize(20);
+  }
+
+  @Test
   void searchesThatWaitForAPartitionHoldUpNeitherOtherSearchesNorOtherSessions() {
-    List<String> healthy = topicsIn(0).limit(60).toList();
+    cluster.withStream("status");
+    List<String> healthy = IntStream.range(0, 60).mapToObj(i -> "status/" + i).toList();
     for (String topic : healthy) {
       mqtt.connect(
               1,
@@ -84,7 +104,7 @@ class MqttOutageTest {
         .forEach(i -> mqtt.resume(1, "screen-" + i, 10).send(Packets.subscribe(1, frail)));
     cluster.runFor(Nanos.seconds(150));
 
-    assertThat(mqtt.values("scans")).containsOnly("online");
+    assertThat(mqtt.values("status")).containsOnly("online");
     assertThat(mqtt.connect(2).subscribe(0, healthy.toArray(String[]::new)).soon())
         .hasSameSizeAs(healthy);
   }

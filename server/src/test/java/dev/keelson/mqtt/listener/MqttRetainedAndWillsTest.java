@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
@@ -184,7 +183,6 @@ class MqttRetainedAndWillsTest {
   }
 
   @Test
-  @KnownBug(id = "MQ2", failsWith = "the retained messages")
   void aTopicsFirstValueIsRetainedThoughItsNodeWasSuspendedWithItsClock() {
     outlastAnnouncements(true);
 

@@ -1,10 +1,10 @@
 package dev.keelson.mqtt.listener;
 
-import dev.keelson.sim.Dice;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import java.util.ArrayList;
@@ -79,7 +79,9 @@ final class SimBeacon {
         wills.add(state("over"));
         current.send(
             Packets.message(topic, state("on"), 0, 0).retained(true).build(),
-            Packets.message(topic, state("on"), dice.chance(0.5) ? 1 : 2, 1).retained(true).build());
+            Packets.message(topic, state("on"), dice.chance(0.5) ? 1 : 2, 1)
+                .retained(true)
+                .build());
       } else if (packet.equals("PUBACK 1") || packet.equals("PUBREC 1")) {
         acknowledged.add(state("on"));
       }

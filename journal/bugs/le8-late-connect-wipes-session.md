@@ -1,0 +1,13 @@
+# LE8: A late CONNECT wipes a newer session
+
+**Found by** a tester, a model, on 0.4.0.
+
+**How it showed.** Six CONNECTs waited in a paused node, while their devices made sessions elsewhere. All six sessions lost their subscriptions.
+
+**Cause.** A node claimed a session whatever the age of the CONNECT.
+
+**Fix.** A CONNECT that may have waited through a standstill of over a second takes no session that exists, and nothing that came with it is stored. Its connection is closed.
+
+**Cost.** For a second after such a standstill, new clients with a session must connect again.
+
+**Test.** `MqttAdmissionTest.aConnectThatWaitedInAPausedNodeDoesNotWipeANewerSession`.
