@@ -238,6 +238,13 @@ Models found these, as testers.
 - [BU13: A session skips what follows a stream's restore](bu13-session-skips-restored-stream.md)
 - [CO1: After one long freeze, the next frozen disk was never handed off](co1-long-freeze-ends-hand-offs.md)
 - [CO2: One cut link stops transactions](co2-cut-link-stops-transactions.md)
+- [CO4: With a node down, new producers were refused though the room was mostly free](co4-absent-node-refuses-producers.md)
+- [CO5: A hand-off was shown as partitions with no leader](co5-hand-off-shown-as-outage.md)
+- [CO8: The status was healthy while every publish waited 200 ms](co8-healthy-while-publishes-wait.md)
+- [CO9: A saved batch was told of a gap once its producer was back in memory](co9-retry-from-before-a-recall.md)
+- [CO10: After compaction, a retry was stored again over a newer value](co10-earlier-batch-taken-for-the-last.md)
+- [LE22: One unreadable checkpoint stopped a start](le22-unreadable-checkpoint.md)
+- [TD6: On full disks, sessions could not resume and transactions could not end](td6-full-disk-stops-readers.md)
 - [CO6: Many descriptions showed healthy partitions with no leader](co6-descriptions-fake-an-outage.md)
 - [CO7: A retry got 503 when its leader's disk froze](co7-retry-refused-at-hand-off.md)
 - [DE1: One returning subscriber kills the nodes](de1-returning-subscriber-kills-nodes.md)

@@ -8,6 +8,6 @@
 
 **Fix.** A full disk reports how much it has above five eighths of its reserve, in an ignorable field. MQTT's and transactions' records are refused unless a majority has some. Groups could do the same harm, and now stop short of the room for a start.
 
-**Cost.** If something else fills a majority of disks beyond that line, MQTT's sessions and transactions wait for room.
+**Cost.** If something else fills a majority of disks beyond that line, large records wait for room. [Small ones go on](td6-full-disk-stops-readers.md).
 
 **Test.** `FullDiskTest.stateThatKeepsGrowingLeavesRoomToDeleteAndToCompact`.

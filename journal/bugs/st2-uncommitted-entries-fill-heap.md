@@ -13,3 +13,5 @@
 **What is left.** The bound is each leader's. A follower of many nodes that all lack a majority can hold an eighth of each one's store.
 
 **Test.** `LongOutageTest.whatCannotCommitIsBoundedHoweverManyPartitionsAreTried` and `LargeStateTest.startKeepsLargeEntriesThatAreNotCommittedOffTheHeap`.
+
+On real nodes, 0.4.0 with `--memory 768m` was driven to a checkpoint of 185 MB. With the default memory and no client it then ran out of heap 2 s into its start. The fixed build started on that folder with the same memory, kept the saved messages, and became healthy. On three cores, folders made at the default memory reached 157 MB, and 0.4.0 could still start on those.

@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import dev.keelson.loop.Nanos;
 import java.util.List;
 
 /**
@@ -7,6 +8,7 @@ import java.util.List;
  *
  * @param leader the node that it follows, its own if it leads, or -1
  * @param stuck whether it leads, and has for some seconds been unable to save anything
+ * @param betweenLeaders whether it has been without a leader for no longer than a hand-off takes
  * @param followers empty unless it leads
  */
 public record ReplicaStatus(
@@ -18,7 +20,11 @@ public record ReplicaStatus(
     long endOffset,
     long sizeBytes,
     boolean stuck,
+    boolean betweenLeaders,
     List<Follower> followers) {
+
+  /** A partition that has had no leader for longer than this is not just being handed off. */
+  public static final long HAND_OFF_NANOS = Nanos.millis(500);
 
   /**
    * A follower, as its leader sees it.
@@ -30,6 +36,6 @@ public record ReplicaStatus(
 
   public ReplicaStatus withOffsets(long start, long end) {
     return new ReplicaStatus(
-        partitionId, leader, epoch, voter, start, end, sizeBytes, stuck, followers);
+        partitionId, leader, epoch, voter, start, end, sizeBytes, stuck, betweenLeaders, followers);
   }
 }

@@ -31,6 +31,7 @@ public final class Raft {
   private long readIndexRound;
   private boolean committedSinceStart;
   private Role role;
+  private long leaderKnownNanos = Long.MIN_VALUE;
 
   /**
    * Starts as a follower that has already voted in its term (safety rule 6).
@@ -371,7 +372,15 @@ public final class Raft {
     election.enterTerm(newTerm, votedFor);
   }
 
+  /** Whether this member knows no leader, but knew one less than {@code nanos} ago. */
+  public boolean hasLostLeaderWithin(long nanos) {
+    return leader() == NOBODY && leaderKnownNanos > host.nanos() - nanos;
+  }
+
   void become(Role next) {
+    if (leader() != NOBODY) {
+      leaderKnownNanos = host.nanos();
+    }
     if (role instanceof Leader leader) {
       leader.retire();
     }

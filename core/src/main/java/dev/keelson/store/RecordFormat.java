@@ -12,6 +12,8 @@ public interface RecordFormat {
   /** Both halves of the key of a marker, which replaces no other. */
   long MARKER_KEY = -1;
 
+  long NO_WRITER = -1;
+
   /** Decides on each record that has a key. Records without one are always kept. */
   interface Filter {
     /** The key is given as 128 bits of a cryptographic digest. */
@@ -34,6 +36,15 @@ public interface RecordFormat {
    * @throws IOException if the records cannot be read, or those kept cannot be stored
    */
   @Nullable ByteBuffer filter(ByteBuffer payload, Filter filter) throws IOException;
+
+  /** Who numbered the payload's records, or {@link #NO_WRITER} if nobody, or it is superseded. */
+  long writer(ByteBuffer payload);
+
+  /**
+   * The payload with a mark that its writer has a later one. Without the mark it would pass for its
+   * writer's last, once compaction has removed the later one.
+   */
+  ByteBuffer supersede(ByteBuffer payload);
 
   /** A payload with no records, which tells a consumer to go on from {@code endOffset}. */
   ByteBuffer placeholder(long endOffset);

@@ -211,6 +211,29 @@ class FullDiskTest {
     cluster.await("room", () -> !full.store().isFull());
   }
 
+  @Test
+  void smallRecordsOfStateGoOnOnceLargeOnesAreRefusedAndStillLeaveRoomToDelete() {
+    var settings =
+        new TopicSettings(-1, -1, 1 << 20, true)
+            .with(List.of(SettingEdit.set(TopicSetting.CLEANUP_POLICY, "compact")));
+    cluster.withTopics(List.of(new Command.NewTopic("state", 1, 3, settings)));
+    fillUp();
+    while (publish("state").isSaved()) {
+      cluster.runFor(millis(1));
+    }
+    cluster.runFor(seconds(5));
+
+    int saved = 0;
+    while (publish("state", "a session's place").isSaved()) {
+      saved++;
+    }
+
+    assertThat(saved).isGreaterThan(2_000);
+    var bulk = requireNonNull(cluster.metadata().topic("bulk"));
+    assertThat(cluster.submit(new Command.DeleteTopics(List.of(bulk.id()))))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.DONE)));
+  }
+
   /** MQTT's and transactions' state is compacted, and the groups' is not. */
   @ParameterizedTest
   @CsvSource({"compact, 1048576", "delete, 1"})
@@ -270,7 +293,11 @@ class FullDiskTest {
   }
 
   private Publish publish(String name) {
-    Publish publish = cluster.publish(name, MESSAGE);
+    return publish(name, MESSAGE);
+  }
+
+  private Publish publish(String name, String message) {
+    Publish publish = cluster.publish(name, message);
     cluster.await("an answer", publish::isAnswered);
     return publish;
   }

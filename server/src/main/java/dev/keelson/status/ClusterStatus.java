@@ -17,8 +17,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +143,7 @@ public record ClusterStatus(
     var counts =
         new PartitionCounts(
             partitions,
-            leaderless(partitions, nodes, heard),
+            leaderless(shapes, nodes, heard),
             // The count is capped at the total, but the controller's partition, which is not in the
             // total, must show even in a cluster with no streams.
             (int) Math.min(Math.max(partitions, 1), sum(heard, NodeStatus::underReplicated)),
@@ -208,15 +208,22 @@ public record ClusterStatus(
 
   /**
    * Counts the partitions with no leader. Nodes answer at slightly different moments, so a
-   * partition whose leadership is being transferred may be claimed by no node. Unless a node is
-   * down, a partition therefore counts only if some replica also reports that it knows no leader.
+   * partition whose leadership is being transferred may be claimed by no node. A partition
+   * therefore counts only if some replica also reports that it lacks a leader, or if most of its
+   * replicas' nodes did not answer while one is down.
    */
   private static int leaderless(
-      int partitions, List<NodeView> nodes, Map<Integer, NodeStatus> heard) {
-    long unclaimed = Math.max(0, partitions - sum(heard, NodeStatus::leads));
+      Map<Placement, Integer> shapes, List<NodeView> nodes, Map<Integer, NodeStatus> heard) {
     boolean replicasDown = nodes.stream().anyMatch(node -> !node.up() && node.replicas() > 0);
-    return (int)
-        (replicasDown ? unclaimed : Math.min(unclaimed, sum(heard, NodeStatus::leaderless)));
+    long unclaimed = -sum(heard, NodeStatus::leads);
+    long suspected = sum(heard, NodeStatus::leaderless);
+    for (var shape : shapes.entrySet()) {
+      unclaimed += shape.getValue();
+      if (replicasDown && !hasMajority(shape.getKey(), heard::containsKey)) {
+        suspected += shape.getValue();
+      }
+    }
+    return (int) Math.clamp(unclaimed, 0, suspected);
   }
 
   /** Counts the partitions that have a majority up, but no majority with room on its disks. */
@@ -232,13 +239,16 @@ public record ClusterStatus(
       }
     }
     return shapes.entrySet().stream()
-        .filter(shape -> hasMajority(shape.getKey(), up) && !hasMajority(shape.getKey(), withRoom))
+        .filter(
+            shape ->
+                hasMajority(shape.getKey(), up::contains)
+                    && !hasMajority(shape.getKey(), withRoom::contains))
         .mapToInt(Map.Entry::getValue)
         .sum();
   }
 
-  static boolean hasMajority(Placement placement, Set<Integer> nodes) {
-    long among = placement.allSlots().stream().filter(slot -> nodes.contains(slot.node())).count();
+  static boolean hasMajority(Placement placement, IntPredicate nodes) {
+    long among = placement.allSlots().stream().filter(slot -> nodes.test(slot.node())).count();
     return 2 * among > placement.slots().size();
   }
 

@@ -206,6 +206,11 @@ public final class NodeMonitor {
     }
   }
 
+  /** Has the next reader wait for a new report. */
+  void outdate() {
+    staleAtNanos = loop.nanos();
+  }
+
   private void runReaders() {
     deadline.cancel();
     refresh();
@@ -240,6 +245,14 @@ public final class NodeMonitor {
           new Notice(
               false,
               "since a recovery, the offsets of deleted streams are kept: start the nodes that can return, and run 'keelson recover --resume-cleanup'"));
+    }
+    if (publishes.areMostSlow()) {
+      // It names no node, so that many nodes' notices are shown as one.
+      all.add(
+          new Notice(
+              true,
+              "most publishes through at least one node wait over %d ms"
+                  .formatted(PublishStats.SLOW_MILLIS)));
     }
     if (replicaManager.keepsMovesWaiting()) {
       all.add(

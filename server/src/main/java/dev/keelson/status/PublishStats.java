@@ -1,5 +1,6 @@
 package dev.keelson.status;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -19,10 +20,21 @@ public final class PublishStats {
     UNKNOWN
   }
 
+  /** The promise is 20 ms for nearly all publishes. This leaves room for a busy moment. */
+  static final long SLOW_MILLIS = 50;
+
   private static final int RECENT_SECONDS = 5;
 
   /** The longest wait of a publish that ended in this second, and in each of the recent ones. */
   private final long[] longestWaitNanos = new long[1 + RECENT_SECONDS];
+
+  /**
+   * A bit for each recent second, set if most of its publishes were slow. The lowest is the last.
+   */
+  private int slowSeconds;
+
+  /** How many more of this second's publishes were slow than quick. */
+  private long slowLessQuick;
 
   private final long[] outcomes = new long[Kind.values().length];
   private final DurationHistogram earlier = new DurationHistogram();
@@ -45,6 +57,7 @@ public final class PublishStats {
     if (!(outcome instanceof Outcome.OutOfSequence)) {
       thisSecond.record(latencyNanos);
       longestWaitNanos[0] = Math.max(longestWaitNanos[0], latencyNanos);
+      slowLessQuick += latencyNanos > Nanos.millis(SLOW_MILLIS) ? 1 : -1;
     }
     switch (outcome) {
       case Outcome.Saved _ -> {
@@ -82,6 +95,13 @@ public final class PublishStats {
     failuresThisSecond = 0;
     System.arraycopy(longestWaitNanos, 0, longestWaitNanos, 1, RECENT_SECONDS);
     longestWaitNanos[0] = 0;
+    slowSeconds = (slowSeconds << 1 | (slowLessQuick > 0 ? 1 : 0)) & ((1 << RECENT_SECONDS) - 1);
+    slowLessQuick = 0;
+  }
+
+  /** Whether most publishes took over {@link #SLOW_MILLIS}, in most of the recent seconds. */
+  boolean areMostSlow() {
+    return 2 * Integer.bitCount(slowSeconds) > RECENT_SECONDS;
   }
 
   /**

@@ -9,6 +9,8 @@ import dev.keelson.cluster.metadata.Room;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.loop.Slices;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.fetch.ConfirmedEnds;
@@ -42,6 +44,9 @@ public final class StatusCollector {
   private static final byte HISTORY = 2;
   private static final byte SUSPECTS = 3;
 
+  private static final int ROUNDS_FOR_HAND_OFFS = 3;
+  private static final long SLOW_ROUND_NANOS = Nanos.seconds(1);
+
   /** Does work on another thread, and passes on the result on the loop. */
   public interface OffLoop {
     <T> void run(Supplier<T> work, Consumer<T> then);
@@ -52,6 +57,8 @@ public final class StatusCollector {
     T view(Map<Long, Placement> placements, Set<Integer> down, Map<Long, ReplicaStatus> led);
   }
 
+  private final Loop loop;
+  private final Partitions partitions;
   private final Cluster cluster;
   private final NodeMonitor monitor;
   private final ConfirmedEnds confirmedEnds;
@@ -69,6 +76,8 @@ public final class StatusCollector {
       Cluster cluster,
       NodeMonitor monitor,
       boolean faults) {
+    this.loop = loop;
+    this.partitions = partitions;
     this.cluster = cluster;
     this.monitor = monitor;
     this.faults = faults;
@@ -174,19 +183,59 @@ public final class StatusCollector {
       Viewer<T> viewer,
       Consumer<Supplier<T>> done) {
     var placed = new HashMap<Long, Placement>();
-    var question = ByteBuffer.allocate(1 + 8 * partitionIds.size()).put(PARTITIONS);
-    for (long partitionId : partitionIds) {
-      question.putLong(partitionId);
-      placed.put(partitionId, cluster.metadata().placement(partitionId));
-    }
+    partitionIds.forEach(id -> placed.put(id, cluster.metadata().placement(id)));
     Set<Integer> down = monitor.nodesDown();
+    var led = new HashMap<Long, ReplicaStatus>();
+    gatherClaims(
+        partitionIds,
+        led,
+        ROUNDS_FOR_HAND_OFFS,
+        abandoned,
+        () -> done.accept(() -> viewer.view(placed, down, led)));
+  }
+
+  /** A partition that is being handed off may be claimed by no node, and is asked for again. */
+  private void gatherClaims(
+      List<Long> partitionIds,
+      Map<Long, ReplicaStatus> led,
+      int roundsLeft,
+      BooleanSupplier abandoned,
+      Runnable done) {
+    var question = ByteBuffer.allocate(1 + 8 * partitionIds.size()).put(PARTITIONS);
+    partitionIds.forEach(question::putLong);
+    var unclaimed = new ArrayList<Long>();
+    Runnable conclude =
+        () -> {
+          if (unclaimed.isEmpty() || roundsLeft == 0) {
+            done.run();
+          } else {
+            loop.schedule(
+                ReplicaStatus.HAND_OFF_NANOS / ROUNDS_FOR_HAND_OFFS,
+                () -> gatherClaims(unclaimed, led, roundsLeft - 1, abandoned, done));
+          }
+        };
+    long askedNanos = loop.nanos();
+    Consumer<Long> noteIfUnclaimed =
+        id -> {
+          // After a round that waited for a silent node, the next would keep the caller too long.
+          if (!led.containsKey(id)
+              && loop.nanos() - askedNanos < SLOW_ROUND_NANOS
+              && mayBeLed(id)) {
+            unclaimed.add(id);
+          }
+        };
     query.ask(
         question.flip(),
         abandoned,
-        answers ->
-            done.accept(
-                () ->
-                    viewer.view(placed, down, LedPartitions.decode(ClusterQuery.split(answers)))));
+        answers -> {
+          ClusterQuery.split(answers).forEach(answer -> LedPartitions.decodeInto(led, answer));
+          Slices.forEach(loop, partitionIds, noteIfUnclaimed, conclude);
+        });
+  }
+
+  private boolean mayBeLed(long partitionId) {
+    Placement placement = cluster.metadata().placement(partitionId);
+    return placement != null && ClusterStatus.hasMajority(placement, cluster::isUp);
   }
 
   private ClusterQuery.Answer decode(ByteBuffer question) {
@@ -197,11 +246,15 @@ public final class StatusCollector {
         while (question.hasRemaining()) {
           wanted.add(question.getLong());
         }
-        yield reply ->
-            monitor.whenFresh(
-                () ->
-                    confirmedEnds.of(
-                        ledAmong(wanted), led -> reply.accept(LedPartitions.encode(led))));
+        yield reply -> {
+          if (hasBegunToLeadAnyOf(wanted)) {
+            monitor.outdate();
+          }
+          monitor.whenFresh(
+              () ->
+                  confirmedEnds.of(
+                      ledAmong(wanted), led -> reply.accept(LedPartitions.encode(led))));
+        };
       }
       case HISTORY -> {
         int seconds = question.getInt();
@@ -218,6 +271,15 @@ public final class StatusCollector {
 
   private ClusterQuery.Answer fromMonitor(Supplier<ByteBuffer> answer) {
     return reply -> monitor.whenFresh(() -> reply.accept(answer.get()));
+  }
+
+  private boolean hasBegunToLeadAnyOf(LongHashSet wanted) {
+    return monitor.replicas().stream()
+        .anyMatch(
+            replica ->
+                replica.leader() != cluster.self()
+                    && wanted.contains(replica.partitionId())
+                    && partitions.leadership(replica.partitionId()) != null);
   }
 
   private List<ReplicaStatus> ledAmong(LongHashSet wanted) {

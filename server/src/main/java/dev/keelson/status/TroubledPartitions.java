@@ -57,7 +57,7 @@ public record TroubledPartitions(List<Entry> partitions, boolean more) {
         }
       }
       for (Placement placement : placements) {
-        if (!ClusterStatus.hasMajority(placement, heard)) {
+        if (!ClusterStatus.hasMajority(placement, heard::contains)) {
           conditions.put(placement.partitionId(), Condition.NO_LEADER);
         }
       }

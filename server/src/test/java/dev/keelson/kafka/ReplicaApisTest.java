@@ -107,7 +107,7 @@ class ReplicaApisTest {
   void logDirectoryHasOnlyTheReplicasOfThisNode() {
     node.lead("elsewhere");
     node.replicas.add(
-        new ReplicaStatus(scans.partitionId(), 1, 1, true, 0, 5, 77, false, List.of()));
+        new ReplicaStatus(scans.partitionId(), 1, 1, true, 0, 5, 77, false, false, List.of()));
 
     var folder =
         client

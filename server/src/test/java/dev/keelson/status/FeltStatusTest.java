@@ -4,12 +4,17 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The status is what publishers and operators meet, whatever the cause. */
 class FeltStatusTest {
@@ -81,7 +86,6 @@ class FeltStatusTest {
   }
 
   @Test
-  @KnownBug(id = "CO8", failsWith = "healthy: ")
   void publishesThatAllWaitFiveTimesThePromiseDegradeTheCluster() {
     cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(100)));
     cluster.network().setLatency(millis(10), 0);
@@ -90,6 +94,34 @@ class FeltStatusTest {
     }
 
     assertThat(verdict()).startsWith("degraded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handOffsAreNotShownAsPartitionsWithNoLeader(boolean isAnotherNodeDown) {
+    Simulation five = Simulation.ofNodes(5);
+    five.withTopics(List.of(new NewTopic("wide", 60, 5, TopicSettings.DEFAULT)));
+    var asked = new SimHttp(five);
+    if (isAnotherNodeDown) {
+      five.node(5).crash();
+    }
+    five.network().setLatency(millis(5), 0);
+    five.runFor(seconds(10));
+
+    for (int slow = 2; slow <= 4; slow++) {
+      for (long syncNanos : List.of(seconds(2), millis(1))) {
+        five.node(slow).disk().setSyncNanos(syncNanos);
+        for (long end = five.nanos() + seconds(7); five.nanos() < end; five.runFor(millis(7))) {
+          five.publish("wide", "scan");
+          assertThat(asked.connect(five.node(1)).call("GET /v1/streams/wide", "").body())
+              .contains("\"condition\"")
+              .doesNotContain("no_leader");
+          assertThat(asked.connect(five.node(1)).call("GET /v1/status", "").text("/reason"))
+              .doesNotContain("partition has no leader", "partitions have no leader");
+        }
+      }
+      assertThat(five.node(slow).events()).anyMatch(e -> e.kind() == NodeEvent.Kind.HANDED_OFF);
+    }
   }
 
   @Test

@@ -53,6 +53,7 @@ final class ReplicaReports {
         replica.state().endOffset(),
         replica.log().sizeBytes(),
         replica.raft().isLeader() && isStuck(replica),
+        replica.raft().hasLostLeaderWithin(ReplicaStatus.HAND_OFF_NANOS),
         followersOf(replica));
   }
 

@@ -878,8 +878,8 @@ final class Shard {
     }
 
     @Override
-    public boolean isOutOfSpace() {
-      return anyFull && quorum.isOutOfSpace(replica);
+    public boolean isOutOfSpace(int payloadBytes) {
+      return anyFull && quorum.isOutOfSpace(replica, payloadBytes);
     }
 
     @Override

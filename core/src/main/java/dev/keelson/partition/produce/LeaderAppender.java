@@ -52,8 +52,8 @@ public final class LeaderAppender {
      */
     void notifySoon();
 
-    /** Whether publishes must be refused, for lack of a majority whose disks have room. */
-    boolean isOutOfSpace();
+    /** Whether a batch must be refused, for lack of a majority whose disks have room. */
+    boolean isOutOfSpace(int payloadBytes);
 
     boolean mayCommitSoon();
 
@@ -352,12 +352,14 @@ public final class LeaderAppender {
     return fence >= highest;
   }
 
-  /** What the log has of a producer that is not in memory. Null while it is being read. */
+  /**
+   * What the log has of a producer, if memory cannot judge the batch. Null while it is being read.
+   */
   private @Nullable Finding recall(ByteBuffer payload) {
     PartitionState state = replica.state();
     boolean isSelfNamed = Payload.isSelfNamed(payload);
     if (state.producersForgottenBelow().of(isSelfNamed) <= state.startOffset()
-        || !state.isOfNewProducer(payload)
+        || !state.isBeyondMemory(payload)
         || (!isSelfNamed && ProducerIds.isRecent(Payload.producerId(payload), loop.wallMillis()))) {
       return Finding.NOTHING;
     } else if (!knowsAllCommitted()) {
@@ -428,7 +430,7 @@ public final class LeaderAppender {
    * take them for duplicates.
    */
   private void forgetEverywhere(PendingProduce publish) {
-    if (listener.isOutOfSpace()) {
+    if (listener.isOutOfSpace(publish.payload().remaining())) {
       publish.refuse(Reason.DISK_FULL);
       return;
     }
@@ -459,7 +461,8 @@ public final class LeaderAppender {
 
   private void append(PendingProduce publish) {
     // A transaction's marker is small, and lets readers and compaction go on.
-    if (listener.isOutOfSpace() && !Payload.isMarker(publish.payload())) {
+    if (listener.isOutOfSpace(publish.payload().remaining())
+        && !Payload.isMarker(publish.payload())) {
       publish.refuse(Reason.DISK_FULL);
       return;
     }

@@ -119,9 +119,11 @@ final class ProducerRecall implements LogScans.Scan {
     }
   }
 
+  /** A Kafka client that is back in memory may still retry a batch from before it left. */
   private boolean isOpen(Question question) {
-    return replica.state().isNewProducer(question.key)
-        && (filteredBelow < end() || filter.mayHave(replica.partitionId(), question.key));
+    return !isForSelfNamed
+        || (replica.state().isNewProducer(question.key)
+            && (filteredBelow < end() || filter.mayHave(replica.partitionId(), question.key)));
   }
 
   private void readFromTime(Read read) {

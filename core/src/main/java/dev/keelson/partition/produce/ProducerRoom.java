@@ -37,20 +37,6 @@ public final class ProducerRoom implements Peers.Listener {
   /** Between two reviews a node gives away this part of the free room, since its peers do too. */
   private static final int PARTS = 8;
 
-  /** How many more producers this node may give to a peer that cannot say when it is full. */
-  private record Absence(AtomicLong free, Map<Long, Long> takenByHolder, long sinceNanos) {
-    /** The share is the user's, or the stream's where nobody signs in. Any shard may ask. */
-    boolean take(int user, long stream) {
-      long holder = user == 0 ? stream : -user;
-      if (RoomReport.hasItsShare(takenByHolder.getOrDefault(holder, 0L), free.get())) {
-        return false;
-      }
-      takenByHolder.merge(holder, 1L, Long::sum);
-      free.decrementAndGet();
-      return true;
-    }
-  }
-
   private final Loop loop;
   private final Links links;
   private final ProducerLimits limits;
@@ -60,7 +46,7 @@ public final class ProducerRoom implements Peers.Listener {
   /** By node, this one included. A node that has ample room has none. */
   private final Map<Integer, RoomReport> reports = new ConcurrentHashMap<>();
 
-  private final Map<Integer, Absence> absences = new ConcurrentHashMap<>();
+  private final AbsentRooms absent;
   private final AtomicLong allowance = new AtomicLong();
 
   /** What is set aside for replicas that are moving here: see {@link MovingProducers}. */
@@ -82,6 +68,7 @@ public final class ProducerRoom implements Peers.Listener {
     this.links = links;
     this.limits = limits;
     inherited = new InheritedPositions(links);
+    absent = new AbsentRooms(loop, links, this::lastKnownRoomOf);
     capacity = capacityNow();
     capacityForRepairs = limits.maxProducersForRepairs();
     free = capacity;
@@ -118,13 +105,9 @@ public final class ProducerRoom implements Peers.Listener {
   public void tick() {
     long nowNanos = loop.nanos();
     capacityForRepairs = limits.maxProducersForRepairs();
-    absences.forEach(
-        (peer, absence) -> {
-          // By now the partitions may have forgotten all that the peer was last known to hold.
-          if (Nanos.toMillis(nowNanos - absence.sinceNanos) > limits.keptMillis()) {
-            forget(peer);
-          }
-        });
+    // By now the partitions may have forgotten all that such a peer was last known to hold.
+    absent.olderThan(limits.keptMillis()).forEach(this::forget);
+    absent.tick();
     if (reviewing) {
       return;
     }
@@ -207,12 +190,12 @@ public final class ProducerRoom implements Peers.Listener {
 
   @Override
   public void down(int peer) {
-    // Its last report stands while it is away.
+    absent.onLost(peer); // Its last report stands while it is away.
   }
 
   private void forget(int peer) {
     reports.remove(peer);
-    absences.remove(peer);
+    absent.forget(peer);
   }
 
   private RoomReport reportOf(int node) {
@@ -264,11 +247,9 @@ public final class ProducerRoom implements Peers.Listener {
       // With one peer left, this node has every partition, and its own room stands for the other's.
       if (node != caller.self()
           && !caller.isUp(node)
-          && (caller.up().size() > 1 || isShort(node))) {
-        Absence absence = absences.computeIfAbsent(node, _ -> absenceOf(node, caller, nowNanos));
-        if (!absence.take(user, stream)) {
-          return false;
-        }
+          && (caller.up().size() > 1 || isShort(node))
+          && !absent.take(node, caller.up().size(), nowNanos, user, stream)) {
+        return false;
       }
     }
     return allowance.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
@@ -300,10 +281,8 @@ public final class ProducerRoom implements Peers.Listener {
     reserved.addAndGet(-producers);
   }
 
-  /** The nodes that are up share what the absent one had free, or else what this one has. */
-  private Absence absenceOf(int node, LoopLinks caller, long nowNanos) {
-    long room = isShort(node) ? reportOf(node).free() : free;
-    var part = new AtomicLong(room / (caller.up().size() + 1));
-    return new Absence(part, new ConcurrentHashMap<>(), nowNanos);
+  /** What an absent node last said it had free, or else what this one has. */
+  private long lastKnownRoomOf(int node) {
+    return isShort(node) ? reportOf(node).free() : free;
   }
 }

@@ -122,7 +122,7 @@ final class RetryComparison extends Comparison {
         continue;
       }
       cursor = offset + records;
-      if (Payload.producerKey(stored) != key) {
+      if (!Payload.isOf(key, stored)) {
         continue;
       }
       int number = Payload.sequence(stored);

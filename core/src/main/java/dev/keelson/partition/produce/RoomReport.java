@@ -20,7 +20,11 @@ record RoomReport(long free, SortedSet<Long> users, SortedSet<Long> streams) {
    * most of it, and some is always left for the next.
    */
   static boolean hasItsShare(long held, long free) {
-    return held >= 2 * free;
+    return restOfShare(held, free) == 0;
+  }
+
+  static long restOfShare(long held, long free) {
+    return Math.max(0, Math.ceilDiv(2 * free - held, 3));
   }
 
   static RoomReport of(long free, Map<Long, Long> byUser, Map<Long, Long> byStream) {

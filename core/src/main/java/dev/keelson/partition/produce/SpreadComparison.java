@@ -51,7 +51,7 @@ final class SpreadComparison extends Comparison {
         readBytes += stored.remaining();
         long offset = Payload.baseOffset(stored);
         cursor = offset + Payload.records(stored);
-        if (offset < to && Payload.producerKey(stored) == key && !matches(stored)) {
+        if (offset < to && Payload.isOf(key, stored) && !matches(stored)) {
           return;
         }
         from = Math.min(from, offset);

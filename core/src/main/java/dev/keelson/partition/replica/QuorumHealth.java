@@ -19,6 +19,11 @@ public final class QuorumHealth {
   /** The same, for a leader whose followers seem only to be short of credit. */
   public static final long STUCK_WHILE_BUSY_NANOS = Nanos.seconds(15);
 
+  private static final int MAX_SMALL_BYTES = 16 << 10;
+
+  /** The less room is left, the smaller a record of state must be. So some stays for the groups. */
+  private static final int SMALL_PER_LAST_ROOM = 1024;
+
   private final LoopLinks links;
 
   public QuorumHealth(LoopLinks links) {
@@ -98,24 +103,28 @@ public final class QuorumHealth {
     return replica.isController() || (assignment != null && assignment.policy().usesReserve());
   }
 
-  /** Whether publishes must be refused, as every majority within reach has a disk with no room. */
-  public boolean isOutOfSpace(Replica replica) {
+  /** Whether a batch must be refused, as every majority within reach has a disk with no room. */
+  public boolean isOutOfSpace(Replica replica, int payloadBytes) {
     LongPredicate hasSpace =
         member ->
-            hasRoomFor(replica, nodeOf(member))
+            hasRoomFor(replica, nodeOf(member), payloadBytes)
                 && (member == replica.raft().self() || replica.isReachable(member));
     return !replica.isController() && !replica.raft().membership().isMajority(hasSpace);
   }
 
   /** Those that use the reserve stop short of what it takes to delete, and to compact them. */
-  private boolean hasRoomFor(Replica replica, int node) {
+  private boolean hasRoomFor(Replica replica, int node, int payloadBytes) {
     DiskReport disk = links.diskOf(node);
     Assignment assignment = replica.assignment();
     if (disk == null || assignment == null || !usesReserve(replica)) {
       return !isFull(node);
     }
-    return (assignment.policy().compacts() ? disk.bytesForState() : disk.bytesForLastMessages())
-        > 0;
+    if (!assignment.policy().compacts()) {
+      return disk.bytesForLastMessages() > 0;
+    }
+    // Readers depend on small records, which resume a session or end a transaction.
+    long smallBytes = Math.min(MAX_SMALL_BYTES, disk.bytesForLastMessages() / SMALL_PER_LAST_ROOM);
+    return disk.bytesForState() > 0 || payloadBytes <= smallBytes;
   }
 
   private boolean isFull(int node) {

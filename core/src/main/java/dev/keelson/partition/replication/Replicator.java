@@ -326,7 +326,7 @@ final class Replicator {
     long next = cursor.follower.nextIndex();
     long roomBytes = 0;
     if (cursor.isUrgent()) {
-      boolean areLast = !cursor.isBehind() && quorum.isOutOfSpace(replica);
+      boolean areLast = !cursor.isBehind() && quorum.isOutOfSpace(replica, 0);
       roomBytes = areLast ? fullDisk.bytesForLastMessages() : fullDisk.bytesForMessages();
     }
     return cursor.needsSnapshot() || replica.log().messagesFit(next, roomBytes);

@@ -141,6 +141,17 @@ public final class BatchFilter implements RecordFormat {
   }
 
   @Override
+  public long writer(ByteBuffer payload) {
+    long key = Payload.producerKey(payload);
+    return key == Partitions.NO_PRODUCER || Payload.isSuperseded(payload) ? NO_WRITER : key;
+  }
+
+  @Override
+  public ByteBuffer supersede(ByteBuffer payload) {
+    return Payload.superseded(payload);
+  }
+
+  @Override
   public ByteBuffer placeholder(long endOffset) {
     return gap(endOffset - 1, endOffset);
   }

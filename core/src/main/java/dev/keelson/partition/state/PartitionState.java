@@ -748,6 +748,21 @@ public final class PartitionState {
     return isNewProducer(Payload.producerKey(payload));
   }
 
+  /**
+   * Whether only the log can say if the batch is saved. Memory has nothing of a producer that has
+   * left it, and of a Kafka client that has returned, only the numbers since then.
+   */
+  public boolean isBeyondMemory(ByteBuffer payload) {
+    if (isOfNewProducer(payload)) {
+      return true;
+    }
+    Producer producer = inLog(Payload.producerKey(payload));
+    return producer != null
+        && !Payload.isSelfNamed(payload)
+        && producer.epoch() == Payload.producerEpoch(payload)
+        && producer.isBeforeKnown(Payload.sequence(payload));
+  }
+
   public boolean isNewProducer(long key) {
     if (key == Partitions.NO_PRODUCER) {
       return false;
@@ -771,7 +786,7 @@ public final class PartitionState {
         || producers().get(producerId | Long.MIN_VALUE) != null;
   }
 
-  /** {@code recalled} is the last batch of a producer that is in the log, but not in memory. */
+  /** {@code recalled} is the producer's last batch from before it left memory. */
   public SequenceCheck checkSequence(ByteBuffer payload, @Nullable ByteBuffer recalled) {
     long key = Payload.producerKey(payload);
     if (key == Partitions.NO_PRODUCER) {
@@ -808,8 +823,13 @@ public final class PartitionState {
     indexUncommitted();
     short epoch = Payload.producerEpoch(payload);
     int sequence = Payload.sequence(payload) & SEQUENCE_MASK;
-    Producer producer = recalled == null ? inLog(key) : Producer.endingWith(recalled);
-    if (producer == null || epoch > producer.epoch()) {
+    Producer inMemory = inLog(key);
+    Producer producer = recalled == null ? inMemory : Producer.endingWith(recalled);
+    if (inMemory != null
+        && recalled != null
+        && !Producer.endingWith(recalled).hasSaved(epoch, sequence, Payload.records(payload))) {
+      return checkSequence(key, payload, null);
+    } else if (producer == null || epoch > producer.epoch()) {
       return sequence == 0 ? SequenceCheck.NEXT : new SequenceCheck.Early(0);
     } else if (epoch < producer.epoch()) {
       return new SequenceCheck.Fenced();

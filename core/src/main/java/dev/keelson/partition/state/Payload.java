@@ -34,6 +34,9 @@ public final class Payload {
   /** Above the user, and three bits that 0.3.0 may set. */
   private static final int ONLY_ASKS = 1 << 19;
 
+  /** The bit by which a superseded batch's key differs from its producer ID. */
+  private static final long SUPERSEDED = 2;
+
   private static final int SPREAD_SHIFT = 24;
   private static final int SKIPPED_SHIFT = 48;
 
@@ -187,6 +190,32 @@ public final class Payload {
     return payload.getLong(payload.position());
   }
 
+  /**
+   * A copy that no search for its producer's last batch finds. A self-named producer's batch still
+   * says whose it is, since a retry is compared with it.
+   */
+  static ByteBuffer superseded(ByteBuffer payload) {
+    long mark = isSelfNamed(payload) ? producerId(payload) ^ SUPERSEDED : Partitions.NO_PRODUCER;
+    return copyOf(payload).putLong(0, mark);
+  }
+
+  /** Whether this is a self-named producer's batch, and {@link #superseded}. */
+  static boolean isSuperseded(ByteBuffer payload) {
+    return producerKey(payload) == (producerId(payload) ^ SUPERSEDED);
+  }
+
+  /** Whether a stored batch is one with which this producer's retries are compared. */
+  public static boolean isOf(long key, ByteBuffer stored) {
+    return isSuperseded(stored)
+        ? producerId(stored) == (key & Long.MAX_VALUE)
+        : producerKey(stored) == key;
+  }
+
+  private static ByteBuffer copyOf(ByteBuffer payload) {
+    return ByteBuffer.allocate(payload.remaining())
+        .put(0, payload, payload.position(), payload.remaining());
+  }
+
   /** See {@link TransactionalBatches}. A marker is transactional too. */
   public static boolean isTransactional(ByteBuffer payload) {
     return (payload.getShort(payload.position() + ATTRIBUTES) & TRANSACTIONAL_ATTRIBUTE) != 0;
@@ -198,9 +227,7 @@ public final class Payload {
 
   /** A copy of a committed transaction's payload that no longer depends on a marker. */
   public static ByteBuffer withoutTransaction(ByteBuffer payload) {
-    ByteBuffer copy =
-        ByteBuffer.allocate(payload.remaining())
-            .put(0, payload, payload.position(), payload.remaining());
+    ByteBuffer copy = copyOf(payload);
     copy.putLong(0, producerKey(payload));
     copy.putShort(ATTRIBUTES, (short) (copy.getShort(ATTRIBUTES) & ~TRANSACTIONAL_ATTRIBUTE));
     updateChecksum(copy);

@@ -111,6 +111,14 @@ final class ProducerStates {
       return epoch == someEpoch && next == sequence;
     }
 
+    boolean hasSaved(short someEpoch, int sequence, int records) {
+      return epoch == someEpoch && behind(sequence) >= records && behind(sequence) <= known;
+    }
+
+    boolean isBeforeKnown(int sequence) {
+      return behind(sequence) > known && behind(sequence) <= OLDEST_RECOGNIZED;
+    }
+
     /** How far the sequence number is behind the next. */
     int behind(int sequence) {
       return (next - sequence) & SEQUENCE_MASK;

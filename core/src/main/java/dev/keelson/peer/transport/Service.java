@@ -47,7 +47,9 @@ public enum Service {
   UNTRIM,
   TRANSACTIONS(0),
   /** A step of a cut across the partitions with transactions. Only feature level 5 sends it. */
-  CUT;
+  CUT,
+  /** Leaders lend each other the room of an absent node. It takes wire version 6. */
+  ABSENT_ROOM;
 
   private final int partitionIdAt;
 

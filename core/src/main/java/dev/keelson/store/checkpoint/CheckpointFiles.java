@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,8 @@ public final class CheckpointFiles {
    */
   private record Sections(String name, int count, long end, int firstChecksum, int lastChecksum) {}
 
+  private record Unreadable(String name, UnusableFolderException failure) {}
+
   private final Disk disk;
   private final int nodeId;
   private final int bufferBytes;
@@ -76,6 +79,7 @@ public final class CheckpointFiles {
   private boolean isIntact;
 
   private @Nullable Sections loaded;
+  private @Nullable Unreadable unreadable;
 
   /** No fingerprint file in the folder may have a higher number than {@code lastFingerprint}. */
   public CheckpointFiles(Disk disk, StoreSettings settings, long lastFingerprint) {
@@ -235,10 +239,47 @@ public final class CheckpointFiles {
 
   /**
    * The first sound copy among the files {@code present}, unless the second goes on further from
-   * the same beginning. A copy that cannot be read is not passed over: it may be the newer, and a
-   * start from the older would delete what the newer refers to.
+   * the same beginning. A copy that cannot be read is passed over if the other is sound. The caller
+   * must then call {@link #giveUpUnreadableCopy} before it changes anything.
    */
   public CheckpointCodec.@Nullable Loaded load(List<String> present, Range featureLevels)
+      throws UnusableFolderException {
+    var readable = new ArrayList<String>();
+    for (String name : copiesAmong(present)) {
+      try (Disk.File file = disk.open(name)) {
+        new Input(file).transferTo(OutputStream.nullOutputStream());
+        readable.add(name);
+      } catch (IOException e) {
+        unreadable = new Unreadable(name, UnusableFolderException.unreadable(disk, name, e));
+      }
+    }
+    CheckpointCodec.Loaded checkpoint = loadFirstSound(readable, featureLevels);
+    if (checkpoint == null && unreadable != null) {
+      throw unreadable.failure;
+    }
+    return checkpoint;
+  }
+
+  /**
+   * Deletes the copy that could not be read. It may be the newer, and this start will delete what
+   * it refers to, so no later start may use it. If the folder {@code isDamaged} that copy may be
+   * what is missing, and the start fails instead.
+   */
+  public void giveUpUnreadableCopy(boolean isDamaged) throws IOException {
+    if (unreadable != null) {
+      if (isDamaged) {
+        throw unreadable.failure;
+      }
+      LOG.warn(
+          "Cannot read {} in {}, so its other copy is used. Check the disk.",
+          unreadable.name,
+          disk);
+      disk.delete(unreadable.name);
+      disk.syncFolder();
+    }
+  }
+
+  private CheckpointCodec.@Nullable Loaded loadFirstSound(List<String> present, Range featureLevels)
       throws UnusableFolderException {
     for (String name : copiesAmong(present)) {
       try (Disk.File file = disk.open(name)) {

@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * cleaned offset then stays, and with it the tombstones that hide the batch's replaced values. If
  * the map was full, the next pass goes on from the {@link Bookmark} instead.
  *
+ * <p>Writers are mapped like keys, and each batch but a writer's newest is marked as superseded.
+ * Segments are replaced oldest first, so a batch has its mark before any later batch goes.
+ *
  * <p>In the main lane, a pass gives up once it has unpacked far more than it has read.
  *
  * <p>The loop and the cleaner's thread take turns with its fields, and never use them together.
@@ -45,6 +48,9 @@ final class CleaningPass {
 
   private static final int MAX_UNPACKED_PER_STORED_BYTE = 64;
   private static final long MAX_UNPACKED_BYTES_PER_STEP = 8 << 20;
+
+  /** Spreads writers over the map, which expects digests. It is 2^64 over the golden ratio. */
+  private static final long SCATTER = 0x9e3779b97f4a7c15L;
 
   /** Bounds the heap for the replaced records of a batch that is kept whole. */
   private static final int MAX_NOTED_OFFSETS = 1 << 20;
@@ -69,7 +75,7 @@ final class CleaningPass {
 
   /** What one step read. {@code failure} is set if some batch could not be filtered. */
   private record Scanned(
-      Checked checked, List<ByteBuffer> kept, boolean hasSettled, @Nullable Throwable failure) {}
+      Checked checked, List<ByteBuffer> kept, boolean hasAltered, @Nullable Throwable failure) {}
 
   private final Replacement.Context context;
   private final DiskLog log;
@@ -91,6 +97,9 @@ final class CleaningPass {
   private long mapToOffset;
   private long purgedOffset;
   private long tombstonesEndOffset;
+
+  /** Of the batch that is being filtered. */
+  private long writer = RecordFormat.NO_WRITER;
 
   /** The first of the inputs whose place the replacement is to take. */
   private int firstUnreplaced;
@@ -212,10 +221,20 @@ final class CleaningPass {
     if (offset >= mapFromOffset
         && offset < mapToOffset
         && (keyHigh != RecordFormat.MARKER_KEY || keyLow != RecordFormat.MARKER_KEY)
-        && !Objects.requireNonNull(map).put(keyHigh, keyLow, offset)) {
+        && !(addWriterToMap(offset) && Objects.requireNonNull(map).put(keyHigh, keyLow, offset))) {
       mapToOffset = offset;
     }
     return true;
+  }
+
+  private boolean addWriterToMap(long offset) {
+    return writer == RecordFormat.NO_WRITER
+        || Objects.requireNonNull(map).put(writer, writer * SCATTER, offset);
+  }
+
+  private boolean hasLaterBatchOfWriter(ByteBuffer payload) {
+    return writer != RecordFormat.NO_WRITER
+        && Objects.requireNonNull(map).get(writer, writer * SCATTER) >= format.endOffset(payload);
   }
 
   private boolean survives(long offset, long keyHigh, long keyLow, boolean isTombstone) {
@@ -259,7 +278,7 @@ final class CleaningPass {
           return true;
         },
         scanned -> {
-          if (changes[0] || scanned.hasSettled) {
+          if (changes[0] || scanned.hasAltered) {
             beginRewrite(input);
           } else {
             lookForChange(input, scanned.checked.upTo());
@@ -379,7 +398,7 @@ final class CleaningPass {
     CleanerThread thread = context.thread();
     var chunk = new Chunk(filter);
     Checked checked = thread.files.visit(segment, from, thread.settings.chunkBytes(), chunk::add);
-    return new Scanned(checked, chunk.kept, chunk.hasSettled, chunk.failure);
+    return new Scanned(checked, chunk.kept, chunk.hasAltered, chunk.failure);
   }
 
   /** The payloads that one step keeps. They can be far longer than those that it read. */
@@ -388,7 +407,7 @@ final class CleaningPass {
     final List<ByteBuffer> kept = new ArrayList<>();
     final long unpackedBytesBefore = unpackedBytes;
     long keptBytes;
-    boolean hasSettled;
+    boolean hasAltered;
 
     /** Of the batch that is being filtered: its first record with a key, and those that go. */
     long firstOffset;
@@ -417,8 +436,19 @@ final class CleaningPass {
 
     private @Nullable ByteBuffer settleAndFilter(ByteBuffer stored) throws IOException {
       ByteBuffer payload = settled.apply(stored);
-      hasSettled |= !stored.equals(payload);
-      return payload == null ? null : format.filter(payload, this);
+      hasAltered |= !stored.equals(payload);
+      if (payload == null) {
+        return null;
+      }
+      writer = format.writer(payload);
+      ByteBuffer filtered = format.filter(payload, this);
+      return filtered == null ? null : markIfSuperseded(filtered);
+    }
+
+    private ByteBuffer markIfSuperseded(ByteBuffer payload) {
+      ByteBuffer marked = hasLaterBatchOfWriter(payload) ? format.supersede(payload) : payload;
+      hasAltered |= !payload.equals(marked);
+      return marked;
     }
 
     /** Returns whether the step should go on. */
@@ -438,7 +468,7 @@ final class CleaningPass {
       } catch (IOException | RuntimeException | Error unfilterable) {
         // Every replica has this batch, and would meet it again after each restart. Filtering has
         // changed nothing outside this pass, so the node need not stop.
-        kept.add(entry.payload());
+        kept.add(markIfSuperseded(entry.payload()));
         failure = unfilterable;
         if (!hasNotedReplaced && !dropped.isEmpty()) {
           hasNotedReplaced = true;

@@ -20,11 +20,11 @@ final class OffsetMap {
   private final int slots;
   private int room;
 
-  /** Uses, and so clears, only as much of the memory as the range can need. */
+  /** Uses, and so clears, only as much of the memory as a key and a writer for each offset need. */
   OffsetMap(ByteBuffer memory, long fromOffset, long toOffset) {
     this.memory = memory;
     this.fromOffset = fromOffset;
-    this.slots = Math.clamp(2 * (toOffset - fromOffset), 2, memory.capacity() / SLOT_BYTES);
+    this.slots = Math.clamp(3 * (toOffset - fromOffset), 2, memory.capacity() / SLOT_BYTES);
     this.room = (int) (slots * 4L / 5);
     for (int slot = 0; slot < slots; slot++) {
       memory.putInt(slot * SLOT_BYTES + DISTANCE, 0);

@@ -162,10 +162,13 @@ final class StoreRecovery {
     trial.read(walFiles, this::inspectFrame);
     folderLevel.requireWithin(featureLevels, disk);
     boolean isBehindMark = mark.provesLoss(incarnation, salt, trial.end());
-    if (trial.damage() != null
-        || trial.end() < checkpoint.position()
-        || isBehindMark
-        || checkpointFiles.hasLostSections(loaded, foundFiles)) {
+    boolean isDamaged =
+        trial.damage() != null
+            || trial.end() < checkpoint.position()
+            || isBehindMark
+            || checkpointFiles.hasLostSections(loaded, foundFiles);
+    checkpointFiles.giveUpUnreadableCopy(isDamaged);
+    if (isDamaged) {
       quarantine.damageFound();
     }
     checkpointFiles.confirmLoaded();

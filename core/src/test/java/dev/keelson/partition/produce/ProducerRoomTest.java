@@ -95,6 +95,28 @@ class ProducerRoomTest {
   }
 
   @Test
+  void oneLeaderMayUseTheRoomOfAnAbsentNodeThatOthersLeaveUnused() {
+    cluster = start(5, seconds(600)).withStream("s0").withStreams("other", 20);
+    cluster.followersOf("s0").getFirst().crash();
+    cluster.runFor(seconds(2));
+
+    assertThat(fill("s0", 0)).isBetween(60, 75);
+  }
+
+  @Test
+  void userWithStreamsAtManyLeadersLeavesRoomForAnotherWhileANodeIsAway() {
+    int streams = 30;
+    cluster = start(9, seconds(600)).withStreams("s", streams);
+    List<String> names = streamsOn(cluster.node(9), streams);
+    cluster.node(9).crash();
+    cluster.runFor(seconds(2));
+
+    names.forEach(name -> fill(name, 7));
+
+    assertThat(fill(names.getFirst(), 8)).isGreaterThan(10);
+  }
+
+  @Test
   void userLeavesRoomForAnotherWhileANodeIsAway() {
     cluster = start(5, KEPT_NANOS).withStream("s0");
     cluster.followersOf("s0").getFirst().crash();

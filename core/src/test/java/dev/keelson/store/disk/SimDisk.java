@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,7 @@ public final class SimDisk implements Disk {
   private long capacityBytes = 1L << 40;
   private long capacityFiles = Long.MAX_VALUE;
   private boolean failNextSync;
+  private final List<SimFile> unreadable = new ArrayList<>();
   private long readsUntilError = -1;
   private long readBytes;
   private long callsUntilInterrupt = -1;
@@ -146,6 +148,11 @@ public final class SimDisk implements Disk {
   /** After so many more reads, one fails, though the file is sound. -1 means never. */
   public void failReadAfter(int reads) {
     readsUntilError = reads;
+  }
+
+  /** Fails every read of the file that has this name now, as a bad sector does. */
+  public void makeUnreadable(String name) {
+    unreadable.add(file(name));
   }
 
   /** Whether the read that {@link #failReadAfter} chose is still to come. */
@@ -503,7 +510,7 @@ public final class SimDisk implements Disk {
     @Override
     public void read(ByteBuffer into, long position) throws IOException {
       call();
-      if (readsUntilError >= 0 && readsUntilError-- == 0) {
+      if ((readsUntilError >= 0 && readsUntilError-- == 0) || unreadable.contains(file)) {
         throw new IOException("Input/output error");
       }
       readBytes += into.remaining();

@@ -250,6 +250,16 @@ class CleanerLimitsTest {
 
   interface Batches extends RecordFormat {
     @Override
+    default long writer(ByteBuffer payload) {
+      return BatchFilter.INSTANCE.writer(payload);
+    }
+
+    @Override
+    default ByteBuffer supersede(ByteBuffer payload) {
+      return BatchFilter.INSTANCE.supersede(payload);
+    }
+
+    @Override
     default ByteBuffer placeholder(long endOffset) {
       return BatchFilter.INSTANCE.placeholder(endOffset);
     }

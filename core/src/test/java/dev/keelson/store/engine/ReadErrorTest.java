@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.SimDisk.Kind;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An error in reading a file says nothing about what the file holds. */
@@ -49,11 +51,32 @@ class ReadErrorTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"a.checkpoint, false", "a.checkpoint, true", "b.checkpoint, true"})
+  void startGoesOnFromTheCopyOfTheCheckpointThatCanBeRead(String name, boolean hasSections) {
+    var rig = hasSections ? new StoreRig(1).withSections() : new StoreRig(1);
+    rig.save(rig.newLog(1), 40);
+    rig.cutPowerAndStart();
+    rig.save(rig.log(1), 30);
+    int incarnation = rig.store.incarnation();
+    rig.disk.crash();
+
+    rig.disk.makeUnreadable(name);
+    rig.start();
+    rig.cutPowerAndStart();
+
+    assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+    rig.log(1).commit(70);
+    assertThat(rig.readAll(rig.log(1))).isEqualTo(entries(1, 70));
+    assertThat(rig.disk.list()).contains(name);
+  }
+
   @Test
-  void checkpointThatCannotBeReadStopsTheStartWithNothingChanged() {
+  void onlyCheckpointThatCannotBeReadStopsTheStartWithNothingChanged() throws IOException {
     var rig = new StoreRig(1);
     rig.logInSegments();
     rig.disk.crash();
+    rig.disk.delete("b.checkpoint");
     var before = rig.disk.contents();
 
     rig.disk.failReadAfter(1); // The first is of the high-water mark.

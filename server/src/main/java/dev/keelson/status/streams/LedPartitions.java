@@ -5,7 +5,6 @@ import dev.keelson.partition.ReplicaStatus.Follower;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -41,15 +40,11 @@ public final class LedPartitions {
    * Nodes answer at different moments, so two may claim to lead one partition. The higher epoch
    * wins.
    */
-  public static Map<Long, ReplicaStatus> decode(List<ByteBuffer> answers) {
-    var led = new HashMap<Long, ReplicaStatus>();
-    for (ByteBuffer answer : answers) {
-      var in = new Decoder(answer);
-      for (ReplicaStatus replica : in.end(in.list(() -> read(in)))) {
-        led.merge(replica.partitionId(), replica, (a, b) -> a.epoch() >= b.epoch() ? a : b);
-      }
+  public static void decodeInto(Map<Long, ReplicaStatus> led, ByteBuffer answer) {
+    var in = new Decoder(answer);
+    for (ReplicaStatus replica : in.end(in.list(() -> read(in)))) {
+      led.merge(replica.partitionId(), replica, (a, b) -> a.epoch() >= b.epoch() ? a : b);
     }
-    return led;
   }
 
   private static ReplicaStatus read(Decoder in) {
@@ -63,6 +58,7 @@ public final class LedPartitions {
             in.number(),
             in.number(),
             in.flag(),
+            false,
             in.list(() -> in.end(new Follower(in.integer(), in.flag(), in.flag(), in.number())))));
   }
 }

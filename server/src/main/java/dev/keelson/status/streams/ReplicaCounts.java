@@ -36,8 +36,12 @@ public final class ReplicaCounts {
           .forEach(peer -> backlogByFollower.merge(peer.node(), peer.backlogEntries(), Long::sum));
     } else {
       follows++;
-      leaderless += replica.leader() < 0 ? 1 : 0;
+      leaderless += lacksLeader(replica) ? 1 : 0;
     }
+  }
+
+  private boolean lacksLeader(ReplicaStatus follower) {
+    return follower.leader() < 0 ? !follower.betweenLeaders() : !cluster.isUp(follower.leader());
   }
 
   public long storedBytes() {

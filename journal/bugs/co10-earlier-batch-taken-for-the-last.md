@@ -1,0 +1,15 @@
+# CO10: After compaction, a retry was stored again over a newer value
+
+**Found by** a tester, a model, on 0.4.0.
+
+**How it showed.** A producer had left memory, and compaction had removed its last batch but not an earlier one. A retry of the last was taken for the next batch.
+
+**Cause.** The search took the last batch that it found for the producer's last.
+
+**Fix.** Compaction maps producers as it does keys, and marks every batch but a producer's newest as superseded, in the eight bytes before the batch. The search passes over those. So a producer whose last message has gone is forgotten, as after retention, and is told that the partition expects 0. To keep an empty batch instead would have given readers many empty batches, at which some clients fail.
+
+**Cost.** Each producer takes a slot in compaction's map, and a segment is rewritten when a batch in it is first superseded. A node of 0.4.0 takes a marked batch for another producer's, so a device's retry of it gets 409 there.
+
+**What is left.** Batches that 0.4.0 has compacted get their marks only when their producer writes again. A Kafka client that is told to start from 0 does so by itself, and sends what it still holds as new.
+
+**Test.** `ForgottenProducerTest.earlierBatchIsNotTakenForTheLastOnceCompactionHasRemovedThat`.
