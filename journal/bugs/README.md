@@ -373,3 +373,10 @@ Models found these, as testers.
 - [TA2: A jump of the clock ends a deletion's grace](ta2-clock-jump-ends-grace.md)
 - [J27: A restore undoes a revocation that was done](j27-restore-undoes-revocation.md)
 - [BU7: A restore loses old audit records](bu7-restore-loses-audit-records.md)
+- [TA1: One wrong clock expired fresh MQTT messages](ta1-wrong-clock-expires-messages.md)
+- [TB1: A session skipped what was saved after a new grant](tb1-session-skips-after-grant.md)
+- [TE1: With the controller down, HTTP sent no challenge](te1-challenge-needs-controller.md)
+- [TE2: A revocation by `FLEET:DEVICE` held only on upgraded nodes](te2-revocation-misses-old-nodes.md)
+- [TE3: A token dated far ahead escaped a revocation by time](te3-token-dated-far-ahead.md)
+- [TE4: One unacknowledged message made ended subscriptions count](te4-ended-filters-fill-session.md)
+- [TF2: A session skipped the messages that a restore brought back](tf2-session-skips-restored-messages.md)

@@ -41,10 +41,8 @@ public record Revocation(String holder, @Nullable String id, @Nullable Long issu
         : "issued before " + Instant.ofEpochMilli(issuedBeforeMillis);
   }
 
-  /** Logs and consumers show a device as FLEET:DEVICE, so that counts as its name too. */
   static boolean anyCovers(Claim claim, String fleet, Metadata metadata) {
     return anyOf(claim.user(), claim, metadata)
-        || anyOf(AccountKeys.device(fleet, claim.user()), claim, metadata)
         || anyOf(AccountKeys.anyDevice(fleet), claim, metadata);
   }
 

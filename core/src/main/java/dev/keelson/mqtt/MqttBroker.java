@@ -7,6 +7,7 @@ import dev.keelson.door.FrontDoor;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
+import dev.keelson.mqtt.deliver.ConfirmedTime;
 import dev.keelson.mqtt.deliver.PageRoom;
 import dev.keelson.mqtt.deliver.Sources;
 import dev.keelson.mqtt.feed.Feeds;
@@ -74,7 +75,9 @@ public final class MqttBroker {
             new PageMaker(topics, parts.workers()),
             stateBytes,
             user -> accounts != null && !accounts.usesSomeTopic(user));
-    inflows = new Inflow.Shared(loops, creator, state, heap.share(messageBytes));
+    inflows =
+        new Inflow.Shared(
+            loops, parts.partitions()::timeMillis, creator, state, heap.share(messageBytes));
     state.publishWillsWith(new Wills(inflows, parts.door(), parts.accounts()));
     var feeds =
         new Feeds(
@@ -89,6 +92,7 @@ public final class MqttBroker {
             loops,
             parts.cluster(),
             state.settled(),
+            new ConfirmedTime(parts.cluster(), parts.partitions()),
             parts.partitions(),
             topics,
             feeds,

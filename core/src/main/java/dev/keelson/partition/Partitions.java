@@ -83,6 +83,9 @@ public interface Partitions {
    */
   void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done);
 
+  /** The time of day by most nodes' clocks, for dating a message that may expire. */
+  long timeMillis();
+
   /**
    * True while unanswered publishes fill their share of memory. The listeners then stop reading
    * from clients.

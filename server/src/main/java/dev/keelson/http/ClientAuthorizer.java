@@ -67,7 +67,7 @@ public final class ClientAuthorizer implements HttpAuthorizer {
         if (needed instanceof Permission.OnCluster) {
           done.accept(new Unidentified());
         } else {
-          signIn.isStranger(channel, is -> done.accept(is ? new Unidentified() : new Busy(true)));
+          signIn.mayChallenge(channel, is -> done.accept(is ? new Unidentified() : new Busy(true)));
         }
       }
       case SignIn.Admitted(var identity) when holds(identity, needed) -> {

@@ -103,11 +103,27 @@ public final class SignIn {
    * again.
    */
   public void isStranger(Channel channel, Consumer<Boolean> done) {
+    knewFleets(channel, true, done);
+  }
+
+  /**
+   * Tells whether such a client can be asked for a password. Many send theirs only then, so that
+   * goes by what this node last heard while the controller is down.
+   */
+  public void mayChallenge(Channel channel, Consumer<Boolean> done) {
+    knewFleets(channel, false, done);
+  }
+
+  private void knewFleets(Channel channel, boolean mustBeSure, Consumer<Boolean> done) {
     Consumer<Boolean> reply = control.loops().replyHere(done);
     control.execute(
         () ->
-            confirmations.ofRefusal(
-                () -> accounts.areConfirmed() && !deviceTrust().hasOutdated(channel), reply));
+            confirmations.await(
+                isSure ->
+                    reply.accept(
+                        (isSure || !mustBeSure)
+                            && accounts.areConfirmed()
+                            && !deviceTrust().hasOutdated(channel))));
   }
 
   /** What the status must say of fleets' issuers. */

@@ -83,7 +83,7 @@ final class TokenCheck {
       JWTClaimsSet claims, String fleet, Fleet.Tokens trusted, String source, JWK key) {
     if (claims.getExpirationTime() == null) {
       return new SignIn.Refused("A token must say when it expires (exp).");
-    } else if (millisOf(claims.getNotBeforeTime()) > accounts.wallMillis() + Claim.SKEW_MILLIS) {
+    } else if (isAhead(claims.getNotBeforeTime())) {
       return new SignIn.Refused("The token is not valid yet (nbf).");
     }
     if (!(claims.getClaim(trusted.nameClaim()) instanceof String name)
@@ -98,9 +98,13 @@ final class TokenCheck {
             trusted.anchorOf(source),
             PublishedKeys.idOf(source, key),
             Claim.TOKEN_ID + requireNonNullElse(claims.getJWTID(), ""),
-            millisOf(claims.getIssueTime()),
+            isAhead(claims.getIssueTime()) ? 0 : millisOf(claims.getIssueTime()),
             millisOf(claims.getExpirationTime()));
     return SignIn.judge(accounts.identify(claim), "token");
+  }
+
+  private boolean isAhead(@Nullable Date time) {
+    return millisOf(time) > accounts.wallMillis() + Claim.SKEW_MILLIS;
   }
 
   private static long millisOf(@Nullable Date time) {

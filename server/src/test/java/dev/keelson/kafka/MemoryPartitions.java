@@ -115,6 +115,11 @@ final class MemoryPartitions implements Partitions {
   }
 
   @Override
+  public long timeMillis() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean mayJustHaveFailed(int node, long sinceNanos) {
     return justFailed.contains(node);
   }

@@ -8,6 +8,8 @@ import dev.keelson.access.Accounts;
 import dev.keelson.access.Claim;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Identity;
+import dev.keelson.access.Revocation;
+import dev.keelson.cluster.Command;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.network.Json;
 import dev.keelson.loop.Nanos;
@@ -170,6 +172,14 @@ class DeviceRulesTest {
     assertThat(List.of("a", "trucks:a", "b", "trucks:b"))
         .filteredOn(name -> device(name).isRevoked())
         .containsExactly(revoked.split(" "));
+  }
+
+  @Test
+  void nameAsLogsShowItIsStoredAsEveryReleaseReadsIt() {
+    assertThat(revoke("device", "trucks:a")).isEqualTo(204);
+
+    var put = (Command.PutValue) new Revocation("trucks:a", null, null).put();
+    assertThat(cluster.node(1).core().cluster().metadata().values(put.key())).hasSize(1);
   }
 
   @ParameterizedTest

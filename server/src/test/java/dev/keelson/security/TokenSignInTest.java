@@ -345,4 +345,13 @@ class TokenSignInTest {
     cluster.await("a finding", () -> !found.isEmpty());
     return found.getFirst();
   }
+
+  @Test
+  void revocationByTimeCoversATokenWhoseDateCannotBeTrue() {
+    Identity device = admitted(ISSUER.sign(claims("truck-7").claim("iat", nowMillis())));
+
+    change(new Revocation("trucks:truck-7", null, nowMillis()).put());
+
+    assertThat(device.isRevoked()).isTrue();
+  }
 }

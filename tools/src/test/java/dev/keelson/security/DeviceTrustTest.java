@@ -139,6 +139,16 @@ class DeviceTrustTest {
         .isInstanceOf(HttpAuthorizer.Unidentified.class);
   }
 
+  @Test
+  void clientThatShowsNothingIsChallengedThoughTheControllerIsDown() throws Exception {
+    trust("trucks", authority("CN=Root", null));
+    cluster.node(2).crash();
+    cluster.node(3).crash();
+
+    assertThat(decisionOn(connect(device("CN=a", authority("CN=Stranger", null)))))
+        .isInstanceOf(HttpAuthorizer.Unidentified.class);
+  }
+
   private void trust(String fleet, Holder... authorities) throws Exception {
     cluster.submit(fleetOf(authorities).put(fleet));
     cluster.runFor(seconds(1));

@@ -219,6 +219,7 @@ final class Outflow {
     ApplicationMessage message = unlessExpired(stored);
     if (message != null) {
       unacknowledged.markSent(left);
+      left.filter = own.filterFor(stored.message().topic());
       send(
           left.packetId,
           message.as(left.qos, left.retained != null || keepsFlag(stored, interests)),
@@ -228,7 +229,7 @@ final class Outflow {
   }
 
   private @Nullable ApplicationMessage unlessExpired(StoredMessage stored) {
-    return stored.unlessExpired(sources.loops().control().wallMillis());
+    return stored.unlessExpired(sources.partitions().timeMillis());
   }
 
   private boolean mayRead(StoredMessage stored) {
@@ -280,13 +281,15 @@ final class Outflow {
     int qos =
         Math.min(
             message.qos(), interests.stream().mapToInt(Interest::grantedQos).max().orElseThrow());
-    int packetId =
-        qos == 0
-            ? 0
-            : (cursor == null
-                    ? unacknowledged.addRetained(qos, stored)
-                    : unacknowledged.add(qos, cursor, stored.offset()))
-                .packetId;
+    int packetId = 0;
+    if (qos > 0) {
+      Unacknowledged.Sent sent =
+          cursor == null
+              ? unacknowledged.addRetained(qos, stored)
+              : unacknowledged.add(qos, cursor, stored.offset());
+      sent.filter = interests.getFirst().text();
+      packetId = sent.packetId;
+    }
     send(
         packetId,
         message.as(qos, cursor == null || keepsFlag(stored, interests)),

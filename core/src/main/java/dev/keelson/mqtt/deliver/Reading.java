@@ -35,8 +35,8 @@ final class Reading {
   /** For the numbers that are saved with a cursor, a start or a filter. */
   private static final int SAVED_NUMBERS_BYTES = 32;
 
-  /** In place of an offset: wherever the partition is next found to end. */
-  static final long AT_END = -1;
+  /** In place of an offset that has yet to be found. */
+  static final long UNKNOWN = -1;
 
   /** The reading of one partition. */
   final class Cursor {
@@ -75,7 +75,7 @@ final class Reading {
 
     /** Until then it is neither read, nor saved, nor reported. */
     boolean hasOffset() {
-      return readOffset != AT_END;
+      return readOffset != UNKNOWN;
     }
 
     boolean isDropped() {
@@ -184,7 +184,7 @@ final class Reading {
         streams.put(cursor.partitionId, presentName(cursor));
       }
       var starts = new ArrayList<>(cursor.starts.keySet());
-      if (more != null && offsets.getOrDefault(cursor.partitionId, AT_END) > cursor.readOffset) {
+      if (more != null && offsets.getOrDefault(cursor.partitionId, UNKNOWN) > cursor.readOffset) {
         starts.add(more.text());
       }
       heapBytes += (long) START_BYTES * starts.size();
@@ -232,6 +232,16 @@ final class Reading {
     return interests.values().stream().filter(each -> each.filter().matches(levels));
   }
 
+  /** One of the filters, ended or not, by which this topic is read. */
+  @Nullable String filterFor(String topic) {
+    List<String> levels = TopicFilter.levelsOf(topic);
+    return Stream.concat(
+            interestsIn(topic).map(Interest::text),
+            endedFilters.stream().filter(each -> TopicFilter.of(each).matches(levels)))
+        .findFirst()
+        .orElse(null);
+  }
+
   List<Cursor> cursorsWithOffsets() {
     return cursors.values().stream().filter(Cursor::hasOffset).toList();
   }
@@ -255,21 +265,18 @@ final class Reading {
   /** Has a new subscription begin at this offset of a partition. */
   void begin(Interest interest, long partitionId, String stream, long offset) {
     Cursor cursor = cursorAt(partitionId, stream, offset);
-    if (!cursor.hasOffset()) {
-      cursor.moveTo(offset);
-    } else if (offset > cursor.readOffset) {
+    if (offset > cursor.readOffset) {
       cursor.starts.put(interest.text(), offset);
     }
   }
 
-  /** The partitions whose cursors are to begin {@link #AT_END}. */
-  Stream<Long> unknownEnds() {
+  Stream<Long> unknownStarts() {
     return cursors.values().stream()
         .filter(each -> !each.hasOffset())
         .map(each -> each.partitionId);
   }
 
-  void onEnd(long partitionId, long offset) {
+  void onStart(long partitionId, long offset) {
     Cursor cursor = cursors.get(partitionId);
     if (cursor != null && !cursor.hasOffset()) {
       cursor.moveTo(offset);

@@ -20,6 +20,7 @@ public record Sources(
     Loops loops,
     Cluster cluster,
     SettledMetadata settled,
+    ConfirmedTime confirmed,
     Partitions partitions,
     TopicMap topics,
     Feeds feeds,

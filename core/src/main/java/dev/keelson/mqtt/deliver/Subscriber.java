@@ -30,10 +30,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A session's subscriptions. Each begins where its partitions ended when it was made, and the
@@ -77,6 +78,9 @@ public final class Subscriber {
   private final SessionName name;
   private final Outflow outflow;
   private final Reading own;
+  private final Bookmarks bookmarks = new Bookmarks();
+  private final LackingOffsets starts;
+  private final LackingOffsets keyEnds;
   private final Map<String, ShareMember> shares = new TreeMap<>();
 
   /**
@@ -87,10 +91,14 @@ public final class Subscriber {
   /** A node with older metadata could lack a right that the client has, and pass over messages. */
   private long metadataVersion;
 
+  /**
+   * A stream that is opened to the client is read from this time on. Before it, either no rule let
+   * the client read, or it had no subscription. It moves only while every cursor has its offset.
+   */
+  private long deniedUntilMillis = OffsetSearch.ENDS;
+
   private long reviewedVersion = -1;
   private Weight charged = Weight.NONE;
-  private @Nullable EndSearch endSearch;
-  private boolean mayLackEnds;
   private long savedNanos;
   private boolean hasNews;
   private boolean isWide;
@@ -108,6 +116,11 @@ public final class Subscriber {
     this.name = name;
     outflow = new Outflow(sources, client, rights, name, window);
     own = outflow.own;
+    starts =
+        lacking(
+            () -> readings().stream().flatMap(Reading::unknownStarts),
+            (id, offset) -> readings().forEach(each -> each.onStart(id, offset)));
+    keyEnds = lacking(outflow.keyOrder::unknownEnds, outflow.keyOrder::onEnd);
     savedNanos = sources.loops().nanos();
   }
 
@@ -179,9 +192,10 @@ public final class Subscriber {
   }
 
   private void findEnds(Set<Long> partitionIds, Consumer<Map<Long, Long>> then) {
-    EndSearch.run(
+    OffsetSearch.run(
         sources,
         partitionIds,
+        OffsetSearch.ENDS,
         MqttState.PATIENCE_NANOS,
         client,
         search -> {
@@ -212,6 +226,10 @@ public final class Subscriber {
     if (code.isFailure()) {
       then.accept(code);
       return;
+    }
+    if (own.interests.isEmpty() && shares.isEmpty()) {
+      deniedUntilMillis = sources.partitions().timeMillis();
+      bookmarks.clear();
     }
     ShareMember member = interest.isShared() ? memberFor(interest) : null;
     Reading reading = member == null ? own : member.reading;
@@ -279,13 +297,11 @@ public final class Subscriber {
 
   public List<ReasonCode> unsubscribe(List<String> texts) {
     var codes = new ArrayList<ReasonCode>();
-    outflow.unacknowledged.onUnsubscribed();
-    boolean hasBegunDeliveries = outflow.unacknowledged.mayHaveOrphans();
     for (String text : texts) {
       codes.add(has(text) ? ReasonCode.SUCCESS : NO_SUCH_SUBSCRIPTION);
       if (own.interests.remove(text) != null) {
         outflow.retained.cancel(text);
-        if (hasBegunDeliveries) {
+        if (outflow.unacknowledged.mayNeed(text)) {
           own.endedFilters.add(text);
         }
       }
@@ -350,22 +366,29 @@ public final class Subscriber {
     if (!client.areRightsKnown()) {
       return;
     }
-    stopEndSearch();
+    resetSearches();
+    own.catchUp();
+    for (Reading.Cursor cursor : own.cursorsWithOffsets()) {
+      if (sources.settled().isGone(cursor.partitionId)) {
+        bookmarks.put(cursor.partitionId, outflow.unacknowledged.doneBelow(cursor));
+      }
+    }
     missing.forEach(this::extend);
     reviewedVersion = metadata.contentVersion();
     metadataVersion = metadata.version();
     nextPartitionId = metadata.nextPartitionId();
     outflow.unacknowledged.enter(sources.state().historyOf(name));
     recount();
-    mayLackEnds = true;
-    searchForEnds();
+    searchForOffsets();
   }
 
   private void extend(Reading reading, Map<Long, String> partitions) {
     var fromStart = new ArrayList<Long>();
     partitions.forEach(
         (id, stream) -> {
-          if (reading.cursorAt(id, stream, firstOffsetIn(id)).readOffset == 0) {
+          Long marked = reading.equals(own) ? bookmarks.take(id) : null;
+          if (reading.cursorAt(id, stream, marked == null ? firstOffsetIn(id) : marked).readOffset
+              == 0) {
             fromStart.add(id);
           }
         });
@@ -382,49 +405,41 @@ public final class Subscriber {
     if (placement == null || partitionId >= nextPartitionId) {
       return 0;
     } else if (placement.version() <= metadataVersion) {
-      return Reading.AT_END;
+      return Reading.UNKNOWN;
     }
     // A restore or a merge may have brought it back since. If it has only moved, and has also been
     // opened to the client, the session gets older messages too, which is better than to miss some.
     long resumeOffset = placement.recovery().resumeOffset();
-    return resumeOffset > 0 || partitionId < History.idOf(metadata) ? resumeOffset : Reading.AT_END;
+    return resumeOffset > 0 || partitionId < History.idOf(metadata)
+        ? resumeOffset
+        : Reading.UNKNOWN;
   }
 
-  /** A partition that is down is asked again at each tick, and holds up no other. */
-  private void searchForEnds() {
-    takeEnds();
-    if (mayLackEnds && endSearch == null) {
-      List<Long> unknown =
-          Stream.concat(
-                  readings().stream().flatMap(Reading::unknownEnds), outflow.keyOrder.unknownEnds())
-              .distinct()
-              .toList();
-      mayLackEnds = !unknown.isEmpty();
-      endSearch = mayLackEnds ? EndSearch.run(sources, unknown, 0, client, this::onSearched) : null;
-    }
+  private LackingOffsets lacking(
+      Supplier<Stream<Long>> partitionIds, BiConsumer<Long, Long> onFound) {
+    return new LackingOffsets(
+        sources,
+        client,
+        partitionIds,
+        onFound.andThen((_, _) -> hasNews = true),
+        outflow::sendMore);
   }
 
-  private void onSearched(EndSearch search) {
-    if (search.equals(endSearch)) {
-      stopEndSearch();
-      outflow.sendMore();
-    }
+  private void searchForOffsets() {
+    starts.goOn(deniedUntilMillis);
+    keyEnds.goOn(OffsetSearch.ENDS);
   }
 
-  private void stopEndSearch() {
-    takeEnds();
-    if (endSearch != null) {
-      endSearch.cancel();
-      endSearch = null;
-    }
+  private void resetSearches() {
+    starts.reset();
+    keyEnds.reset();
   }
 
-  private void takeEnds() {
-    if (endSearch != null) {
-      Map<Long, Long> ends = endSearch.takeFound();
-      readings().forEach(reading -> ends.forEach(reading::onEnd));
-      ends.forEach(outflow.keyOrder::onEnd);
-      hasNews |= !ends.isEmpty();
+  private void noteDenials() {
+    long confirmedMillis = sources.confirmed().millis(); // Before the version is looked at.
+    if (!starts.mayLackSome() && sources.settled().mark().contentVersion() == reviewedVersion) {
+      deniedUntilMillis =
+          Math.min(Math.max(deniedUntilMillis, confirmedMillis), sources.partitions().timeMillis());
     }
   }
 
@@ -434,7 +449,7 @@ public final class Subscriber {
   }
 
   private Weight weight() {
-    return readings().stream().map(Reading::weight).reduce(Weight.NONE, Weight::plus);
+    return readings().stream().map(Reading::weight).reduce(bookmarks.weight(), Weight::plus);
   }
 
   private void recount() {
@@ -460,9 +475,9 @@ public final class Subscriber {
     if (isClosed || isBehind()) {
       return;
     }
-    searchForEnds();
-    if (!own.endedFilters.isEmpty() && !outflow.unacknowledged.mayHaveOrphans()) {
-      own.endedFilters.clear();
+    searchForOffsets();
+    noteDenials();
+    if (own.endedFilters.removeIf(each -> !outflow.unacknowledged.mayNeed(each))) {
       own.retune();
       recount();
     }
@@ -549,6 +564,8 @@ public final class Subscriber {
         .ignorable(3, own.endedFilters.isEmpty(), true, _ -> out.list(own.endedFilters, out::text))
         .ignorable(
             4, unacknowledged.isOfFirstHistory(), true, _ -> unacknowledged.writeHistory(out))
+        .ignorable(5, deniedUntilMillis, OffsetSearch.ENDS, out::number)
+        .ignorable(6, bookmarks.isEmpty(), true, _ -> bookmarks.write(out))
         .end();
   }
 
@@ -581,6 +598,8 @@ public final class Subscriber {
     var _ = in.tagged(2, () -> outflow.keyOrder.read(in));
     own.endedFilters.addAll(in.tagged(3, () -> in.list(in::text), List.of()));
     var _ = in.tagged(4, () -> outflow.unacknowledged.readHistory(in));
+    deniedUntilMillis = in.tagged(5, in::number, OffsetSearch.ENDS);
+    var _ = in.tagged(6, () -> bookmarks.read(in));
     return in.end(this);
   }
 
@@ -598,7 +617,7 @@ public final class Subscriber {
 
   public void close() {
     isClosed = true;
-    stopEndSearch();
+    resetSearches();
     if (client.expirySeconds() > 0 && charged.savedBytes() > SMALL_SAVED_BYTES) {
       long bytes = charged.bytesWhileSaving();
       MemoryAccount.Share memory = sources.memory();

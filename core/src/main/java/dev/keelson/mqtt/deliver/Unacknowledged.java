@@ -54,8 +54,8 @@ final class Unacknowledged {
     boolean isOnThisConnection;
     private boolean isReleased;
 
-    /** Whether the subscription that it was sent for may have ended. */
-    private boolean mayBeOrphan;
+    /** A subscription by which it can be read again, or null until that is known. */
+    @Nullable String filter;
 
     Sent(int packetId, int qos, Reading.@Nullable Cursor cursor, long offset) {
       this.packetId = packetId;
@@ -180,14 +180,11 @@ final class Unacknowledged {
     return all;
   }
 
-  /** Deliveries that have begun are completed all the same [MQTT-3.10.4-3]. */
-  void onUnsubscribed() {
-    byPacketId.values().forEach(each -> each.mayBeOrphan = true);
-  }
-
-  /** Whether a message of an ended subscription may have to be read again. */
-  boolean mayHaveOrphans() {
-    return byPacketId.values().stream().anyMatch(each -> each.mayBeOrphan && each.cursor != null);
+  /** Whether a delivery may need this filter, to outlast its subscription [MQTT-3.10.4-3]. */
+  boolean mayNeed(String filter) {
+    return byPacketId.values().stream()
+        .anyMatch(
+            each -> each.cursor != null && (each.filter == null || each.filter.equals(filter)));
   }
 
   /** For PUBACK, and for a PUBREC that refuses the message. */
@@ -298,7 +295,6 @@ final class Unacknowledged {
             () ->
                 new Sent(in.integer(), in.integer(), own.cursors.get(in.number()), in.number()))) {
       byPacketId.put(sent.packetId, sent);
-      sent.mayBeOrphan = true;
       if (sent.cursor != null) {
         sent.cursor.moveTo(Math.min(sent.cursor.readOffset, sent.offset));
       }

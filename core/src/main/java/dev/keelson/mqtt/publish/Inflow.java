@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,11 @@ public final class Inflow {
 
   /** What all of a node's connections share. {@code memory} is for the messages that are kept. */
   public record Shared(
-      Loops loops, StreamCreator creator, MqttState state, MemoryAccount.Share memory) {}
+      Loops loops,
+      LongSupplier timeMillis,
+      StreamCreator creator,
+      MqttState state,
+      MemoryAccount.Share memory) {}
 
   /** The connection. Its {@code execute} runs a task later, on its loop. Any loop may call that. */
   public interface Owner extends Executor {
@@ -387,7 +392,7 @@ public final class Inflow {
     private final List<Pending> batch;
     private final Pending first;
     private final boolean wasOldest;
-    private final long timeMillis = shared.loops().control().wallMillis();
+    private final long timeMillis = shared.timeMillis().getAsLong();
     private boolean hasWaited;
 
     /** For a message that is to be retained, the id of its open announcement, or else 0. */

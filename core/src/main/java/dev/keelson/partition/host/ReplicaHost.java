@@ -336,6 +336,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
+  public long timeMillis() {
+    return links.clock().millis();
+  }
+
+  @Override
   public boolean mayJustHaveFailed(int node, long sinceNanos) {
     control.requireCurrent();
     return links.mayJustHaveFailed(node, sinceNanos);

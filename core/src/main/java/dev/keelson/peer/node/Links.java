@@ -12,6 +12,7 @@ import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.health.DiskHealth;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.LoopWatch;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.identity.Absences;
@@ -349,6 +350,10 @@ public final class Links implements Peers {
   /** Null unless this node is sick. */
   public @Nullable Sickness sickness() {
     return sickNode.sickness();
+  }
+
+  public MajorityClock clock() {
+    return table.clock();
   }
 
   /** See {@link PeerTable#mayJustHaveFailed}. */

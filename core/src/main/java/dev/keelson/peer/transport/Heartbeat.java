@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param busyLinks how many links share the sender's network, if together they carry so much that
  *     it may be full; otherwise 0
  * @param offer see {@link HeartbeatPace}
+ * @param wallMillis the sender's time of day, or 0 if it does not say
  */
 record Heartbeat(
     long durablePosition,
@@ -44,7 +45,8 @@ record Heartbeat(
     @Nullable List<Integer> heard,
     int busyLinks,
     @Nullable Lateness lateness,
-    int offer) {
+    int offer,
+    long wallMillis) {
 
   /** Assumed of a busy node whose release does not count its links. */
   private static final int MANY_LINKS = 10_000;
@@ -64,6 +66,7 @@ record Heartbeat(
     out.ignorable(11, busyLinks, 0, out::number);
     return out.ignorable(12, lateness, null, report -> report.write(out))
         .ignorable(13, offer, 0, out::number)
+        .ignorable(14, wallMillis, 0L, out::number)
         .end();
   }
 
@@ -83,7 +86,8 @@ record Heartbeat(
             in.tagged(9, () -> in.list(in::integer)),
             readBusyLinks(in),
             in.tagged(12, () -> Lateness.read(in)),
-            in.tagged(13, in::integer, 0)));
+            in.tagged(13, in::integer, 0),
+            in.tagged(14, in::number, 0L)));
   }
 
   private static int readBusyLinks(Decoder in) {

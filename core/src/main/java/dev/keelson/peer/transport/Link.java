@@ -6,6 +6,7 @@ import dev.keelson.peer.LinkRounds;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerProgress;
 import dev.keelson.peer.health.HeartbeatPace;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.peer.health.Packets;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import java.util.Queue;
@@ -45,6 +46,7 @@ final class Link {
   private final FrameChannel control;
   private final DataConnection data;
   private final PeerProgress progress;
+  private final MajorityClock clock;
   private final HeartbeatPace pace = new HeartbeatPace(HEARTBEAT_NANOS);
   private final @Nullable LinkRounds rounds;
 
@@ -83,6 +85,7 @@ final class Link {
       DataConnection data,
       Heartbeat first,
       PeerProgress progress,
+      MajorityClock clock,
       @Nullable LinkRounds rounds) {
     this.loop = loop;
     this.peer = peer;
@@ -90,6 +93,7 @@ final class Link {
     this.control = control;
     this.data = data;
     this.progress = progress;
+    this.clock = clock;
     this.rounds = rounds;
     latest = first;
     dataMovedAtNanos = loop.nanos();
@@ -301,6 +305,9 @@ final class Link {
     if (heartbeat.echoNanos() >= 0) {
       progress.onRecoveryVersion(
           heartbeat.lastRecoveryVersion(), heartbeat.heard(), heartbeat.echoNanos());
+      if (heartbeat.wallMillis() != 0) {
+        clock.onReading(peer.node(), heartbeat.wallMillis(), loop.nanos() - heartbeat.echoNanos());
+      }
     }
   }
 

@@ -271,6 +271,7 @@ public final class LinkManager implements Relays.Dialer {
             new DataConnection(nextReader(), data, owner),
             first,
             progress,
+            table.clock(),
             newRounds.apply(hello));
     owner.link = link;
     table.setLink(peer, link);
@@ -350,6 +351,7 @@ public final class LinkManager implements Relays.Dialer {
         identity.heardSoFar(),
         0,
         Lateness.NONE,
+        0,
         0);
   }
 
@@ -368,7 +370,8 @@ public final class LinkManager implements Relays.Dialer {
         identity.heardSoFar(),
         loop.nanos() < busyUntilNanos ? table.up().size() : 0,
         sickNode.report(peer.watch(), link.takePackets()),
-        offerTo(peer, link));
+        offerTo(peer, link),
+        loop.wallMillis());
   }
 
   /**

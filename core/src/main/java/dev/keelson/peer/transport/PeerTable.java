@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.health.LinkWatch;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ public final class PeerTable {
 
   private final Loop loop;
   private final int self;
+  private final MajorityClock clock;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final Map<Integer, Address> addresses = new HashMap<>();
   private volatile Paths paths = Paths.NONE;
@@ -32,6 +34,11 @@ public final class PeerTable {
   public PeerTable(Loop loop, int self) {
     this.loop = loop;
     this.self = self;
+    clock = new MajorityClock(loop);
+  }
+
+  public MajorityClock clock() {
+    return clock;
   }
 
   public int self() {
@@ -167,6 +174,9 @@ public final class PeerTable {
   /** Records that the peer's link has come up or, with null, gone down. */
   void setLink(Peer peer, @Nullable Link link) {
     peer.setLink(link);
+    if (link == null) {
+      clock.onLinkDown(peer.node());
+    }
     List<Link> open =
         all().stream()
             .sorted(Comparator.comparingInt(Peer::node))

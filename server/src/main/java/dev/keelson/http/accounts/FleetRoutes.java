@@ -111,18 +111,18 @@ public final class FleetRoutes {
 
   private List<Command> commandsFor(Edits edits) {
     return Stream.concat(
-            itemsOf(edits.add()).map(this::revoke),
-            itemsOf(edits.remove()).map(each -> each.revocation().delete()))
+            itemsOf(edits.add()).flatMap(this::revoke),
+            itemsOf(edits.remove()).flatMap(RevocationForm::revocations).map(Revocation::delete))
         .toList();
   }
 
   /** A misspelt fleet must not pass for a device that is shut out. */
-  private Command revoke(RevocationForm form) {
-    Revocation revocation = form.revocation();
+  private Stream<Command> revoke(RevocationForm form) {
+    Stream<Revocation> revocations = form.revocations();
     require(
         changes.accounts().fleets().containsKey(form.fleet()),
         "There is no fleet " + form.fleet() + ".");
-    return revocation.put();
+    return revocations.map(Revocation::put);
   }
 
   private static String nameOf(Exchange exchange) {

@@ -38,7 +38,8 @@ record RevocationForm(
         beforeMillis == null ? null : Instant.ofEpochMilli(beforeMillis).toString());
   }
 
-  Revocation revocation() {
+  /** Logs and consumers show a device as FLEET:DEVICE, so such a name is taken both ways. */
+  Stream<Revocation> revocations() {
     if (fleet == null || !Fleet.isName(fleet)) {
       throw Problem.badRequest(Fleet.NAME_RULE);
     }
@@ -47,10 +48,12 @@ record RevocationForm(
     require(limits <= 1, "Give only one of a serial number, a token's id and a time.");
     require(
         limits == 1 || device != null, "Give a device, a serial number, a token's id or a time.");
-    return new Revocation(
-        AccountKeys.device(fleet, requireNonNullElse(device, AccountKeys.EVERYONE)),
-        id(),
-        issuedBeforeMillis());
+    String name = requireNonNullElse(device, AccountKeys.EVERYONE);
+    String prefix = AccountKeys.device(fleet, "");
+    boolean isAsShown =
+        name.startsWith(prefix) && Fleet.isDeviceName(name.substring(prefix.length()));
+    return (isAsShown ? Stream.of(prefix + name, name) : Stream.of(prefix + name))
+        .map(holder -> new Revocation(holder, id(), issuedBeforeMillis()));
   }
 
   /** Tools print a serial number in either case, with or without colons and leading zeros. */

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -155,6 +156,24 @@ class MqttDeliveryTest {
   void aTopicKeepsItsOrderWhenPartitionsAreAdded(int before, int after) {
     cluster.withTopics(List.of(new Command.NewTopic("doors", before, 3, TopicSettings.DEFAULT)));
     truck(1).subscribe(1, "doors/#").leave();
+
+    assertDoorsKeepTheirOrder(after);
+  }
+
+  @Test
+  @KnownBug(id = "DE12", failsWith = "the commands of")
+  void aTopicKeepsItsOrderBesideRecordsThatAnotherPartitionerPlaced() {
+    cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
+    truck(1).subscribe(1, "doors/#").leave();
+    IntStream.range(0, 20)
+        .forEach(
+            key ->
+                mqtt.produce("doors", new SimpleRecord(("k" + key).getBytes(UTF_8), new byte[1])));
+
+    assertDoorsKeepTheirOrder(3);
+  }
+
+  private void assertDoorsKeepTheirOrder(int after) {
     String unlock = "unlock" + " ".repeat(8_000);
     IntStream.range(0, 60).forEach(key -> mqtt.publish("doors/" + key, unlock));
     cluster.submit(
@@ -210,5 +229,38 @@ class MqttDeliveryTest {
     mqtt.publish("orders/7", "new");
 
     assertThat(other.takeAll()).containsExactly("PUBLISH orders/7 new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, -3600000", "2, 3600000", "3, 3600000", "1, 3600000", "2, -3600000"})
+  void oneNodesWrongClockChangesNoMessagesExpiry(int node, long errorMillis) {
+    truck(2).subscribe(1, "orders/7").leave();
+    cluster.node(node).loop().jumpWallClock(errorMillis);
+    cluster.runFor(Nanos.seconds(1));
+    SimMqttClient publisher = mqtt.connect(1);
+    for (int seconds : List.of(2, 60)) {
+      MqttProperties expiry = Packets.number(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, seconds);
+      publisher
+          .send(Packets.message("orders/7", "for " + seconds, 1, 1).properties(expiry).build())
+          .next();
+    }
+    cluster.runFor(Nanos.seconds(5));
+
+    assertThat(truck(2).takeAll()).containsExactly("PUBLISH orders/7 for 60");
+  }
+
+  @Test
+  void anUnacknowledgedMessageKeepsNoOtherEndedSubscriptionInTheSession() {
+    SimMqttClient worker = truck(1).subscribe(1, "orders/job");
+    mqtt.publish("orders/job", "held");
+    worker.next();
+
+    for (int i = 0; i < 300; i++) {
+      String replies = "orders/reply-" + i;
+      assertThat(worker.send(Packets.subscribe(1, replies)).next()).isEqualTo("SUBACK 1");
+      worker
+          .send(MqttMessageBuilders.unsubscribe().messageId(2).addTopicFilter(replies).build())
+          .next();
+    }
   }
 }

@@ -82,6 +82,26 @@ class MqttLostStreamsTest {
   }
 
   @Test
+  void aSessionThatSawAStreamDeletedGetsItsUnreadMessagesAfterTheRestore() {
+    SimMqtt mqtt = withBackup();
+    SimMqttClient first = truck(mqtt, 1).subscribe(1, "orders/7");
+    mqtt.publish("orders/7", "read");
+    assertThat(first.takeAll()).hasSize(1);
+    first.leave();
+    mqtt.publish("orders/7", "unread");
+    deleteOrders(mqtt.cluster);
+    truck(mqtt, 2).leave();
+
+    restoreOrders(mqtt.cluster, "orders");
+    mqtt.publish("orders/7", "between");
+    deleteOrders(mqtt.cluster);
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(truck(mqtt, 3).takeAll())
+        .containsExactly("PUBLISH orders/7 unread", "PUBLISH orders/7 between");
+  }
+
+  @Test
   void aStreamThatComesBackUnderAnotherNameHasTheTopicsOfThatName() {
     SimMqtt mqtt = withBackup();
     mqtt.publish("orders/7", "first");

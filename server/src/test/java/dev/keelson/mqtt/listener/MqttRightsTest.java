@@ -342,4 +342,39 @@ class MqttRightsTest {
     cluster.runFor(Nanos.seconds(20));
     assertThat(mqtt.values("orders")).containsExactly("gone");
   }
+
+  private static AclBinding readingPayroll() {
+    return new AclBinding(
+        new ResourcePattern(ResourceType.TOPIC, "payroll", PatternType.LITERAL),
+        new AccessControlEntry("User:seven", "*", AclOperation.READ, AclPermissionType.ALLOW));
+  }
+
+  @Test
+  void aSessionThatWasAwayGetsWhatWasSavedAfterANewGrant() {
+    SimMqttClient admin = mqtt.connect(1, as("admin").build());
+    admin.send(Packets.publish("payroll/7", "before", 1, 1)).next();
+    cluster.runFor(Nanos.millis(100));
+    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
+
+    change(StoredAccounts.put(readingPayroll()));
+    admin.send(Packets.publish("payroll/7", "after", 1, 1)).next();
+    cluster.runFor(Nanos.seconds(10));
+
+    assertThat(mqtt.connect(3, as("seven").build()).takeAll())
+        .containsExactly("PUBLISH payroll/7 after");
+  }
+
+  @Test
+  void aConnectedSessionGetsWhatIsSavedJustAfterANewGrantAndNothingOld() {
+    SimMqttClient admin = mqtt.connect(1, as("admin").build());
+    SimMqttClient client = mqtt.connect(2, as("seven").build()).subscribe(1, "+/7");
+    admin.send(Packets.publish("payroll/7", "before", 1, 1)).next();
+    cluster.runFor(Nanos.seconds(5));
+
+    cluster.submit(StoredAccounts.put(readingPayroll()));
+    admin.send(Packets.publish("payroll/7", "after", 1, 1)).next();
+    cluster.runFor(Nanos.seconds(1));
+
+    assertThat(client.takeAll()).containsExactly("PUBLISH payroll/7 after");
+  }
 }

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -16,9 +17,13 @@ import java.util.function.Consumer;
 
 /**
  * Finds where partitions end, as their leaders confirm after it has begun. That is the end of what
- * is stored, since a message behind an open transaction may have been acknowledged.
+ * is stored, since a message behind an open transaction may have been acknowledged. Or it finds
+ * where their messages since some time begin.
  */
-final class EndSearch {
+final class OffsetSearch {
+  /** In place of a time: the ends are sought. */
+  static final long ENDS = Long.MAX_VALUE;
+
   private static final int AT_ONCE = 64;
   private static final long RETRY_NANOS = Nanos.millis(25);
 
@@ -26,17 +31,20 @@ final class EndSearch {
   private final Loop loop;
   private final Iterator<Long> unasked;
   private final Runnable onOver;
-  private final NavigableMap<Long, Long> ends = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Long> offsets = new ConcurrentSkipListMap<>();
+  private final long timeMillis;
   private final long deadlineNanos;
   private int open;
   private volatile boolean isCancelled;
 
-  private EndSearch(
+  private OffsetSearch(
       Sources sources,
       Collection<Long> partitionIds,
+      long timeMillis,
       long patienceNanos,
-      Consumer<EndSearch> done) {
+      Consumer<OffsetSearch> done) {
     this.sources = sources;
+    this.timeMillis = timeMillis;
     onOver = () -> done.accept(this);
     loop = sources.loops().current();
     unasked = List.copyOf(partitionIds).iterator();
@@ -44,23 +52,28 @@ final class EndSearch {
   }
 
   /** Asks each partition at least once. {@code done} runs on {@code home}. */
-  static EndSearch run(
+  static OffsetSearch run(
       Sources sources,
       Collection<Long> partitionIds,
+      long timeMillis,
       long patienceNanos,
       Executor home,
-      Consumer<EndSearch> done) {
+      Consumer<OffsetSearch> done) {
     var search =
-        new EndSearch(
-            sources, partitionIds, patienceNanos, over -> home.execute(() -> done.accept(over)));
+        new OffsetSearch(
+            sources,
+            partitionIds,
+            timeMillis,
+            patienceNanos,
+            over -> home.execute(() -> done.accept(over)));
     search.goOn();
     return search;
   }
 
-  /** The ends that have been found since the last call. Any loop may ask. */
+  /** The offsets that have been found since the last call. Any loop may ask. */
   Map<Long, Long> takeFound() {
     var found = new TreeMap<Long, Long>();
-    for (Map.Entry<Long, Long> each; (each = ends.pollFirstEntry()) != null; ) {
+    for (Map.Entry<Long, Long> each; (each = offsets.pollFirstEntry()) != null; ) {
       found.put(each.getKey(), each.getValue());
     }
     return found;
@@ -82,6 +95,11 @@ final class EndSearch {
   }
 
   private void ask(long partitionId) {
+    Consumer<OptionalLong> take = offset -> loop.execute(() -> take(partitionId, offset));
+    if (timeMillis != ENDS) {
+      sources.partitions().findByTime(partitionId, timeMillis, take);
+      return;
+    }
     sources
         .partitions()
         .read(
@@ -90,12 +108,16 @@ final class EndSearch {
             1,
             0,
             Isolation.STORED,
-            result -> loop.execute(() -> take(partitionId, result)));
+            result ->
+                take.accept(
+                    result instanceof ReadResult.OutOfRange beyond
+                        ? OptionalLong.of(beyond.endOffset())
+                        : OptionalLong.empty()));
   }
 
-  private void take(long partitionId, ReadResult result) {
-    if (result instanceof ReadResult.OutOfRange beyond) {
-      ends.put(partitionId, beyond.endOffset());
+  private void take(long partitionId, OptionalLong offset) {
+    if (offset.isPresent()) {
+      offsets.put(partitionId, offset.getAsLong());
     } else if (loop.nanos() < deadlineNanos
         && sources.cluster().metadata().topicOf(partitionId) != null) {
       loop.schedule(RETRY_NANOS, () -> ask(partitionId));

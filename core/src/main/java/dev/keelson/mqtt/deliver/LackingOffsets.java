@@ -1,0 +1,73 @@
+package dev.keelson.mqtt.deliver;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps searching for offsets of one kind that a session lacks. A partition that is down is asked
+ * again at each call, and holds up no other.
+ */
+final class LackingOffsets {
+  private final Sources sources;
+  private final Recipient client;
+  private final Supplier<Stream<Long>> partitionIds;
+  private final BiConsumer<Long, Long> onFound;
+  private final Runnable onOver;
+  private @Nullable OffsetSearch search;
+  private boolean mayLackSome;
+
+  LackingOffsets(
+      Sources sources,
+      Recipient client,
+      Supplier<Stream<Long>> partitionIds,
+      BiConsumer<Long, Long> onFound,
+      Runnable onOver) {
+    this.sources = sources;
+    this.client = client;
+    this.partitionIds = partitionIds;
+    this.onFound = onFound;
+    this.onOver = onOver;
+  }
+
+  boolean mayLackSome() {
+    return mayLackSome;
+  }
+
+  /** See {@link OffsetSearch#run} for {@code timeMillis}. */
+  void goOn(long timeMillis) {
+    takeFound();
+    if (mayLackSome && search == null) {
+      List<Long> ids = partitionIds.get().distinct().toList();
+      mayLackSome = !ids.isEmpty();
+      if (mayLackSome) {
+        search = OffsetSearch.run(sources, ids, timeMillis, 0, client, this::onSearched);
+      }
+    }
+  }
+
+  /** Ends the search that is under way. To be called before more offsets come to be lacking. */
+  void reset() {
+    takeFound();
+    if (search != null) {
+      search.cancel();
+      search = null;
+    }
+    mayLackSome = true;
+  }
+
+  private void onSearched(OffsetSearch over) {
+    if (over.equals(search)) {
+      reset();
+      onOver.run();
+    }
+  }
+
+  private void takeFound() {
+    if (search != null) {
+      search.takeFound().forEach(onFound);
+    }
+  }
+}
