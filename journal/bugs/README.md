@@ -380,3 +380,4 @@ Models found these, as testers.
 - [TE3: A token dated far ahead escaped a revocation by time](te3-token-dated-far-ahead.md)
 - [TE4: One unacknowledged message made ended subscriptions count](te4-ended-filters-fill-session.md)
 - [TF2: A session skipped the messages that a restore brought back](tf2-session-skips-restored-messages.md)
+- [DE20: A clean start kept a shared subscription](de20-clean-start-keeps-share.md)

@@ -269,14 +269,20 @@ public final class Conversation {
         terms,
         peer::isConnectLate,
         reply -> {
-          if (!(reply
-              instanceof StateReply.Granted(boolean isResumed, ByteBuffer contents, var granted))) {
+          if (!(reply instanceof StateReply.Granted granted)) {
             fail(reply);
           } else if (peer.isConnectLate() && peer.hasSentMore()) {
             close(ReasonCode.UNAVAILABLE); // Those packets could follow the client's newer ones.
           } else if (phase == Phase.CONNECTING) {
-            standing = granted;
-            restore(contents);
+            standing = granted.standing();
+            Subscriber ended = read(granted.discarded(), new Unreleased(broker.spareProducers));
+            if (ended != null) {
+              ended.leaveShares(0);
+            }
+            subscriber = read(granted.contents(), unreleased);
+            if (subscriber != null) {
+              subscriber.resume();
+            }
             if (phase == Phase.CLOSED) {
               return; // The node has no room for its subscriptions.
             }
@@ -284,7 +290,7 @@ public final class Conversation {
                 terms.expirySeconds() == 0
                     ? null
                     : new SessionSaver(claimed, this::contents, this::fail);
-            open(isResumed);
+            open(granted.isResumed());
           }
         });
   }
@@ -305,17 +311,16 @@ public final class Conversation {
         .written();
   }
 
-  private void restore(ByteBuffer contents) {
-    if (contents.hasRemaining()) {
-      var in = new Decoder(contents);
-      unreleased.read(in);
-      subscriber = in.tagged(1, () -> subscriber().read(in));
-      unreleased.setSpreads(in.tagged(2, () -> in.list(in::integer), List.of()));
-      in.end();
-      if (subscriber != null) {
-        subscriber.resume();
-      }
+  private @Nullable Subscriber read(ByteBuffer contents, Unreleased into) {
+    if (!contents.hasRemaining()) {
+      return null;
     }
+    var in = new Decoder(contents);
+    into.read(in);
+    Subscriber found = in.tagged(1, () -> newSubscriber().read(in));
+    into.setSpreads(in.tagged(2, () -> in.list(in::integer), List.of()));
+    in.end();
+    return found;
   }
 
   /** Runs {@code task} once another node would find the session as it is now. */
@@ -570,15 +575,14 @@ public final class Conversation {
 
   // Messages to the client.
 
+  private Subscriber newSubscriber() {
+    return new Subscriber(
+        broker.sources, new Deliveries(), user.rights(), name(), isVersion5 ? clientsWindow : 0);
+  }
+
   private Subscriber subscriber() {
     if (subscriber == null) {
-      subscriber =
-          new Subscriber(
-              broker.sources,
-              new Deliveries(),
-              user.rights(),
-              name(),
-              isVersion5 ? clientsWindow : 0);
+      subscriber = newSubscriber();
     }
     return subscriber;
   }

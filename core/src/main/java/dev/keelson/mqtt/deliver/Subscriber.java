@@ -615,6 +615,11 @@ public final class Subscriber {
     }
   }
 
+  /** See {@link ShareMember#leave}. */
+  public void leaveShares(long expirySeconds) {
+    shares.values().forEach(member -> member.leave(expirySeconds));
+  }
+
   public void close() {
     isClosed = true;
     resetSearches();
@@ -624,7 +629,7 @@ public final class Subscriber {
       memory.charge(bytes);
       sources.loops().current().schedule(MqttState.PATIENCE_NANOS, () -> memory.charge(-bytes));
     }
-    shares.values().forEach(member -> member.leave(client.expirySeconds()));
+    leaveShares(client.expirySeconds());
     own.close();
     outflow.close();
     recount();

@@ -132,7 +132,7 @@ final class SessionKeeper {
       return grant(claim, null);
     } else if (old.connection() == claim.connection()) {
       return old.isHeld()
-          ? new StateReply.Granted(old.isResumed(), old.contents(), standingOf(name))
+          ? new StateReply.Granted(old.isResumed(), old.contents(), standingOf(name), EMPTY)
           : StateReply.Plain.LOST;
     } else if (old.connection() != claim.predecessor()) {
       return new StateReply.ClaimAgain(old.connection(), old.isHeld() ? FAREWELL_NANOS : 0);
@@ -214,8 +214,13 @@ final class SessionKeeper {
             && room.hasReserve())) {
       return StateReply.Plain.NO_ROOM;
     }
+    StoredSession ended = resumed == null ? sessions.get(claim.name()) : null;
     put(claim.name(), session);
-    return new StateReply.Granted(resumed != null, contents, standingOf(claim.name()));
+    return new StateReply.Granted(
+        resumed != null,
+        contents,
+        standingOf(claim.name()),
+        ended == null ? EMPTY : ended.contents());
   }
 
   private StateReply.Standing standingOf(SessionName name) {

@@ -22,7 +22,8 @@ public sealed interface StateReply {
               new Granted(
                   in.flag(),
                   in.bytes(),
-                  in.tagged(1, () -> Standing.readFields(in), Standing.NONE));
+                  in.tagged(1, () -> Standing.readFields(in), Standing.NONE),
+                  in.tagged(2, in::bytes, ByteBuffer.allocate(0)));
           case 2 -> new ClaimAgain(in.bits(), in.number());
           case 3 -> new Holders(in.list(in::bits));
           case 4 ->
@@ -50,14 +51,19 @@ public sealed interface StateReply {
     }
   }
 
-  /** The connection holds the session, and that is saved. */
-  record Granted(boolean isResumed, ByteBuffer contents, Standing standing) implements StateReply {
+  /**
+   * The connection holds the session, and that is saved. {@code discarded} is the contents of one
+   * that has ended.
+   */
+  record Granted(boolean isResumed, ByteBuffer contents, Standing standing, ByteBuffer discarded)
+      implements StateReply {
     @Override
     public Encoder write(Encoder out) {
       return out.number(1)
           .flag(isResumed)
           .bytes(contents)
-          .tagged(1, standing, Standing.NONE, each -> each.writeFields(out));
+          .tagged(1, standing, Standing.NONE, each -> each.writeFields(out))
+          .ignorable(2, discarded, ByteBuffer.allocate(0), out::bytes);
     }
   }
 

@@ -219,7 +219,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "DE20", failsWith = "stale")
   void aCleanStartEndsTheSessionsPartInItsSharedSubscriptions() {
     truck(1).subscribe(1, "$share/workers/orders/#").leave();
     mqtt.connect(2, Packets.connect(MQTT_5, "truck").build()).leave();
