@@ -292,6 +292,12 @@ Models found these, as testers.
 - [KA7: A search by time finds a marker](ka7-time-search-finds-marker.md)
 - [KA8: One read_committed replay fills the heap](ka8-replay-fills-heap.md)
 - [KA9: A partition that is down holds back another stream's readers](ka9-timed-out-transaction-holds-readers.md)
+- [KA11: After a restore, a transactional producer is not refused](ka11-producer-hangs-after-restore.md)
+- [J1: Java's commit overtakes its last messages](j1-java-commits-ahead-of-its-messages.md)
+- [KA10: 7,000 offsets are fatal in a transaction](ka10-many-offsets-kill-transaction.md)
+- [KA4: A full room is fatal to a known group's transaction](ka4-full-room-kills-transactions.md)
+- [BU21: `from=TIME` begins with an earlier message](bu21-time-begins-too-early.md)
+- [TD5: Two searches by time stop a node's other searches](td5-searches-hold-their-turns.md)
 - [J12: Two late commits end the next transaction](j12-late-commits-end-the-next.md)
 - [J15: A read after an acknowledged commit lacks it](j15-read-after-commit-lacks-it.md)
 - [KA6: kafkajs cannot commit after its coordinator has moved](ka6-moved-coordinator-refuses-commit.md)

@@ -6,8 +6,6 @@
 
 **Cause.** Calls to coordinators were not relayed.
 
-**Fix.** They are now. They need no order.
+**Fix.** They are now, and so are `VOUCH` and `RETURNED`. They need no order.
 
-**What is left.** `VOUCH` and `RETURNED` are not relayed either, and that was not tried.
-
-**Test.** `TransactionsTest.aNodeThatIsCutOffFromTheCoordinatorReachesItThroughAThird`.
+**Test.** `TransactionsTest.aNodeThatIsCutOffFromTheCoordinatorReachesItThroughAThird`, `WitnessTest.operatorsWordReachesItsNodeAcrossACutLink` and `ReturnedMessagesTest.messagesReturnThoughTheirNodesAreCutOffFromTheLeaderThatTakesThem`.

@@ -6,10 +6,10 @@
 
 **Cause.** A marker has the time of its decision, and was taken for a message.
 
-**Fix.** ListOffsets reads on past markers.
+**Fix.** ListOffsets reads on past markers. A search for the greatest timestamp that meets one becomes a single scan.
 
-**Cost.** Such a search reads the log from the first marker to the message.
+**Cost.** A search reads the log from the first marker to the message, and one for the greatest reads all of it. See [TD5](td5-searches-hold-their-turns.md).
 
-**What is left.** The search for the greatest timestamp can still give a marker. `group reset` to a time can stop at one, which skips nothing.
+**What is left.** `group reset` to a time can stop at a marker, which skips nothing.
 
-**Test.** `TransactionApisTest.aSearchByTimePassesOverMarkers`.
+**Test.** `TransactionApisTest.aSearchByTimePassesOverMarkers` and `theGreatestTimestampIsOfAMessageAndNotOfAMarker`.

@@ -261,7 +261,18 @@ public final class Transactions implements CutSteps.Coordinators, Coordinators {
           case TransactionRequest.Abort abort -> abort.producerId();
           case TransactionRequest.ListAfter page -> page.partition();
         };
+    if (request instanceof TransactionRequest.Join
+        || request instanceof TransactionRequest.Verify) {
+      prepareIfMissing();
+    }
     ask(partitionIdOf(hash), request, done);
+  }
+
+  /** A producer from before a restore looks for no coordinator, but only one can refuse it. */
+  private void prepareIfMissing() {
+    if (cluster.metadata().topic(Topic.TRANSACTIONS) == null) {
+      loops.control().execute(() -> prepare(() -> {}));
+    }
   }
 
   @Override

@@ -20,7 +20,7 @@ public final class SimGroups {
     return on(node, node.loop(), heap, 64 << 20);
   }
 
-  static Groups on(SimNode node, Loop loop, MemoryAccount heap, long stateBytes) {
+  public static Groups on(SimNode node, Loop loop, MemoryAccount heap, long stateBytes) {
     var core = node.core();
     return new Groups(
         loop, core.peers(), core.partitions(), core.cluster(), heap, stateBytes, settings(loop));

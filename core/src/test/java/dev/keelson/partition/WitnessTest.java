@@ -324,6 +324,14 @@ class WitnessTest extends OnePartition {
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL, PARCEL);
   }
 
+  @Test
+  void operatorsWordReachesItsNodeAcrossACutLink() {
+    leader.cutFrom(suspect);
+    cluster.runFor(seconds(5));
+
+    assertThat(vouch(leader, suspect, "another")).isEqualTo(Vouched.OTHER_START);
+  }
+
   /** The two may have been recovered on meanwhile, which only the operator can know. */
   @Test
   void operatorsWordForOneNodeFreesAControllerThatWaitsForTwoAbsentNodes() {

@@ -552,6 +552,25 @@ class TransactionsTest {
         .isEqualTo(Errors.PRODUCER_FENCED);
   }
 
+  /** Java's producer sends a batch without looking for a coordinator first. */
+  @Test
+  void aProducerFromBeforeARestoreIsRefusedThoughNobodyHasLookedForACoordinator() {
+    use(Simulation.setup(3).archive(true).start());
+    var join =
+        TransactionRequest.admission(
+            init("a", TIMEOUT_MILLIS), Participants.ofPartitions(List.of(orders)), true);
+    restore();
+
+    SimNode node = cluster.node(1);
+    var errors = new ArrayList<Errors>();
+    for (int attempts = 0; attempts < 2; attempts++) {
+      node.loop().execute(() -> nodes.on(node).ask(join, reply -> errors.add(reply.error())));
+      cluster.runFor(seconds(6));
+    }
+
+    assertThat(errors).endsWith(Errors.INVALID_PRODUCER_ID_MAPPING);
+  }
+
   @Test
   void aRestoreShowsNoPartOfATransactionWhoseOtherPartTheBucketLacks() {
     backUpHalfATransaction();

@@ -144,6 +144,45 @@ class TransactionApisTest {
   }
 
   @Test
+  void theGreatestTimestampIsOfAMessageAndNotOfAMarker() {
+    for (long timeMillis : List.of(5L, 9L, 9L, 7L)) {
+      produceAt(timeMillis, "x".repeat(200_000));
+      end(5, true);
+    }
+    produceAt(11, "open");
+
+    assertThat(listOffset(-3, IsolationLevel.READ_COMMITTED)).isEqualTo(2);
+    assertThat(listOffset(-3, IsolationLevel.READ_UNCOMMITTED)).isEqualTo(8);
+  }
+
+  @Test
+  void searchesThatReadALongLogTakeTurnsWithOthers() {
+    produce(12, "first");
+    end(5, true);
+    for (int i = 0; i < 40; i++) {
+      produceAt(5, "x".repeat(300_000));
+    }
+    var slow = List.of(new EmbeddedChannel(), new EmbeddedChannel());
+    slow.forEach(client.listener::serve);
+    long readBytes = client.node.disk().readBytes();
+    slow.forEach(
+        each -> SimKafka.send(client.node, each, (short) 7, KafkaRequests.listOffsets(ORDERS, 9)));
+    cluster.await("both scans", () -> client.node.disk().readBytes() > readBytes + 2_000_000);
+
+    assertThat(listOffset(5, IsolationLevel.READ_UNCOMMITTED)).isZero();
+
+    assertThat(slow).allMatch(each -> each.outboundMessages().isEmpty());
+  }
+
+  private void produceAt(long timeMillis, String text) {
+    var batch =
+        SimBatches.transactional(
+            producer.producerId(), producer.producerEpoch(), sequence++, timeMillis, text);
+    assertThat(client.errorsOf(12, KafkaRequests.produce(ORDERS, batch).setTransactionalId("a")))
+        .containsOnly(Errors.NONE);
+  }
+
+  @Test
   void theOlderProtocolStoresOnlyWhatWasAddedAndRefusesABatchBehindItsEnd() {
     assertThat(produce(11, "not added")).containsOnly(Errors.INVALID_TXN_STATE);
     assertThat(addPartition(3)).containsOnly(Errors.NONE);
@@ -570,11 +609,12 @@ class TransactionApisTest {
 
   private final class Client implements KafkaAuthorizer {
     private final SimNode node;
+    private final KafkaListener listener;
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
     Client(SimNode node) {
       this.node = node;
-      KafkaListener listener = SimKafka.listenerOn(node);
+      listener = SimKafka.listenerOn(node);
       Groups groups = nodes.groupsOn(node);
       GroupApis.register(
           listener,

@@ -3,7 +3,9 @@ package dev.keelson.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.KnownBug;
 import dev.keelson.local.LocalCluster;
+import java.lang.reflect.Field;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,14 +16,18 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.Sender;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -139,6 +145,81 @@ class ExactlyOnceIT {
         URI.create("http://" + cluster.node(2).http() + "/v1/streams/orders/messages?from=start");
     return http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
         .body();
+  }
+
+  @Test
+  @KnownBug(id = "J1", failsWith = "what was sent before the commit")
+  void javasCommitHasAMessageThatWasSentJustBeforeIt() throws Exception {
+    commitWhileTheSenderIsHeld(KafkaProducer::commitTransaction);
+  }
+
+  @Test
+  void javasCommitHasAMessageThatWasFlushedJustBeforeIt() throws Exception {
+    commitWhileTheSenderIsHeld(
+        producer -> {
+          producer.flush();
+          producer.commitTransaction();
+        });
+  }
+
+  /**
+   * The client's own locks hold its sender after it has seen no unfinished batch, and before it
+   * picks its next request. The commit goes as far as it can meanwhile, and is then called again.
+   */
+  private void commitWhileTheSenderIsHeld(Consumer<KafkaProducer<String, String>> commit)
+      throws Exception {
+    topics.create("orders", 1, 3, Map.of());
+    try (var producer = write(transactor("hasty"), "first")) {
+      var sender = (Thread) fieldOf(producer, "ioThread");
+      Object batches =
+          fieldOf(fieldOf(fieldOf(producer, "accumulator"), "incomplete"), "incomplete");
+      Object transactions = fieldOf(producer, "transactionManager");
+      var isHeld = new CompletableFuture<Boolean>();
+      var mayGoOn = new CompletableFuture<Boolean>();
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              () -> {
+                synchronized (batches) {
+                  isHeld.complete(true);
+                  mayGoOn.join();
+                }
+              });
+      try {
+        isHeld.join();
+        ((Sender) fieldOf(producer, "sender")).wakeup();
+        awaitBlockedIn(sender, "isEmpty");
+        synchronized (transactions) {
+          mayGoOn.complete(true);
+          awaitBlockedIn(sender, "nextRequest");
+          var _ = producer.send(new ProducerRecord<>("orders", "last"));
+          Thread.currentThread().interrupt();
+          assertThatThrownBy(() -> commit.accept(producer)).isInstanceOf(InterruptException.class);
+        }
+      } finally {
+        Thread.interrupted();
+        mayGoOn.complete(true);
+      }
+      commit.accept(producer);
+
+      assertThat(committed("orders"))
+          .as("what was sent before the commit")
+          .containsExactly("first", "last");
+    }
+  }
+
+  private static void awaitBlockedIn(Thread thread, String method) throws Exception {
+    TopicsOf.await(
+        () ->
+            thread.getState() == Thread.State.BLOCKED
+                && thread.getStackTrace()[0].getMethodName().equals(method),
+        () -> List.of(thread.getStackTrace()).toString());
+  }
+
+  private static Object fieldOf(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 
   private KafkaProducer<String, String> transactor(String id) {

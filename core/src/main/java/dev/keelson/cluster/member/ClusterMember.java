@@ -173,7 +173,14 @@ public final class ClusterMember implements Cluster {
     addresses = new AddressFinder(loop, peers, this, settings.peer());
     recoveries =
         new RecoveryCoordinator(
-            peers, store, history, this, replicaManager.recovery(), controllerRecovery, addresses);
+            loop,
+            peers,
+            store,
+            history,
+            this,
+            replicaManager.recovery(),
+            controllerRecovery,
+            addresses);
     audit = new NodeAuditLog(loop, this, partitions, store);
     cleanupBarrier = new CleanupBarrier(loop, peers, partitions, this);
     partitions.onLeadership(this::leadershipBegan);

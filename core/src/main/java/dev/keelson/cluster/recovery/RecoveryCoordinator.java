@@ -12,6 +12,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.recovery.RecoveryPlanner.Planned;
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaRecovery;
@@ -84,6 +85,7 @@ public final class RecoveryCoordinator implements Recoveries {
   private boolean planning;
 
   public RecoveryCoordinator(
+      Loop loop,
       Peers peers,
       Store store,
       HistoryKeeper history,
@@ -92,7 +94,7 @@ public final class RecoveryCoordinator implements Recoveries {
       ControllerRecovery controllerRecovery,
       MovedNodes movedNodes) {
     this.peers = peers;
-    vouching = new Vouching(peers);
+    vouching = new Vouching(loop, peers);
     this.store = store;
     this.history = history;
     this.cluster = cluster;

@@ -3,6 +3,7 @@ package dev.keelson.cluster.recovery;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.Recoveries.Vouched;
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
@@ -17,9 +18,14 @@ final class Vouching {
   private static final Logger LOG = LoggerFactory.getLogger(Vouching.class);
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(5);
 
+  /** Asking for a path drives the search for one through a third node. */
+  private static final long FIND_ROUTE_NANOS = Nanos.seconds(2);
+
+  private final Loop loop;
   private final Peers peers;
 
-  Vouching(Peers peers) {
+  Vouching(Loop loop, Peers peers) {
+    this.loop = loop;
     this.peers = peers;
     peers
         .rpc()
@@ -41,6 +47,14 @@ final class Vouching {
   void vouch(int node, String start, Consumer<Vouched> done) {
     if (node == peers.self()) {
       done.accept(vouch(start));
+    } else {
+      send(node, start, loop.nanos() + FIND_ROUTE_NANOS, done);
+    }
+  }
+
+  private void send(int node, String start, long latestNanos, Consumer<Vouched> done) {
+    if (peers.rpc().pathTo(node) == null && loop.nanos() < latestNanos) {
+      loop.schedule(Nanos.millis(50), () -> send(node, start, latestNanos, done));
       return;
     }
     peers

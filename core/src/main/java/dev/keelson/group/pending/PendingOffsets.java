@@ -51,11 +51,16 @@ public final class PendingOffsets {
       return Errors.INVALID_PRODUCER_EPOCH;
     } else if (repeats(table.pending().get(key), offset)) {
       return Errors.NONE;
-    } else if (!table.hasRoom(place.group(), table.growthBytes(key, pending))) {
+    } else if (!fits(place, table.growthBytes(key, pending))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }
     state.put(key, pending);
     return Errors.NONE;
+  }
+
+  private boolean fits(GroupRecordKey place, long growthBytes) {
+    return (table.offset(place) != null && table.hasReserve(place.group(), growthBytes))
+        || table.hasRoom(place.group(), growthBytes);
   }
 
   /** A repeat must not make its offset the latest. */

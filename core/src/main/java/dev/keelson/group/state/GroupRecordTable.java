@@ -35,12 +35,16 @@ public final class GroupRecordTable {
 
     /** The part of that for its offsets' metadata. */
     long metadataBytes;
+
+    /** The part for the offsets of open transactions. */
+    long pendingBytes;
   }
 
   /** What one user's groups take. */
   private static final class Holding {
     final String user;
     long bytes;
+    long pendingBytes;
     int groups;
 
     Holding(String user) {
@@ -85,6 +89,9 @@ public final class GroupRecordTable {
       return;
     }
     int bytes = growthBytes(key, record);
+    if (key.kind() == Kind.PENDING) {
+      notePending(key.group(), bytes);
+    }
     charge(key.group(), bytes, bytes, 0);
     if (record == null) {
       records.remove(key);
@@ -125,6 +132,14 @@ public final class GroupRecordTable {
   /** Counts memory that a group holds outside its records, or with a negative number frees it. */
   public void chargeUnsaved(String group, long bytes) {
     charge(group, bytes, 0, 0);
+  }
+
+  private void notePending(String group, long bytes) {
+    usageByGroup.computeIfAbsent(group, _ -> new Usage()).pendingBytes += bytes;
+    Holding holding = holdingsByGroup.get(group);
+    if (holding != null) {
+      holding.pendingBytes += bytes;
+    }
   }
 
   private void chargeMetadata(String group, long bytes) {
@@ -172,6 +187,7 @@ public final class GroupRecordTable {
       Holding holding = holdingsByUser.computeIfAbsent(user, Holding::new);
       holding.groups++;
       holding.bytes += usageOf(group).bytes;
+      holding.pendingBytes += usageOf(group).pendingBytes;
       holdingsByGroup.put(group, holding);
     }
   }
@@ -199,6 +215,17 @@ public final class GroupRecordTable {
    */
   public boolean hasRoom(String group, long growthBytes) {
     return hasRoom(group, growthBytes, growthBytes);
+  }
+
+  /**
+   * Whether a transaction may move an offset that its group has, however full the room is. Each
+   * owner has a share of the reserve for that.
+   */
+  public boolean hasReserve(String group, long growthBytes) {
+    Holding own = holdingsByGroup.get(group);
+    long heldBytes = (own == null ? usageOf(group).pendingBytes : own.pendingBytes) + growthBytes;
+    long freeBytes = room.partitionBytes() + room.reserveBytes() - usedBytes() - growthBytes;
+    return heldBytes <= Math.min(room.reserveBytes(), HELD_PER_FREE * freeBytes);
   }
 
   /** As {@link #hasRoom(String, long)}, for what {@link #chargeUnsaved} counts. */

@@ -68,6 +68,11 @@ public record GroupRoom(long partitionBytes, long recordBytes, boolean isPacked)
     return partitionBytes - partitionBytes / 4;
   }
 
+  /** Beyond {@code partitionBytes}: see {@link GroupRecordTable#hasReserve}. */
+  long reserveBytes() {
+    return partitionBytes / 8;
+  }
+
   long groups() {
     return isPacked
         ? Math.max(GroupLimits.GROUPS_PER_PARTITION, partitionBytes / BYTES_PER_GROUP)

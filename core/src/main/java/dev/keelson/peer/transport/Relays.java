@@ -66,6 +66,8 @@ final class Relays {
           Service.GROUPS,
           Service.MQTT,
           Service.TRANSACTIONS,
+          Service.VOUCH,
+          Service.RETURNED,
           Service.PROBE,
           Service.CLEANUP_BARRIER);
 

@@ -85,6 +85,20 @@ class ReturnedMessagesTest {
   }
 
   @Test
+  void messagesReturnThoughTheirNodesAreCutOffFromTheLeaderThatTakesThem() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveAtOnce(List.of("lost")));
+    var settings = TopicSettings.forReturned(new TopicSettings.Origin(origin().id(), stream));
+    cluster.withTopics(
+        List.of(new NewTopic("scans.returned", 1, 1, settings, List.of(List.of(3)))));
+    old().forEach(node -> node.cutFrom(cluster.node(3)));
+    old().forEach(SimNode::start);
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.readAll("scans.returned")).containsExactly("lost");
+  }
+
+  @Test
   void onlyTheCommittedMessagesOfTransactionsAreReturned() {
     create(TopicSettings.DEFAULT);
     List<String> texts =

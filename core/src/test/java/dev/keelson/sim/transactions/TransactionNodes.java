@@ -49,11 +49,15 @@ public final class TransactionNodes {
   private long connections;
 
   public TransactionNodes(Simulation simulation, long nodeBytes) {
+    this(simulation, nodeBytes, 64 << 20);
+  }
+
+  public TransactionNodes(Simulation simulation, long nodeBytes, long groupBytes) {
     this.simulation = simulation;
     simulation.onEachProcess(
         node -> {
           Core core = node.core();
-          Groups groups = SimGroups.on(node, MemoryAccount.unlimited());
+          Groups groups = SimGroups.on(node, node.loop(), MemoryAccount.unlimited(), groupBytes);
           processes.remove(node.previousProcessId());
           processes.put(
               node.processId(),

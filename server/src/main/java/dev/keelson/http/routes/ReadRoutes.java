@@ -444,7 +444,7 @@ public final class ReadRoutes {
 
     private void send(MessagePage page, long endOffset) {
       if (!events) {
-        reply(page.text());
+        replyOrSeekOn(page);
         return;
       }
       Reservation pageRoom = takeRoom();
@@ -458,6 +458,19 @@ public final class ReadRoutes {
       renderBytes = 0;
       exchange.sendEvents(
           page.text(), pageRoom, page.nextOffset() < endOffset ? this::read : this::awaitMore);
+    }
+
+    /** The client's next request would name an offset, and no longer the time that it wants. */
+    private void replyOrSeekOn(MessagePage page) {
+      if (notBeforeMillis != Long.MIN_VALUE
+          && page.isEmpty()
+          && page.nextOffset() > position.offset()) {
+        position = position.at(page.nextOffset());
+        failingSinceNanos = NOT_FAILING;
+        read();
+      } else {
+        reply(page.text());
+      }
     }
 
     private void reply(ByteBuf json) {

@@ -16,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -83,13 +82,18 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
 
   /**
    * A look for the first message at or after a time. {@code greatest} is set if it is one of
-   * several.
+   * several. Unless {@code scanFrom} is -1, it reads the log from there, and asks no index.
    */
   private record Search(
       PartitionReader reader,
       long timeMillis,
       ListOffsetsPartitionResponse answer,
-      @Nullable GreatestTimeSearch greatest) {}
+      @Nullable GreatestTimeSearch greatest,
+      long scanFrom) {
+    boolean scansForGreatest() {
+      return greatest != null && scanFrom >= 0;
+    }
+  }
 
   /** One request. Its searches by time take turns with those of other requests. */
   private final class Listing {
@@ -142,9 +146,9 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
                 || time == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
               found(answer, reader.startOffset(), reader.epoch());
             } else if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
-              searches.add(new Search(reader, 0, answer, new GreatestTimeSearch()));
+              searches.add(new Search(reader, 0, answer, new GreatestTimeSearch(), -1));
             } else if (time >= 0) {
-              searches.add(new Search(reader, time, answer, null));
+              searches.add(new Search(reader, time, answer, null, -1));
             } else if (!ABOUT_TIERED_STORAGE.contains(time)) {
               answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
             }
@@ -175,7 +179,13 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
       Search search = searches.remove();
       PartitionReader reader = search.reader();
       GreatestTimeSearch greatest = search.greatest();
-      if (greatest == null || greatest.hasBegun()) {
+      if (search.scanFrom() >= 0) {
+        reader.read(
+            Math.max(search.scanFrom(), reader.startOffset()),
+            SCAN_BYTES,
+            result -> scan(search, result));
+        return;
+      } else if (greatest == null || greatest.hasBegun()) {
         reader.findByTime(search.timeMillis(), result -> examine(search, result));
         return;
       }
@@ -187,23 +197,23 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
                 last instanceof ReadResult.Batches read && !read.batches().isEmpty()
                     ? RecordBatches.view(read.batches().getFirst()).maxTimestamp()
                     : 0;
-            searchAgain(search, greatest.begin(guessMillis));
+            searchAgain(search, greatest.begin(guessMillis), -1);
             loop.atCycleEnd(this::endSearch);
           });
     }
 
-    private void searchAgain(Search search, long timeMillis) {
+    private void searchAgain(Search search, long timeMillis, long scanFrom) {
       searches.addFirst(
-          new Search(search.reader(), timeMillis, search.answer(), search.greatest()));
+          new Search(search.reader(), timeMillis, search.answer(), search.greatest(), scanFrom));
     }
 
     /** Goes on with a search for the greatest timestamp. {@code foundMillis} is -1 for a miss. */
     private void narrow(Search search, long foundMillis) {
       GreatestTimeSearch greatest = search.greatest();
-      if (greatest != null) {
+      if (greatest != null && search.scanFrom() < 0) {
         greatest
             .next(search.timeMillis(), foundMillis)
-            .ifPresent(time -> searchAgain(search, time));
+            .ifPresent(time -> searchAgain(search, time, -1));
       }
     }
 
@@ -228,21 +238,17 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
       loop.atCycleEnd(this::endSearch);
     }
 
-    /**
-     * A marker has the time of its decision, and is no message. A search for the greatest timestamp
-     * takes it all the same, since each of its many probes would read the whole log.
-     */
-    private static boolean passesOver(Search search, DefaultRecordBatch batch) {
-      return batch.isControlBatch() && search.greatest() == null;
-    }
-
     private void findRecord(Search search, ByteBuffer bytes, long startOffset) {
       DefaultRecordBatch batch = RecordBatches.view(bytes);
-      if (passesOver(search, batch)) {
-        readOn(search, batch.nextOffset());
+      // A marker has the time of its decision, and so hides the later messages from the index.
+      if (batch.isControlBatch()) {
+        passOver(search, batch);
         return;
       }
-      var sought = new RecordScan.Sought(search.timeMillis(), startOffset - batch.baseOffset());
+      boolean isWhole = isWhole(batch, startOffset);
+      long timeMillis =
+          search.scansForGreatest() && isWhole ? batch.maxTimestamp() : search.timeMillis();
+      var sought = new RecordScan.Sought(timeMillis, startOffset - batch.baseOffset());
       validator.searchLater(
           bytes,
           sought,
@@ -255,41 +261,74 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
                   search.answer(),
                   batch.baseOffset() + sound.foundIndex(),
                   batch.partitionLeaderEpoch());
+              if (search.scansForGreatest() && sound.foundTimeMillis() < Long.MAX_VALUE) {
+                readOn(
+                    search,
+                    sound.foundTimeMillis() + 1,
+                    isWhole ? batch.nextOffset() : batch.baseOffset());
+                return;
+              }
               narrow(search, sound.foundTimeMillis());
             } else {
               // The batch is empty or its matches are deleted, so the next that matches is wanted.
-              readOn(search, batch.nextOffset());
+              passOver(search, batch);
               return;
             }
             endSearch();
           });
     }
 
-    private void readOn(Search search, long offset) {
-      search
-          .reader()
-          .read(
-              offset,
-              SCAN_BYTES,
-              result -> {
-                if (result instanceof ReadResult.Batches read && !read.batches().isEmpty()) {
-                  for (ByteBuffer batch : read.batches()) {
-                    DefaultRecordBatch header = RecordBatches.view(batch);
-                    if (header.maxTimestamp() >= search.timeMillis()
-                        && !passesOver(search, header)) {
-                      examine(
-                          search,
-                          new ReadResult.Batches(
-                              List.of(batch), read.startOffset(), read.endOffset()));
-                      return;
-                    }
-                  }
-                  long next = RecordBatches.offsetAfter(read.batches().getLast());
-                  loop.schedule(0, () -> readOn(search, next));
-                } else {
-                  examine(search, result);
-                }
-              });
+    /** Only then is the greatest time in its header sure to be a message's. */
+    private static boolean isWhole(DefaultRecordBatch batch, long startOffset) {
+      return batch.baseOffset() >= startOffset
+          && batch.countOrNull() == batch.nextOffset() - batch.baseOffset();
+    }
+
+    /** The greatest timestamp is then found by one scan, and not by one for each probe. */
+    private void passOver(Search search, DefaultRecordBatch batch) {
+      if (search.greatest() != null && search.scanFrom() < 0) {
+        readOn(search, 0, 0);
+      } else {
+        readOn(search, search.timeMillis(), batch.nextOffset());
+      }
+    }
+
+    /** Each part of a scan waits for a turn of its own. */
+    private void readOn(Search search, long timeMillis, long offset) {
+      searchAgain(search, timeMillis, offset);
+      loop.schedule(0, this::endSearch);
+    }
+
+    private void scan(Search search, ReadResult result) {
+      if (!(result instanceof ReadResult.Batches read)
+          || read.batches().isEmpty()
+          || !mayShow(search, read.batches().getFirst())) {
+        examine(search, result);
+        return;
+      }
+      ByteBuffer best = null;
+      for (ByteBuffer batch : read.batches()) {
+        DefaultRecordBatch header = RecordBatches.view(batch);
+        boolean isBetter =
+            best == null
+                ? header.maxTimestamp() >= search.timeMillis()
+                : search.scansForGreatest()
+                    && header.maxTimestamp() > RecordBatches.view(best).maxTimestamp();
+        if (isBetter
+            && !header.isControlBatch()
+            && header.countOrNull() > 0
+            && mayShow(search, batch)) {
+          if (best != null && !isWhole(header, read.startOffset())) {
+            break;
+          }
+          best = batch;
+        }
+      }
+      if (best == null) {
+        readOn(search, search.timeMillis(), RecordBatches.offsetAfter(read.batches().getLast()));
+      } else {
+        findRecord(search, RecordBatches.copy(best), read.startOffset());
+      }
     }
 
     private void found(ListOffsetsPartitionResponse answer, long offset, int epoch) {

@@ -9,8 +9,12 @@ import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.Transaction;
+import dev.keelson.partition.state.TransactionalBatches;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimBatches;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -81,6 +85,26 @@ class ReadRoutesTest {
 
     assertThat(reader.get(MESSAGES + "?from=1970-01-01T00:00:01Z").values())
         .containsExactly("3000");
+  }
+
+  @Test
+  void aTimeThatFallsInALongAbortedTransactionBeginsAtALaterMessage() {
+    var aborted = new Transaction(16, 0);
+    for (int i = 0; i < 12; i++) {
+      store(SimBatches.transactional(16, (short) 0, i, 2000, "x".repeat(500_000)));
+    }
+    store(TransactionalBatches.marker(aborted, false, 2000));
+    saveAt(1000, 3000);
+
+    assertThat(reader.get(MESSAGES + "?from=1970-01-01T00:00:02Z").values())
+        .containsExactly("3000");
+    assertThat(reader.get(MESSAGES + "?from=1970-01-01T00:00:04Z").values()).isEmpty();
+  }
+
+  private void store(ByteBuffer batch) {
+    long scans = cluster.partitionOf("scans");
+    follower.loop().execute(() -> follower.core().partitions().publish(scans, 0, batch, _ -> {}));
+    cluster.runFor(millis(100));
   }
 
   @Test

@@ -1,0 +1,11 @@
+# J1: Java's commit overtakes its last messages
+
+**Found by** a tester, a model, on 0.4.0.
+
+**How it showed.** One commit of the client of Kafka 4.4 lacked its last messages.
+
+**Cause.** Its sender asks whether batches are unfinished before it takes the lock under which it picks the next request.
+
+**What is left.** All of it. A node cannot know of batches that it was never sent. `flush()` before the commit avoids it.
+
+**Test.** `ExactlyOnceIT.javasCommitHasAMessageThatWasSentJustBeforeIt`, which is expected to fail, and `javasCommitHasAMessageThatWasFlushedJustBeforeIt`. Both hold the sender at that point by its own locks.
