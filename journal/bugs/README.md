@@ -387,3 +387,14 @@ Models found these, as testers.
 - [TE4: One unacknowledged message made ended subscriptions count](te4-ended-filters-fill-session.md)
 - [TF2: A session skipped the messages that a restore brought back](tf2-session-skips-restored-messages.md)
 - [DE20: A clean start kept a shared subscription](de20-clean-start-keeps-share.md)
+- [BU4: After a lost bucket, nothing is uploaded again](bu4-lost-bucket-stays-empty.md)
+- [BU17: A restore has a copy's messages](bu17-copy-keeps-the-backup.md)
+- [J2: A copy of the cluster deletes its history](j2-copy-deletes-history.md)
+- [BU16: A new replica of a restored stream reports lost data](bu16-new-replica-misses-seed.md)
+- [RE5: The status names an object that is back](re5-status-names-object-that-is-back.md)
+- [PU3: A full bucket is never emptied](pu3-full-bucket-never-empties.md)
+- [BU10: An old leader deletes what was brought back](bu10-old-leader-deletes-restored.md)
+- [BU18: A restored cluster gives up its expired history](bu18-blip-drops-expired-history.md)
+- [BU19: Deleting a damaged point does not help if a cut names it](bu19-cut-names-damaged-point.md)
+- [BU20: A restore gives every partition its stream's fewest replicas](bu20-restore-takes-fewest-replicas.md)
+- [PU12: Two S3 stores cannot be the archive](pu12-stores-cannot-be-used.md)

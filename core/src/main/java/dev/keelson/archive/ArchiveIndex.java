@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param endByHistory where the objects end that each history has named
  * @param clockMillis the reading of the partition's own clock, at {@code serviceMillis} of this
  *     node's time in service
- * @param unbrokenFrom from here on, no message was deleted before it had been uploaded
+ * @param unbrokenFrom from here on, no message was deleted before it had been uploaded, and no
+ *     object has been given up
  */
 public record ArchiveIndex(
     List<ArchivedObject> roots,
@@ -92,6 +93,12 @@ public record ArchiveIndex(
     var left = fromOffset < endOffset ? new Inherited(fromOffset, endOffset) : Inherited.NOTHING;
     return new ArchiveIndex(
         roots, offered, endByHistory, clockMillis, serviceMillis, unbrokenFrom, left);
+  }
+
+  public ArchiveIndex brokenBelow(long offset) {
+    long from = Math.max(unbrokenFrom, offset);
+    return new ArchiveIndex(
+        roots, offered, endByHistory, clockMillis, serviceMillis, from, inherited);
   }
 
   /** For a restore, which must never confirm the old log's offer. */

@@ -16,8 +16,16 @@ public interface Bucket {
   final class BadObjectException extends IOException {
     private static final long serialVersionUID = 1;
 
+    /** How the description of an object that is not there begins. */
+    public static final String MISSING = "missing";
+
+    final String key;
+    final boolean isMissing;
+
     public BadObjectException(String key, String what) {
       super("the object " + key + " is " + what);
+      this.key = key;
+      isMissing = what.startsWith(MISSING);
     }
   }
 
@@ -56,6 +64,16 @@ public interface Bucket {
 
   default boolean has(String folder, String name) throws IOException {
     return list(folder, name.substring(0, name.length() - 1)).contains(name);
+  }
+
+  /** False if the object is missing or empty. */
+  default boolean canRead(String key) throws IOException {
+    try {
+      get(key, 0, 1).close();
+      return true;
+    } catch (BadObjectException _) {
+      return false;
+    }
   }
 
   /** Deletes those that exist, of at most as many as {@link #list} returns. */

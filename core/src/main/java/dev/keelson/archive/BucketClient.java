@@ -3,6 +3,7 @@ package dev.keelson.archive;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,10 @@ public final class BucketClient {
   /** What went wrong, in words for the operator. */
   public record Trouble(String what, long atNanos) {}
 
+  private record Damage(Trouble trouble, boolean isMissing) {}
+
   private static final int MAX_OTHER_BUCKETS = 16;
+  private static final int MAX_BAD_OBJECTS = 16;
 
   private final Loops loops;
   private final ArchiveSettings settings;
@@ -40,7 +44,11 @@ public final class BucketClient {
   private volatile boolean isAbandoned;
   private volatile long trustedUntilNanos = Long.MIN_VALUE;
   private volatile @Nullable Trouble lastFailure;
-  private volatile @Nullable Trouble lastDamage;
+  private volatile boolean wasUsedByCopy;
+  private volatile boolean refusesOnlyWrites;
+
+  /** The last few bad objects, by key. */
+  private final Map<String, Damage> damage = new ConcurrentHashMap<>();
 
   public BucketClient(Loops loops, ArchiveSettings settings) {
     this.loops = loops;
@@ -68,8 +76,7 @@ public final class BucketClient {
     try {
       return job.run(bucket);
     } catch (Bucket.BadObjectException e) {
-      badReads.incrementAndGet();
-      lastDamage = new Trouble(String.valueOf(e.getMessage()), loops.nanos());
+      noteDamage(e);
     } catch (IOException e) {
       failures.incrementAndGet();
       distrust(String.valueOf(e.getMessage()));
@@ -82,8 +89,8 @@ public final class BucketClient {
 
   /** {@code done} is told whether all have gone. */
   public void delete(String folder, List<String> names, Consumer<Boolean> done) {
-    if (names.isEmpty() || !isTrusted) {
-      done.accept(isTrusted);
+    if (names.isEmpty() || !mayDelete()) {
+      done.accept(mayDelete());
       return;
     }
     call(
@@ -96,10 +103,29 @@ public final class BucketClient {
 
   /**
    * Whether the last check found the bucket to be this cluster's alone, and no call has failed
-   * since. Otherwise nothing is uploaded, and nothing deleted for the bucket's sake, here or there.
+   * since. Otherwise nothing is uploaded, and no replica drops what is archived.
    */
   public boolean isTrusted() {
     return isTrusted;
+  }
+
+  /** Also true for the cluster's own bucket while only writes fail, as when it is full. */
+  public boolean mayDelete() {
+    return isTrusted || refusesOnlyWrites;
+  }
+
+  public void setRefusesOnlyWrites(boolean refuses) {
+    refusesOnlyWrites = refuses;
+  }
+
+  /** Whether a copy of the cluster has been found to have written points there. */
+  public boolean wasUsedByCopy() {
+    return wasUsedByCopy;
+  }
+
+  public void noteCopy() {
+    wasUsedByCopy = true;
+    noteLoss();
   }
 
   /** True also if it never has been trusted. */
@@ -149,6 +175,11 @@ public final class BucketClient {
   /** Says where the objects are that a restored cluster has yet to copy. */
   public void setOrigins(List<Origin> origins) {
     bucket = new InheritingBucket(settings.bucket(), this, origins);
+  }
+
+  /** Blocks. See {@link InheritingBucket#storedFrom}. */
+  public long inheritedFrom(long partitionId, long offset) {
+    return bucket instanceof InheritingBucket heir ? heir.storedFrom(partitionId, offset) : offset;
   }
 
   /** Makes no request. Only for a job. */
@@ -210,7 +241,34 @@ public final class BucketClient {
   }
 
   public @Nullable Trouble lastDamage() {
-    return lastDamage;
+    return damage.values().stream()
+        .map(Damage::trouble)
+        .max(Comparator.comparingLong(Trouble::atNanos))
+        .orElse(null);
+  }
+
+  public void noteDamage(Bucket.BadObjectException bad) {
+    badReads.incrementAndGet();
+    if (damage.size() >= MAX_BAD_OBJECTS) {
+      damage.keySet().stream().findAny().ifPresent(damage::remove);
+    }
+    var trouble = new Trouble(String.valueOf(bad.getMessage()), loops.nanos());
+    damage.put(bad.key, new Damage(trouble, bad.isMissing));
+  }
+
+  /** Says that the objects whose keys begin so are no longer needed. */
+  public void forgetDamage(String prefix) {
+    damage.keySet().removeIf(key -> key.startsWith(prefix));
+  }
+
+  /** Blocks. Forgets the missing objects that are back, and what was found before that time. */
+  public void reviewDamage(Bucket bucket, long sinceNanos) throws IOException {
+    damage.values().removeIf(each -> each.trouble.atNanos < sinceNanos);
+    for (Map.Entry<String, Damage> each : List.copyOf(damage.entrySet())) {
+      if (each.getValue().isMissing && bucket.canRead(each.getKey())) {
+        damage.remove(each.getKey(), each.getValue());
+      }
+    }
   }
 
   public long failures() {

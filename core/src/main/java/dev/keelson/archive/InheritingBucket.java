@@ -3,6 +3,7 @@ package dev.keelson.archive;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A restored cluster's bucket. A partition's object that has yet to be copied into it is read from
@@ -48,5 +49,29 @@ record InheritingBucket(Bucket own, BucketClient client, List<Origin> origins) i
   @Override
   public void delete(List<String> keys) throws IOException {
     own.delete(keys);
+  }
+
+  /**
+   * The first offset from this one on that an origin may still have. One that fails may have
+   * anything, and so may one whose whole URL is empty, since it may only be unmounted.
+   */
+  long storedFrom(long partitionId, long offset) {
+    long from = Long.MAX_VALUE;
+    for (Origin origin : origins) {
+      try {
+        Bucket theirs = client.bucketAt(origin.url());
+        boolean wasMounted = !theirs.list("", "").isEmpty();
+        Optional<ObjectName> first =
+            ObjectName.firstEndingAfter(
+                offset, theirs, BucketClient.folderOf(origin.folder(), partitionId));
+        if (!wasMounted || theirs.list("", "").isEmpty()) {
+          return offset;
+        }
+        from = Math.min(from, first.map(ObjectName::firstOffset).orElse(from));
+      } catch (IOException _) {
+        return offset;
+      }
+    }
+    return Math.max(offset, from);
   }
 }

@@ -1,6 +1,9 @@
 package dev.keelson.archive;
 
+import java.io.IOException;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,5 +34,14 @@ public record ObjectName(long firstOffset, long endOffset, long history, long no
   @Override
   public String toString() {
     return String.format(Locale.ROOT, "%019d-%d-%x-%016x", endOffset, firstOffset, history, nonce);
+  }
+
+  /** Blocks. The first object in a partition's folder that ends after the offset. */
+  public static Optional<ObjectName> firstEndingAfter(long offset, Bucket bucket, String folder)
+      throws IOException {
+    return bucket.list(folder, String.format(Locale.ROOT, "%019d", offset + 1)).stream()
+        .map(ObjectName::parse)
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bucket in the simulator. Each job takes a little time, and then makes all its calls at once.
@@ -49,6 +50,11 @@ public final class SimBucket implements Bucket {
 
   /** Says which writes seem to succeed, and store nothing. */
   public Predicate<String> loses = _ -> false;
+
+  public boolean isFull;
+
+  /** If this is set, deletions seem to succeed, and only add their keys here. */
+  public @Nullable List<String> lateDeletions;
 
   public long puts;
 
@@ -139,6 +145,9 @@ public final class SimBucket implements Bucket {
   public void put(String key, List<byte[]> parts) throws IOException {
     puts++;
     beforePut.accept(key);
+    if (isFull) {
+      throw new IOException("the bucket is full");
+    }
     var whole = new ByteArrayOutputStream();
     parts.forEach(whole::writeBytes);
     if (!loses.test(key)) {
@@ -148,7 +157,11 @@ public final class SimBucket implements Bucket {
 
   @Override
   public void delete(List<String> keys) throws IOException {
-    change(() -> keys.forEach(objects::remove));
+    if (lateDeletions == null) {
+      change(() -> keys.forEach(objects::remove));
+    } else {
+      lateDeletions.addAll(keys);
+    }
   }
 
   private void change(Runnable change) throws IOException {

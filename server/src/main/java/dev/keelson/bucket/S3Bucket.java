@@ -8,7 +8,10 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -16,10 +19,12 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
@@ -57,9 +62,15 @@ final class S3Bucket implements Bucket {
           S3Client.builder()
               .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(TIMEOUT))
               .overrideConfiguration(all -> all.apiCallTimeout(TIMEOUT));
-      // Services other than AWS's seldom have a host name for each bucket.
+      // Services other than AWS's seldom have a host name for each bucket, and many know only MD5
+      // checksums.
       try (S3Client plain = builder.build()) {
-        builder.forcePathStyle(plain.serviceClientConfiguration().endpointOverride().isPresent());
+        if (plain.serviceClientConfiguration().endpointOverride().isPresent()) {
+          builder
+              .forcePathStyle(true)
+              .addPlugin(LegacyMd5Plugin.create())
+              .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED);
+        }
       }
       client.compareAndSet(null, builder.build());
     }
@@ -83,8 +94,19 @@ final class S3Bucket implements Bucket {
                     put ->
                         put.bucket(name)
                             .key(prefix + key)
+                            .contentMD5(md5Of(parts))
                             .overrideConfiguration(one -> one.apiCallTimeout(timeout)),
                     RequestBody.fromContentProvider(content, bytes, "application/octet-stream")));
+  }
+
+  private static String md5Of(List<byte[]> parts) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("MD5");
+      parts.forEach(digest::update);
+      return Base64.getEncoder().encodeToString(digest.digest());
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   @Override

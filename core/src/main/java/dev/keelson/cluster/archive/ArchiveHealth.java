@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What one node has to tell the operator about the archive. */
 public record ArchiveHealth(Loop loop, Cluster cluster, @Nullable Archive archive) {
   /** Damage is known only while someone tries to read it, so it is shown for a while after. */
-  private static final long DAMAGE_SHOWN_NANOS = Nanos.seconds(600);
+  static final long DAMAGE_SHOWN_NANOS = Nanos.seconds(600);
 
   /** A single failed request is soon made good, and is not worth a degraded status. */
   private static final int RETRIES_BEFORE_REPORT = 5;

@@ -75,7 +75,7 @@ record Backup(
   }
 
   /** What a cluster that is restored from this backup remembers of it. */
-  RestoredFrom asParent() {
+  RestoredFrom asParent(List<String> outsideCut) {
     RestoredFrom parent = RestoredFrom.in(metadata);
     var origins = new ArrayList<>(List.of(origin));
     origins.addAll(parent == null ? List.of() : parent.origins());
@@ -85,7 +85,8 @@ record Backup(
         currentUntilMillis,
         transactions != null && ConsistentCuts.coordinatorsIn(metadata) > 0
             ? transactions.wallMillis()
-            : 0);
+            : 0,
+        outsideCut);
   }
 
   /** The new cluster's values. It gives out no partition id that groups or positions may name. */

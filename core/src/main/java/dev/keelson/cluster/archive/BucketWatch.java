@@ -7,7 +7,9 @@ import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.archive.Signatures.Match;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -36,11 +38,13 @@ import org.slf4j.LoggerFactory;
  *       copy of the cluster is running, and each would delete what the other needs.
  *   <li>A copy that ran while this cluster was down has left newer metadata there.
  *   <li>A copy of the bucket has the marker too, but the controller does not write there.
+ *   <li>A cluster whose nodes all have new addresses may be a copy, and waits for the operator.
  * </ol>
  */
 public final class BucketWatch {
   private static final Logger LOG = LoggerFactory.getLogger(BucketWatch.class);
   private static final int TICKS_PER_CHECK = 30;
+  private static final int CHECKS_AFTER_A_MOVE = 5;
 
   /** Long enough for the copy, which may have been checking slowly, to have written again. */
   private static final int TICKS_AFTER_A_COPY = 3 * TICKS_PER_CHECK;
@@ -57,15 +61,20 @@ public final class BucketWatch {
           (marker, out) -> out.bits(marker.id).text(marker.url).end(),
           in -> in.end(new Marker(in.bits(), in.text())));
 
-  /** Whose signature a node has found where it had left its own. */
-  private enum Signer {
-    SELF,
-    ANOTHER,
-    NOBODY
+  /** Whether this node's cluster is where it last signed. */
+  private enum Site {
+    SAME,
+    SAME_BY_A_PEER,
+    MOVED
   }
 
-  /** What a check has found: the newest metadata's version, and until when that was current. */
-  private record Finding(long storedVersion, long currentUntilMillis, Signer signer) {}
+  /**
+   * What a check has found: the newest metadata's version, and until when that was current.
+   *
+   * @param signer compares this process with the one that had signed last
+   */
+  private record Finding(
+      long storedVersion, long currentUntilMillis, Match signer, @Nullable String writeFailure) {}
 
   /** The bucket has newer metadata than this node, which may only be behind its controller. */
   private record Suspicion(long storedVersion, BooleanSupplier isCurrent) {}
@@ -76,6 +85,8 @@ public final class BucketWatch {
   private final long process;
   private boolean isBusy;
   private boolean hasPermissions;
+  private boolean isAtHome;
+  private int checksVouchedFor;
   private boolean hasSigned;
   private long ticks;
   private long checkAtTick;
@@ -156,19 +167,78 @@ public final class BucketWatch {
       return;
     }
     client.setMarker(client.clusterFolder() + nameOf(marker), marker.url);
-    String signatureKey = client.clusterFolder() + "nodes/" + cluster.self();
+    Node self = cluster.metadata().node(cluster.self());
+    if (self == null) {
+      return;
+    } else if (!isAtHome) {
+      checkSite(self);
+      return;
+    }
     boolean expectsOwn = hasSigned;
+    long damageSinceNanos = loop.nanos() - ArchiveHealth.DAMAGE_SHOWN_NANOS;
     run(
         bucket -> {
           client.requireMarker(bucket);
+          client.reviewDamage(bucket, damageSinceNanos);
           var folder = new MetadataFolder(bucket, client.clusterFolder());
           MetadataFolder.Mark newest = folder.newest().orElse(new MetadataFolder.Mark(0, 0));
-          return new Finding(
-              newest.version(),
-              folder.currentUntilMillis(newest),
-              sign(bucket, signatureKey, expectsOwn));
+          long untilMillis = folder.currentUntilMillis(newest);
+          var signatures = new Signatures(bucket, client.clusterFolder());
+          Match signer = expectsOwn ? signatures.ofProcess(self, process) : Match.SAME;
+          try {
+            signatures.sign(self, process);
+            return new Finding(newest.version(), untilMillis, signer, null);
+          } catch (IOException e) {
+            return new Finding(
+                newest.version(), untilMillis, signer, String.valueOf(e.getMessage()));
+          }
         },
-        this::onSigned);
+        this::onChecked);
+  }
+
+  /** A peer that has moved too may have yet to register, so its word counts only after a while. */
+  private void checkSite(Node self) {
+    List<Node> peers =
+        cluster.metadata().nodes().stream()
+            .filter(
+                node ->
+                    node.id() != self.id()
+                        && cluster.isUp(node.id())
+                        && cluster.isSyncedWithController())
+            .toList();
+    run(
+        bucket -> {
+          client.requireMarker(bucket);
+          return siteOf(self, peers, new Signatures(bucket, client.clusterFolder()));
+        },
+        site -> {
+          checksVouchedFor = site == Site.SAME_BY_A_PEER ? checksVouchedFor + 1 : 0;
+          isAtHome = site == Site.SAME || checksVouchedFor >= CHECKS_AFTER_A_MOVE;
+          if (isAtHome) {
+            step();
+          } else if (site == Site.MOVED) {
+            client.distrust(
+                "no node that is up has the address from which it last wrote there, so this may be a copy of the cluster. Give a copy a bucket of its own. If the cluster has only moved, delete the folder %snodes there"
+                    .formatted(client.clusterFolder()));
+          }
+        });
+  }
+
+  private static Site siteOf(Node self, List<Node> peers, Signatures signatures)
+      throws IOException {
+    Match own = signatures.ofAddress(self);
+    boolean hasAnyMoved = own == Match.OTHER;
+    for (Node peer : own == Match.SAME ? List.<Node>of() : peers) {
+      Match theirs = signatures.ofAddress(peer);
+      if (theirs == Match.OTHER) {
+        hasAnyMoved = true;
+      } else if (!hasAnyMoved) {
+        break;
+      } else if (theirs == Match.SAME) {
+        return Site.SAME_BY_A_PEER;
+      }
+    }
+    return hasAnyMoved ? Site.MOVED : Site.SAME;
   }
 
   private <T> void run(BucketClient.Job<T> job, Consumer<T> ifDone) {
@@ -177,6 +247,7 @@ public final class BucketWatch {
         job,
         result -> {
           isBusy = false;
+          client.setRefusesOnlyWrites(false);
           if (result != null) {
             ifDone.accept(result);
           }
@@ -212,17 +283,6 @@ public final class BucketWatch {
 
   private static String nameOf(Marker marker) {
     return "marker-" + HexFormat.of().toHexDigits(marker.id);
-  }
-
-  private Signer sign(Bucket bucket, String key, boolean expectsOwn) throws IOException {
-    var found = ByteBuffer.wrap(expectsOwn ? readSignature(bucket, key) : signature());
-    bucket.put(key, List.of(signature()));
-    boolean isSound =
-        found.remaining() == SIGNATURE_BYTES && found.getLong(0) == ~found.getLong(Long.BYTES);
-    if (!found.hasRemaining()) {
-      return Signer.NOBODY;
-    }
-    return isSound && found.getLong(0) != process ? Signer.ANOTHER : Signer.SELF;
   }
 
   private byte[] signature() {
@@ -262,22 +322,27 @@ public final class BucketWatch {
     checkAtTick = client.isAbandoned() ? ticks + 2 : checkAtTick;
   }
 
-  private void onSigned(Finding finding) {
-    hasSigned = true;
+  private void onChecked(Finding finding) {
+    hasSigned |= finding.writeFailure == null;
     checkAtTick = ticks + TICKS_PER_CHECK;
     noteFreshness(finding);
-    if (finding.signer == Signer.NOBODY) {
+    if (finding.signer == Match.UNSIGNED) {
       client.noteLoss();
     }
-    trustAtTick = finding.signer == Signer.ANOTHER ? ticks + TICKS_AFTER_A_COPY : trustAtTick;
+    trustAtTick = finding.signer == Match.OTHER ? ticks + TICKS_AFTER_A_COPY : trustAtTick;
     if (ticks < trustAtTick) {
+      client.noteCopy();
       client.distrust(
           "another process writes there as node %d of this cluster. Stop the nodes that were started from copies of this cluster's disks"
               .formatted(cluster.self()));
     } else if (isOvertaken(finding.storedVersion)) {
+      client.noteCopy();
       client.distrust(
           "it has newer metadata than this cluster, so a copy of the cluster has used it. Stop one of the two. To go on with this one, delete the folder %smetadata there"
               .formatted(client.clusterFolder()));
+    } else if (finding.writeFailure != null) {
+      client.distrust(finding.writeFailure);
+      client.setRefusesOnlyWrites(hasSigned);
     } else {
       client.trust();
     }

@@ -106,7 +106,7 @@ final class ClusterRestore {
       var put =
           new Command.PutValue(
               RestoredFrom.VALUE.key(ValueFamily.ONLY),
-              RestoredFrom.VALUE.encode(backup.asParent()),
+              RestoredFrom.VALUE.encode(backup.asParent(List.of())),
               true);
       cluster.submit(Actor.KEELSON, put, _ -> claim());
     } else {
@@ -148,6 +148,12 @@ final class ClusterRestore {
       commands.add(new Command.RestoreBackup(Map.of(), part));
     }
     commands.addAll(plan.growths());
+    if (!plan.outsideCut().isEmpty()) {
+      ByteBuffer parent = RestoredFrom.VALUE.encode(backup.asParent(plan.outsideCut()));
+      commands.add(
+          new Command.RestoreBackup(
+              Map.of(RestoredFrom.VALUE.key(ValueFamily.ONLY), parent), List.of()));
+    }
     commands.add(new Command.DeleteValue(ValueFamily.RESTORING.key(ValueFamily.ONLY)));
     return commands;
   }

@@ -67,7 +67,7 @@ public final class DeletedPartitions {
   }
 
   private void beginRound() {
-    if (client.isTrusted() && partitions.leadership(Cluster.CONTROLLER_PARTITION) != null) {
+    if (client.mayDelete() && partitions.leadership(Cluster.CONTROLLER_PARTITION) != null) {
       list("", new TreeSet<>());
     } else {
       awaitNextRound();
@@ -132,7 +132,7 @@ public final class DeletedPartitions {
   }
 
   private void empty(ArrayDeque<Long> due) {
-    if (due.isEmpty() || !client.isTrusted()) {
+    if (due.isEmpty() || !client.mayDelete()) {
       awaitNextRound();
       return;
     }
@@ -163,7 +163,7 @@ public final class DeletedPartitions {
         names -> {
           if (names == null
               || names.isEmpty()
-              || !client.isTrusted()
+              || !client.mayDelete()
               || !foundDeleted.contains(due.getFirst())) {
             due.removeFirst();
             empty(due);

@@ -13,6 +13,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Slices;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.archive.RestorePoint;
+import dev.keelson.partition.archive.Stamp;
 import dev.keelson.partition.state.PartitionState;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -22,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -42,12 +45,13 @@ final class RestorePlan {
    *
    * @param growths add the partitions again that are newer than the metadata. The older ones have
    *     heard of those, and would refuse every numbered publish without them.
+   * @param outsideCut see {@link RestoredFrom#outsideCut}
    */
-  record Result(List<RestoredTopic> topics, List<Command> growths) {}
+  record Result(List<RestoredTopic> topics, List<Command> growths, List<String> outsideCut) {}
 
   private record Task(Topic topic, long partitionId) {}
 
-  private record Planted(RecoveryPoint point, int spread) {}
+  private record Planted(RecoveryPoint point, int spread, boolean fitsCut) {}
 
   private final RestoreOrder run;
   private final BucketClient client;
@@ -59,6 +63,7 @@ final class RestorePlan {
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
   private final Map<Long, RecoveryPoint> points = new HashMap<>();
   private final Map<UUID, Integer> spreads = new TreeMap<>();
+  private final Set<String> outsideCut = new TreeSet<>();
   private final int partitions;
   private final long usedTerm;
 
@@ -106,6 +111,9 @@ final class RestorePlan {
           bucket -> plant(task, bucket, new SplittableRandom(seed)),
           planted -> {
             points.put(task.partitionId, planted.point);
+            if (!planted.fitsCut) {
+              outsideCut.add(task.topic.name());
+            }
             if (planted.spread > task.topic.partitions()) {
               spreads.merge(task.topic.id(), planted.spread, Math::max);
             }
@@ -124,14 +132,17 @@ final class RestorePlan {
                       spreads.entrySet().stream()
                           .<Command>map(
                               each -> new Command.AddPartitions(each.getKey(), each.getValue()))
-                          .toList())));
+                          .toList(),
+                      List.copyOf(outsideCut))));
     }
   }
 
   private RestoredTopic planned(Topic topic) {
     return new RestoredTopic(
         topic,
-        topic.fewestReplicas(old::placement),
+        topic.partitionIds().stream()
+            .map(id -> requireNonNull(old.placement(id)).slots().size())
+            .toList(),
         topic.partitionIds().stream().map(points::get).toList());
   }
 
@@ -172,9 +183,11 @@ final class RestorePlan {
             task.topic.settings().internal()
                 ? 0
                 : RecoveryPoint.resumeOffsetAfter(highestOffset, random));
+    Stamp inCut = transactions == null ? null : transactions.points().get(id);
     return new Planted(
         before.restored(origin == null ? before.version() : 0, term, found.isPresent(), cut),
-        state.logSpread());
+        state.logSpread(),
+        transactions == null || found.map(stored -> stored.fits(inCut)).orElse(inCut == null));
   }
 
   /** Blocks. It is below the partition's start while expired objects have their period of grace. */

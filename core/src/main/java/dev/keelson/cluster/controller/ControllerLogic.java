@@ -35,6 +35,7 @@ import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -306,7 +307,7 @@ final class ControllerLogic {
 
   private Verdict restore(RestoredTopic restored) {
     Topic topic = restored.topic();
-    int replicas = Math.min(restored.replicas(), nodesInService());
+    int replicas = Math.min(Collections.max(restored.replicas()), nodesInService());
     if (!delta.committed().isOn(Feature.ARCHIVED_OBJECTS)) {
       return Verdict.FEATURE_OFF;
     } else if (delta.topic(topic.name()) != null || delta.topic(topic.id()) != null) {
@@ -324,10 +325,11 @@ final class ControllerLogic {
     }
     widestCreated = Math.max(widestCreated, replicas);
     for (int i = 0; i < placed.size(); i++) {
+      List<Integer> nodes =
+          placed.get(i).stream().limit(Math.max(1, restored.replicas().get(i))).toList();
       delta.add(
           new Change.Placed(
-              firstPlacement(topic.partitionId(i), placed.get(i))
-                  .withRecovery(restored.points().get(i))));
+              firstPlacement(topic.partitionId(i), nodes).withRecovery(restored.points().get(i))));
     }
     return done(new Change.TopicPut(topic));
   }

@@ -94,8 +94,9 @@ public final class Archive {
         turn -> {
           PartitionState state = stateIfWanted.get();
           if (state != null && client.isTrusted()) {
-            new Upload(shard, client, log, state, targetOffset.getAsLong(), history, turn, done)
-                .readNextBlock();
+            Upload.Plan plan =
+                Upload.next(shard, client, log, state, targetOffset.getAsLong(), history);
+            new Upload(shard, client, log, plan, turn, done).readNextBlock();
           } else {
             turn.pass();
             done.accept(null);

@@ -2,6 +2,7 @@ package dev.keelson.partition.archive;
 
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.archive.Bucket;
+import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.Sealed;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.state.PartitionState;
@@ -10,11 +11,14 @@ import dev.keelson.schema.Encoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +52,11 @@ public record RestorePoint(
   public record Stored(String name, long term, RestorePoint point) {
     public boolean isBefore(Stamp stamp) {
       return name.startsWith(SEED) || stamp.isAfter(name);
+    }
+
+    /** Whether it fits a cut that has this point of its partition, or has none. */
+    public boolean fits(@Nullable Stamp inCut) {
+      return inCut == null ? !point.needsCut : name.equals(Stamp.POINT + inCut);
     }
   }
 
@@ -98,6 +107,30 @@ public record RestorePoint(
     return bucket.listAll(folder, SEED);
   }
 
+  /** For a replica that no longer needs its seed, nor the copies that the seed names. */
+  public static void forgetDamageOfSeed(BucketClient client, long partitionId) {
+    client.forgetDamage(client.folderOf(partitionId) + SEED);
+    client.forgetDamage(client.folderOf(partitionId) + Stamp.COPY);
+  }
+
+  /** Blocks. The keys of the points that a restore would prefer to the one with this stamp. */
+  public static List<String> keysAfter(Stamp stamp, Bucket bucket, String folder)
+      throws IOException {
+    var keys = new ArrayList<String>();
+    String own = Stamp.POINT + stamp;
+    for (List<String> page = bucket.list(folder, Stamp.pointsOf(stamp.history()));
+        !page.isEmpty();
+        page = bucket.list(folder, page.getLast())) {
+      for (String name : page) {
+        if (name.compareTo(own) >= 0) {
+          return keys;
+        }
+        keys.add(folder + name);
+      }
+    }
+    return keys;
+  }
+
   /** Blocks. The newest point that a leader has written since the recovery or restore. */
   public static Optional<Stored> newestSince(RecoveryPoint recovery, Bucket bucket, String folder)
       throws IOException {
@@ -121,6 +154,7 @@ public record RestorePoint(
               + " has messages, but its point-* objects are missing. Put them back, or to do without that partition's messages, create an empty object there named "
               + NONE_YET);
     }
+    Stored oldest = null;
     while (!names.isEmpty()
         && names.getFirst().startsWith(Stamp.POINT)
         && !names.getFirst().equals(NONE_YET)) {
@@ -133,6 +167,12 @@ public record RestorePoint(
       } else if (names.isEmpty()) {
         names.addAll(bucket.list(folder, name));
       }
+      oldest = found;
+    }
+    if (oldest != null
+        && !bucket.has(folder, seedTerm > 0 ? SEED + seedTerm : NONE_YET)
+        && (seedTerm > 0 || recovery.version() == 0)) {
+      return Optional.of(oldest); // The points that needed no cut have been deleted.
     }
     // A recovery that followed the restore at once has forgotten the seed's term.
     return get(
@@ -156,9 +196,23 @@ public record RestorePoint(
       String folder)
       throws IOException {
     Stamp inCut = cut == null ? null : cut.get(partitionId);
-    return inCut == null
-        ? newest(recovery, cut != null, bucket, folder)
-        : get(bucket, folder, Optional.of(Stamp.POINT + inCut));
+    if (inCut != null) {
+      String name = Stamp.POINT + inCut;
+      return get(
+          bucket,
+          folder,
+          bucket.has(folder, name) ? Optional.of(name) : nearest(name, recovery, bucket, folder));
+    }
+    return newest(recovery, cut != null, bucket, folder);
+  }
+
+  /** Stands in for a point that is gone: the oldest after it, or else the newest before it. */
+  private static Optional<String> nearest(
+      String gone, RecoveryPoint recovery, Bucket bucket, String folder) throws IOException {
+    var names = new TreeSet<>(bucket.listAll(folder, Stamp.pointsOf(recovery.version())));
+    return names.isEmpty()
+        ? bucket.first(folder, SEED)
+        : Optional.of(Objects.requireNonNullElse(names.lower(gone), names.first()));
   }
 
   private static Optional<Stored> get(Bucket bucket, String folder, Optional<String> name)

@@ -14,6 +14,7 @@ import dev.keelson.store.StoredLog.Read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +23,27 @@ import org.jspecify.annotations.Nullable;
  * segments meanwhile.
  */
 final class Upload {
+  /** What has been read for the object. */
+  record Content(long endOffset, long endIndex, long bytes, long maxTimeMillis) {}
+
+  /**
+   * What to upload.
+   *
+   * @param earlier see {@link ObjectHead}
+   * @param describe gives null to call the upload off
+   */
+  record Plan(
+      long firstOffset,
+      long targetOffset,
+      long maxBytes,
+      List<ArchivedObject> earlier,
+      Function<Content, @Nullable ArchivedObject> describe) {}
+
   private final Loop loop;
   private final BucketClient client;
   private final StoredLog log;
   private final long generation;
-  private final ArchiveIndex index;
-  private final long firstOffset;
-  private final long targetOffset;
-  private final long history;
+  private final Plan plan;
   private final UploadQueue.Turn turn;
   private final Consumer<@Nullable ArchivedObject> done;
   private final List<Block> blocks = new ArrayList<>();
@@ -42,22 +56,42 @@ final class Upload {
       Loop loop,
       BucketClient client,
       StoredLog log,
-      PartitionState state,
-      long targetOffset,
-      long history,
+      Plan plan,
       UploadQueue.Turn turn,
       Consumer<@Nullable ArchivedObject> done) {
     this.loop = loop;
     this.client = client;
     this.log = log;
-    this.history = history;
+    this.plan = plan;
     this.turn = turn;
     this.done = done;
     generation = log.generation();
-    index = state.archive();
-    firstOffset = state.unarchivedOffset();
-    this.targetOffset = targetOffset;
-    endOffset = firstOffset;
+    endOffset = plan.firstOffset;
+  }
+
+  /** Plans the object that continues the state's index. */
+  static Plan next(
+      Loop loop,
+      BucketClient client,
+      StoredLog log,
+      PartitionState state,
+      long targetOffset,
+      long history) {
+    ArchiveIndex index = state.archive();
+    long firstOffset = state.unarchivedOffset();
+    return new Plan(
+        firstOffset,
+        targetOffset,
+        client.settings().objectBytes(),
+        index.roots(),
+        read ->
+            index.next(
+                new ObjectName(firstOffset, read.endOffset, history, loop.random().nextLong()),
+                read.endIndex,
+                read.bytes,
+                index.clockAt(
+                    Math.min(log.serviceMillis(), log.ages().storedMillis(read.endOffset))),
+                read.maxTimeMillis));
   }
 
   void readNextBlock() {
@@ -67,7 +101,7 @@ final class Upload {
         client.settings().blockBytes(),
         StoredLog.Priority.BACKGROUND,
         read -> {
-          if (add(read) && endOffset < targetOffset && bytes < client.settings().objectBytes()) {
+          if (add(read) && endOffset < plan.targetOffset && bytes < plan.maxBytes) {
             // A backlog takes half of the disk's time at most.
             loop.schedule(loop.nanos() - askedNanos, this::readNextBlock);
           } else {
@@ -82,7 +116,8 @@ final class Upload {
             ? found.entries().stream()
                 .filter(
                     entry ->
-                        entry.records() > 0 && Payload.baseOffset(entry.payload()) < targetOffset)
+                        entry.records() > 0
+                            && Payload.baseOffset(entry.payload()) < plan.targetOffset)
                 .toList()
             : List.of();
     if (entries.isEmpty() || !continuesAt(endOffset, entries)) {
@@ -119,20 +154,19 @@ final class Upload {
       end(null);
       return;
     }
-    long storedMillis = Math.min(log.serviceMillis(), log.ages().storedMillis(endOffset));
+    long maxTimeMillis = blocks.stream().mapToLong(Block::maxTimeMillis).max().orElseThrow();
     ArchivedObject object =
-        index.next(
-            new ObjectName(firstOffset, endOffset, history, loop.random().nextLong()),
-            endIndex,
-            bytes,
-            index.clockAt(storedMillis),
-            blocks.stream().mapToLong(Block::maxTimeMillis).max().orElseThrow());
+        plan.describe.apply(new Content(endOffset, endIndex, bytes, maxTimeMillis));
+    if (object == null) {
+      end(null);
+      return;
+    }
     long partitionId = log.id();
     String folder = client.folderOf(partitionId);
-    parts.addFirst(ObjectHead.encode(partitionId, object, index.roots(), blocks));
+    parts.addFirst(ObjectHead.encode(partitionId, object, plan.earlier, blocks));
     client.call(
         bucket -> {
-          if (index.roots().isEmpty()) {
+          if (plan.earlier.isEmpty()) {
             bucket.put(folder + RestorePoint.NONE_YET, List.of());
           }
           bucket.put(folder + object.name(), parts);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Inheritance {
   /**
    * Expired objects are copied too, so that their expiry can be undone. But the old cluster may
-   * have deleted them, so they are given up after this many failures.
+   * have deleted them, so after this many failures its folder is searched for them.
    */
   private static final int PATIENCE_WITH_EXPIRED = 30;
 
@@ -29,6 +29,7 @@ final class Inheritance {
 
   private long nextOffset;
   private int failuresOfExpired;
+  private long goneBelowOffset;
   private boolean isBusy;
   private long retryAtNanos;
   private long recordedAtNanos;
@@ -52,8 +53,7 @@ final class Inheritance {
     }
     ArchiveIndex index = replica.state().archive();
     ArchiveIndex.Inherited left = index.inherited();
-    long neededOffset =
-        failuresOfExpired < PATIENCE_WITH_EXPIRED ? 0 : replica.state().startOffset();
+    long neededOffset = Math.min(goneBelowOffset, replica.state().startOffset());
     long startOffset = Math.max(left.fromOffset(), neededOffset);
     long endOffset = Math.min(left.endOffset(), index.endOffset());
     nextOffset = Math.max(nextOffset, startOffset);
@@ -65,11 +65,28 @@ final class Inheritance {
       recordedAtNanos = loop.nanos();
       return new PartitionCommand.Copied(copiedOffset);
     }
+    if (failuresOfExpired >= PATIENCE_WITH_EXPIRED) {
+      findWhatIsLeft(copiedOffset);
+      return null;
+    }
     long offset = nextOffset < endOffset ? nextOffset : Math.max(startOffset, failed.remove());
     if (offset < endOffset) {
       copy(index, offset);
     }
     return null;
+  }
+
+  private void findWhatIsLeft(long offset) {
+    isBusy = true;
+    failuresOfExpired = 0;
+    archive.transfer(
+        0,
+        _ -> archive.client().inheritedFrom(replica.partitionId(), offset),
+        (leftFrom, release) -> {
+          release.run();
+          isBusy = false;
+          goneBelowOffset = Math.max(goneBelowOffset, leftFrom == null ? 0 : leftFrom);
+        });
   }
 
   private void copy(ArchiveIndex index, long offset) {

@@ -16,10 +16,13 @@ import dev.keelson.partition.archive.ChainUpload;
 import dev.keelson.partition.archive.CutMember;
 import dev.keelson.partition.archive.RestorePoint;
 import dev.keelson.partition.archive.Stamp;
+import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
+import dev.keelson.raft.Entry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -98,6 +101,7 @@ final class PointWriter implements CutMember {
 
   private boolean isTakingOver = true;
   private long bucketLosses;
+  private boolean isKnownToBeNewest;
   private boolean hasLookedUp;
   private boolean hasFailed;
 
@@ -105,6 +109,7 @@ final class PointWriter implements CutMember {
   private boolean hasInheritedBacklog;
 
   private boolean isBusy;
+  private boolean isConfirming;
   private long retryAtNanos;
 
   /** {@code onStep} asks for the next {@link #review}, sooner than it would come. */
@@ -152,7 +157,7 @@ final class PointWriter implements CutMember {
       changedAtNanos = isCurrent ? UNCHANGED : loop.nanos();
       isTakingOver &= !isCurrent;
     }
-    if (isBusy || !archive.client().isTrusted() || loop.nanos() < retryAtNanos) {
+    if (isBusy || isConfirming || !archive.client().isTrusted() || loop.nanos() < retryAtNanos) {
       return;
     }
     if (bucketLosses != archive.client().losses()) {
@@ -162,6 +167,11 @@ final class PointWriter implements CutMember {
       renewal = null;
       part = new Lost();
       isTakingOver = true;
+      isKnownToBeNewest = false;
+    } else if (written != null && !isKnownToBeNewest) {
+      Stamp own = stamp;
+      run(0, bucket -> RestorePoint.keysAfter(own, bucket, folder()), this::onNewerPoints);
+      return;
     }
     if (capture == null && isDue()) {
       capture(now);
@@ -183,8 +193,46 @@ final class PointWriter implements CutMember {
     }
   }
 
+  /**
+   * Newer points than this leader's are a successor's, or else a copy of the cluster has left them.
+   * An entry that commits after they were listed shows that there was no successor.
+   */
+  private void onNewerPoints(List<String> keys) {
+    isKnownToBeNewest = keys.isEmpty();
+    retryAtNanos = keys.isEmpty() ? retryAtNanos : loop.nanos() + settings.retryNanos();
+    if (!keys.isEmpty() && !isOver() && replica.raft().isAccepting()) {
+      isConfirming = true;
+      deleteOnceCommitted(
+          replica.raft().propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(0).encode()),
+          keys);
+    }
+  }
+
+  private void deleteOnceCommitted(long index, List<String> keys) {
+    if (isOver()) {
+      return;
+    } else if (replica.log().commitIndex() < index) {
+      loop.schedule(settings.retryNanos(), () -> deleteOnceCommitted(index, keys));
+      return;
+    }
+    archive.transfer(
+        0,
+        bucket -> {
+          for (String key : keys) {
+            bucket.delete(List.of(key));
+          }
+          return keys;
+        },
+        (_, release) -> {
+          release.run();
+          isConfirming = false;
+        });
+  }
+
   private boolean isCurrent(Extent now) {
-    return written == null ? now.endOffset == 0 : now.equals(written.extent);
+    return written == null
+        ? now.endOffset == 0 && !archive.client().wasUsedByCopy()
+        : now.equals(written.extent);
   }
 
   private Extent extentBy(CleanupPolicy policy) {
@@ -266,6 +314,10 @@ final class PointWriter implements CutMember {
           hasLookedUp = true;
           chain = found.map(last -> last.point().chain()).orElse(Chain.startingAt(0, false));
           dateBacklogFrom(Math.max(chain.endOffset(), recovery.resumeOffset()));
+          if (archive.client().wasUsedByCopy()
+              || found.filter(last -> last.term() >= stamp.term()).isPresent()) {
+            chain = Chain.startingAt(0, false); // It may have another log's messages.
+          }
         });
   }
 

@@ -11,10 +11,13 @@ import dev.keelson.partition.Assignment;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.FinalPoint;
+import dev.keelson.partition.archive.RestorePoint;
+import dev.keelson.partition.archive.Reupload;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
+import dev.keelson.schema.Feature;
 import dev.keelson.store.CleanupOffsets;
 import dev.keelson.store.LocalRetention;
 import dev.keelson.store.StoredLog;
@@ -47,9 +50,10 @@ public final class Tiering {
 
   private long seenArchivedOffset;
 
-  // These two are null unless this replica leads.
+  // These three are null unless this replica leads.
   private @Nullable PointWriter points;
   private @Nullable Inheritance inheritance;
+  private @Nullable Reupload reupload;
 
   // The last point that this replica has written: now, and as the last two periods of grace began.
   private PointWriter.@Nullable Written lastPoint;
@@ -61,6 +65,7 @@ public final class Tiering {
 
   private @Nullable FinalPoint finalPoint;
   private boolean isSeeding;
+  private boolean hasSoughtSeed;
   private boolean isUntrimming;
 
   private boolean hasReportedBacklog;
@@ -107,7 +112,8 @@ public final class Tiering {
     CleanupPolicy policy = assignment.policy();
     LocalRetention local = localRetention(policy);
     boolean isTrusted = archive.client().isTrusted();
-    replica.relyOnArchive(local != null && isTrusted, toKeep(local));
+    boolean isMending = reupload != null && reupload.isMending();
+    replica.relyOnArchive(local != null && isTrusted && !isMending, toKeep(local));
     long waitedMillis = backlogAgeMillis(local != null);
     replica.tiered().noteStart();
     replica
@@ -117,6 +123,10 @@ public final class Tiering {
                 && waitedMillis < 2 * Nanos.toMillis(settings.intervalNanos())
                 && !links.health().report().isFull());
     long unsavedMillis = backUp(policy, local != null);
+    if (isMending) {
+      long ageMillis = log.serviceMillis() - log.ages().storedMillis(log.startOffset() + 1);
+      unsavedMillis = Math.max(ageMillis, Nanos.toMillis(settings.maxBehindNanos()) + 1);
+    }
     reportBacklog(replica.raft().isLeader() ? Math.max(waitedMillis, unsavedMillis) : -1);
     archive.setInheriting(replica.partitionId(), replica.awaitsSeed() || isInheriting());
     long history = assignment.recovery().version();
@@ -128,7 +138,9 @@ public final class Tiering {
       replica.tiered().boundDroppedTimes();
     }
     if (mayPropose() && isTrusted) {
-
+      if (reupload != null && local != null) {
+        reupload.review();
+      }
       if (local != null && waitedMillis >= 0) {
         archiveIfDue(history, local, waitedMillis);
       }
@@ -183,6 +195,7 @@ public final class Tiering {
       archive.led().remove(replica.partitionId(), points);
       points = null;
       inheritance = null;
+      reupload = null;
     }
   }
 
@@ -192,6 +205,7 @@ public final class Tiering {
       return -1;
     } else if (points == null) {
       points = new PointWriter(loop, archive, replica, this::review);
+      reupload = new Reupload(loop, archive, log, replica::state, points::isOver);
       archive.led().put(replica.partitionId(), points);
     }
     points.review(policy, isTiered);
@@ -199,8 +213,13 @@ public final class Tiering {
   }
 
   private void seedIfDue() {
+    if (hasSoughtSeed && !isSeeding && !replica.awaitsSeed()) {
+      hasSoughtSeed = false; // A leader has filled it, if the seed had gone.
+      RestorePoint.forgetDamageOfSeed(archive.client(), replica.partitionId());
+    }
     if (!isSeeding && Seeding.isDue(replica)) {
       isSeeding = true;
+      hasSoughtSeed = true;
       new Seeding(loop, archive, replica, () -> isSeeding = false).start();
     }
   }
@@ -432,7 +451,16 @@ public final class Tiering {
       isSweeping = false;
       return;
     }
-    long offsets = belowOffset + replica.state().archive().endOffset();
+    ArchiveIndex index = replica.state().archive();
+    if (replica.isOn(Feature.ARCHIVE_FLOORS)
+        && Math.min(belowOffset, index.endOffset()) > index.unbrokenFrom()) {
+      // A deletion may take effect at any later time, even under another leader.
+      propose(new PartitionCommand.Floor(belowOffset));
+      isSweeping = false;
+      isSweepDue = true;
+      return;
+    }
+    long offsets = belowOffset + index.endOffset();
     long returns = archive.returnsOfNodes();
     archive.collect(
         replica.partitionId(),

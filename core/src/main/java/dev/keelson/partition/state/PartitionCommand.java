@@ -58,6 +58,9 @@ public sealed interface PartitionCommand {
   /** Moves the start offset back, over messages that the bucket still has. */
   record Untrim(long offset) implements PartitionCommand {}
 
+  /** No {@link Untrim} goes below this offset, so the objects there may go. It needs level 6. */
+  record Floor(long offset) implements PartitionCommand {}
+
   /**
    * From here on, no numbered batch is stored whose {@link BatchSender#spread} is lower. It needs
    * feature level 5.
@@ -89,6 +92,7 @@ public sealed interface PartitionCommand {
       case Uploaded(ArchivedObject object, long clockMillis) ->
           encode(8, object.write(new Encoder()).number(clockMillis).end());
       case Untrim(long offset) -> encode(21, new Encoder().number(offset).end());
+      case Floor(long offset) -> encode(27, new Encoder().number(offset).end());
       case Copied(long offset) -> encode(20, new Encoder().number(offset).end());
       case Archived(long nonce, var displaced) -> {
         var out = new Encoder().bits(nonce);
@@ -126,6 +130,7 @@ public sealed interface PartitionCommand {
           case 12 -> in.end(new KeysSpread(in.integer()));
           case 13 -> in.end(new AdmitSince(in.number()));
           case 20 -> in.end(new Copied(in.number()));
+          case 27 -> in.end(new Floor(in.number()));
           case 21 -> in.end(new Untrim(in.number()));
           case 30 -> in.end(new RaiseFence(in.number()));
           default -> throw new TooNewException("partition command " + kind);

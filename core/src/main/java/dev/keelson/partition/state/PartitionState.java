@@ -492,6 +492,8 @@ public final class PartitionState {
       case PartitionCommand.Uploaded(var object, long clockMillis) ->
           new Indexed(index, before -> before.offer(object, clockMillis, serviceMillis));
       case PartitionCommand.Untrim(long offset) -> new Untrimmed(index, offset);
+      case PartitionCommand.Floor(long offset) ->
+          new Indexed(index, before -> before.brokenBelow(Math.min(offset, startOffset())));
       case PartitionCommand.Copied(long offset) ->
           new Indexed(index, before -> before.inheriting(offset, before.inherited().endOffset()));
       case PartitionCommand.Archived(long nonce, _) ->

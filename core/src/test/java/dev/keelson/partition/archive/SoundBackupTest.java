@@ -11,11 +11,15 @@ import static dev.keelson.partition.archive.RestoreTest.unexpire;
 import static dev.keelson.partition.archive.TieredStream.NAME;
 import static dev.keelson.partition.archive.TieredStream.healthOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.RestoreResult;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
@@ -27,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A healthy status means that the backup restores, and nothing deletes the only copy. */
 class SoundBackupTest {
@@ -241,5 +247,101 @@ class SoundBackupTest {
             (core, reply) -> core.cluster().backup().awaitAccounts(reply), false, answers::add);
     cluster.await("an answer", () -> !answers.isEmpty());
     return answers.getFirst();
+  }
+
+  @Test
+  void aFirstTransactionDoesNotSetTheBackupBack() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.cluster.isolation = Isolation.STORED;
+    var workload = new TransactionWorkload(stream.cluster, TransactionWorkload.Plant.NONE);
+    stream.cluster.runFor(seconds(1));
+    workload.finish();
+    stream.publish(1);
+    stream.cluster.runFor(seconds(50));
+    stream.publish(1);
+    var cuts = new ArrayList<String>();
+    stream.bucket.beforePut = key -> cuts.addAll(key.contains("/cut-") ? List.of(key) : List.of());
+    stream.cluster.runUntil(() -> cuts.size() == 3, seconds(150));
+    stream.cluster.runFor(seconds(5));
+    stream.publish(1);
+    stream.cluster.runUntil(() -> cuts.size() == 4, seconds(50));
+    stream.cluster.runFor(seconds(1));
+
+    // After a first transaction here, no later point would be of use until the next cut.
+    assertThat(restored(stream.cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  /** As 0.4.0 could leave it: the cuts are old, and the points that they need have been deleted. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aCutWhosePointsHaveGoneIsRestoredFromTheNearestAndSaysSo(int secondsOfCuts) {
+    Simulation cluster = forTransactions();
+    cluster.runFor(seconds(2));
+    var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
+    cluster.runFor(seconds(secondsOfCuts));
+    var oldCuts = new TreeMap<>(cluster.bucket().objects);
+    oldCuts.keySet().removeIf(key -> !key.contains("/cut-"));
+    cluster.runFor(seconds(2));
+    workload.finish();
+    cluster.runFor(seconds(10));
+    Simulation next = emptyNodesAfter(cluster);
+    next.bucket().objects.keySet().removeIf(key -> key.contains("/cut-"));
+    next.bucket().objects.putAll(oldCuts);
+
+    assertThat(next.restore())
+        .isInstanceOfSatisfying(
+            RestoreResult.Done.class,
+            done -> {
+              assertThat(done.ends()).anyMatch(end -> end.endOffset() > 0);
+              assertThat(requireNonNull(done.backup()).outsideCut()).isNotEmpty();
+            });
+  }
+
+  @Test
+  void anOldBucketThatFailsForLongDoesNotCostTheExpiredHistory() {
+    var stream = RestoreTest.withLongGrace().withHistory(100);
+    stream.set(TopicSetting.RETENTION_MS, 1);
+    stream.cluster.await("all to expire", () -> stream.startOffset() == 100);
+    stream.cluster.runFor(seconds(2));
+    Simulation cluster = emptyNodesAfter(stream.cluster);
+    cluster.bucket().hidden.addAll(stream.keys());
+    cluster.restore();
+    cluster.runFor(seconds(20));
+    cluster.bucket().hidden.clear();
+    cluster.runFor(seconds(3));
+
+    var mended = List.of(SettingEdit.set(TopicSetting.RETENTION_MS, -1));
+    cluster.submit(new Command.AlterSettings(stream.topicId(), mended));
+    Topic topic = requireNonNull(cluster.metadata().topic(NAME));
+    cluster.restore((restores, reply) -> restores.restoreExpired(topic, reply));
+
+    assertThat(cluster.readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void nothingIsBroughtBackThatALateDeletionWillTake() {
+    var stream = new TieredStream(3).withHistory(20);
+    var late = new ArrayList<String>();
+    stream.bucket.lateDeletions = late;
+    stream.cluster.trimBefore(stream.partitionId, 20);
+    stream.cluster.await("the collection", () -> late.containsAll(stream.keys()));
+
+    assertThat(unexpire(stream)).isEqualTo(new RestoreResult.Untrimmed(List.of(20L)));
+  }
+
+  @Test
+  void eachRestoredPartitionHasItsOwnNumberOfReplicas() {
+    var stream = new TieredStream(3);
+    stream.cluster.submit(new Command.AddPartitions(stream.topicId(), 3));
+    stream.cluster.submit(
+        new Command.Reassign(List.of(new Command.Reassignment(stream.partitionId, List.of(1)))));
+    stream.cluster.runFor(seconds(10));
+
+    Metadata metadata = restored(stream.cluster).metadata();
+
+    assertThat(requireNonNull(metadata.topic(NAME)).partitionIds())
+        .map(id -> requireNonNull(metadata.placement(id)).slots().size())
+        .containsExactly(1, 3, 3);
   }
 }

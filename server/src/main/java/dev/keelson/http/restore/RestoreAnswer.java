@@ -20,6 +20,7 @@ public final class RestoreAnswer {
       @Nullable String backup,
       @Nullable String metadataAsOf,
       @Nullable String transactionsAsOf,
+      @Nullable List<String> outsideCut,
       List<RestoreResult.End> partitions) {}
 
   record Unexpired(boolean done, List<Long> startOffsets) {}
@@ -51,6 +52,7 @@ public final class RestoreAnswer {
                 backup == null ? null : backup.origins().getFirst().toString(),
                 timeOf(backup == null ? 0 : backup.metadataMillis()),
                 timeOf(backup == null ? 0 : backup.transactionsMillis()),
+                backup == null || backup.outsideCut().isEmpty() ? null : backup.outsideCut(),
                 ends);
         exchange.offLoop(() -> Response.json(restored), exchange::reply);
       }

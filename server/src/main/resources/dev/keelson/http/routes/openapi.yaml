@@ -527,6 +527,7 @@ paths:
                   backup: {type: string, description: The URL of the old cluster's folder.}
                   metadataAsOf: {type: string, format: date-time, description: "Later changes to streams, users, rules and revocations may be missing."}
                   transactionsAsOf: {type: string, format: date-time, description: The instant at which groups and all partitions with transactions end.}
+                  outsideCut: {type: array, items: {type: string}, description: "Streams whose points in the last cut were missing, so that their last transactions may be torn."}
                   partitions: &restoredEnds
                     type: array
                     items:

@@ -55,6 +55,10 @@ public final class RestoreProgress {
           end.path("resumeOffset"));
     }
     return table
-        + "\n\nMessages from ENDS AT on had not reached the archive, and are lost. Their offsets are not used again.";
+        + "\n\nMessages from ENDS AT on had not reached the archive, and are lost. Their offsets are not used again."
+        + (answer.hasNonNull("outsideCut")
+            ? "\nThe last cut's points are missing for %s. Those streams have the nearest points that are left, so their last transactions may be torn."
+                .formatted(answer.path("outsideCut"))
+            : "");
   }
 }

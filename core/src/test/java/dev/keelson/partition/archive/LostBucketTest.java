@@ -1,0 +1,151 @@
+package dev.keelson.partition.archive;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.partition.archive.RestoreTest.restored;
+import static dev.keelson.partition.archive.SoundBackupTest.isHealthy;
+import static dev.keelson.partition.archive.TieredStream.NAME;
+import static dev.keelson.partition.archive.TieredStream.healthOf;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bucket loses objects, fills up, or is used by a copy of the cluster. */
+class LostBucketTest {
+  private final TieredStream stream = new TieredStream(3);
+  private final Simulation cluster = stream.cluster;
+
+  private void loseTheBucket() {
+    stream.bucket.objects.keySet().removeIf(key -> !key.contains("/marker-"));
+  }
+
+  private void deleteTheStream() {
+    cluster.submit(new Command.DeleteTopics(List.of(stream.topicId())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatTheNodesStillHaveIsUploadedAgain(boolean leaderDiesMeanwhile) {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(2_000);
+    cluster.runFor(seconds(2));
+    loseTheBucket();
+    if (leaderDiesMeanwhile) {
+      cluster.runUntil(() -> stream.keys().size() > 40, seconds(10));
+      stream.leader().restart();
+    }
+    cluster.runFor(seconds(15));
+    stream.publish(10);
+    cluster.runFor(seconds(2));
+
+    assertThat(isHealthy(cluster)).isTrue();
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void whatOnlyTheBucketHadIsReportedUntilItIsGivenUp() {
+    stream.withHistory(50).set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(300);
+    cluster.history.of(stream.partitionId).mayLoseCommits = true;
+    loseTheBucket();
+    cluster.runFor(seconds(15));
+
+    assertThat(healthOf(stream.leader()).damage()).contains("0000000000000000050-");
+    assertThat(stream.read(0)).isNotInstanceOf(ReadResult.Batches.class);
+    cluster.trimBefore(stream.partitionId, 50);
+    cluster.runFor(seconds(3));
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts.subList(50, 350));
+  }
+
+  @Test
+  void theStatusRecoversOnceAMissingObjectIsBack() {
+    stream.withHistory(100);
+    stream.bucket.hidden.add(stream.keys().getFirst());
+    stream.read(0);
+    assertThat(isHealthy(cluster)).isFalse();
+
+    stream.bucket.hidden.clear();
+    cluster.runFor(seconds(2));
+
+    assertThat(isHealthy(cluster)).isTrue();
+  }
+
+  @Test
+  void aNewReplicaOfARestoredStreamDoesNotMissItsSeed() {
+    Simulation next = restored(stream.withHistory(10).cluster);
+    next.runFor(seconds(10));
+    SimNode wiped = next.followersOf(NAME).getFirst();
+    wiped.wipe();
+    wiped.start();
+    next.await("its new replica", () -> wiped.log(stream.partitionId) != null);
+    next.cutOff(List.of(wiped));
+    next.runFor(seconds(10));
+    next.network().heal();
+    next.runFor(seconds(20));
+
+    assertThat(isHealthy(next)).isTrue();
+  }
+
+  @Test
+  void aClusterWhoseNodesHaveAllMovedLeavesTheBucketAloneUntilTheOperatorAgrees() {
+    List<String> keys = stream.withHistory(10).keys();
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(node -> cluster.readdress(node, 1 + node.id() % 3));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    deleteTheStream();
+    cluster.runFor(seconds(10));
+    assertThat(stream.keys()).isEqualTo(keys);
+    assertThat(healthOf(cluster.node(1)).problem()).contains("may be a copy");
+
+    stream.bucket.objects.keySet().removeIf(key -> key.contains("/nodes/"));
+    cluster.runFor(seconds(10));
+
+    assertThat(isHealthy(cluster)).isTrue();
+  }
+
+  @Test
+  void oneNodeThatHasMovedGoesOnUsingTheBucket() {
+    stream.withHistory(10);
+    cluster.node(3).crash();
+    cluster.readdress(cluster.node(3), 7);
+    cluster.node(3).start();
+    cluster.runFor(seconds(15));
+
+    assertThat(isHealthy(cluster)).isTrue();
+  }
+
+  @Test
+  void aPointThatACopyOfTheClusterLeftHidesNoLaterOne() throws IOException {
+    String folder = stream.withHistory(10).keys().getFirst().replaceFirst("[^/]*$", "");
+    RestorePoint.Stored last =
+        RestorePoint.newestSince(RecoveryPoint.NONE, stream.bucket, folder).orElseThrow();
+    cluster.nodes().forEach(SimNode::crash);
+    last.point().put(stream.bucket, folder, new Stamp(0, last.term() + (1L << 30), 1));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    stream.withHistory(10);
+
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void deletingAStreamEmptiesAFullBucket() {
+    stream.withHistory(10).bucket.isFull = true;
+    deleteTheStream();
+    cluster.runFor(seconds(10));
+
+    assertThat(stream.keys()).isEmpty();
+    assertThat(requireNonNull(healthOf(cluster.node(1)).problem())).contains("full");
+  }
+}

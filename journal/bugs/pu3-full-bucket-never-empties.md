@@ -1,0 +1,15 @@
+# PU3: A full bucket is never emptied
+
+**Found by** a tester, a model, on 0.4.0.
+
+**How it showed.** Deleting a stream and cutting a retention freed nothing.
+
+**Cause.** A failed write ended the trust in the bucket, which deletions needed.
+
+**Fix.** Deleted streams go while only writes fail, if the marker, the signature and the metadata's version are right.
+
+**Cost.** None that was seen.
+
+**What is left.** Expired objects stay, since the last point names them and no newer one can be written. A node that has started since the bucket filled up cannot sign, and deletes nothing.
+
+**Test.** `LostBucketTest.deletingAStreamEmptiesAFullBucket`.
