@@ -398,3 +398,11 @@ Models found these, as testers.
 - [BU19: Deleting a damaged point does not help if a cut names it](bu19-cut-names-damaged-point.md)
 - [BU20: A restore gives every partition its stream's fewest replicas](bu20-restore-takes-fewest-replicas.md)
 - [PU12: Two S3 stores cannot be the archive](pu12-stores-cannot-be-used.md)
+- [TC1: A recovery deletes a compacted stream's copies](tc1-recovery-deletes-copies.md)
+- [TC8: What a returned stream loses does not return again](tc8-returned-does-not-return-again.md)
+- [TC4: A restore loses a fresh append](tc4-restore-loses-fresh-append.md)
+- [TC3: A full disk keeps archived segments](tc3-full-disk-keeps-single-segments.md)
+- [TC6: A deletion says "0 B" of an archived stream](tc6-deletion-says-zero-bytes.md)
+- [TH2: A restore erases the backup of a compacted stream whose uploads are off](th2-restore-erases-backup-with-uploads-off.md)
+- [TH3: During an upgrade, changes to users are pending](th3-pending-during-upgrade.md)
+- [TH1: `stream restore` tears a transaction](th1-restore-tears-transaction.md)

@@ -16,6 +16,11 @@ public interface BackupView {
         public void awaitAccounts(Consumer<Boolean> isStored) {
           isStored.accept(true);
         }
+
+        @Override
+        public void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored) {
+          areStored.accept(true);
+        }
       };
 
   /** For how long a deleted stream may come back. Any loop may ask. */
@@ -26,4 +31,9 @@ public interface BackupView {
    * now, or later ones. Only for the control loop.
    */
   void awaitAccounts(Consumer<Boolean> isStored);
+
+  /**
+   * Whether a restore would have the partition up to that offset, or it is not backed up at all.
+   */
+  void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored);
 }

@@ -42,6 +42,7 @@ public final class BucketClient {
   private volatile String firstUrl = "";
   private volatile boolean isTrusted;
   private volatile boolean isAbandoned;
+  private volatile boolean isHanging;
   private volatile long trustedUntilNanos = Long.MIN_VALUE;
   private volatile @Nullable Trouble lastFailure;
   private volatile boolean wasUsedByCopy;
@@ -153,6 +154,15 @@ public final class BucketClient {
 
   public void setAbandoned(boolean abandoned) {
     isAbandoned = abandoned;
+  }
+
+  /** Whether a check has long had no answer. A folder's calls have no timeout. */
+  public boolean isHanging() {
+    return isHanging;
+  }
+
+  public void setHanging(boolean hanging) {
+    isHanging = hanging;
   }
 
   public void trust() {

@@ -18,7 +18,7 @@ public record RestoredTopic(Topic topic, List<Integer> replicas, List<RecoveryPo
     ChangeFormat.write(out, new Change.TopicPut(topic));
     int fewest = Collections.min(replicas);
     out.number(fewest).list(points, point -> ChangeFormat.write(out, point));
-    return out.tagged(
+    return out.ignorable(
             1,
             replicas,
             Collections.nCopies(points.size(), fewest),

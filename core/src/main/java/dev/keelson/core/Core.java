@@ -97,7 +97,7 @@ public final class Core {
     cutSteps = new CutSteps(loop, links, cluster, replicas, archive);
     if (archive != null) {
       new BucketWatch(loop, cluster, archive.client());
-      member.setBackup(new StoredBackup(loop, cluster, archive.client()));
+      member.setBackup(new StoredBackup(loop, cluster, archive));
       new ReturningNodes(loop, cluster, archive);
       new DeletedPartitions(loop, cluster, replicas, archive.client());
       var backup = new MetadataBackup(loop, cluster, replicas, archive);

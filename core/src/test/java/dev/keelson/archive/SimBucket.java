@@ -102,6 +102,10 @@ public final class SimBucket implements Bucket {
     isStalled = true;
   }
 
+  public boolean isStalled() {
+    return isStalled;
+  }
+
   public int stalledJobs() {
     return held.size();
   }

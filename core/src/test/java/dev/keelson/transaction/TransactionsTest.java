@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
@@ -698,5 +699,42 @@ class TransactionsTest {
     call.accept(answers::add);
     cluster.await("an answer", () -> !answers.isEmpty());
     return answers.getFirst();
+  }
+
+  @Test
+  void aTransactionThatIsOpenWhileItsStreamIsDeletedAndRestoredCommitsThere() {
+    Holder holder = writeAndDeleteTheStream();
+    restoreTheStream();
+    end(holder, true);
+    cluster.runFor(seconds(1));
+
+    assertThat(read()).containsExactly("credit");
+  }
+
+  @Test
+  @KnownBug(id = "TH1", failsWith = "credit")
+  void aTransactionThatCommitsWhileItsStreamIsDeletedIsThereAfterTheRestore() {
+    end(writeAndDeleteTheStream(), true);
+    cluster.runFor(seconds(1));
+    restoreTheStream();
+    cluster.runFor(seconds(90));
+
+    assertThat(read()).containsExactly("credit");
+  }
+
+  private Holder writeAndDeleteTheStream() {
+    use(Simulation.setup(3).archive(bucket -> bucket.graceNanos = seconds(600)).start());
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    write(holder, 0, "credit");
+    cluster.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("orders")).id())));
+    cluster.runFor(seconds(1));
+    return holder;
+  }
+
+  private void restoreTheStream() {
+    cluster.restore(
+        (restores, reply) -> restores.restoreDeleted(Actor.KEELSON, "orders", "orders", reply));
+    cluster.runFor(seconds(1));
   }
 }

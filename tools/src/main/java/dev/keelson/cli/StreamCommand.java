@@ -396,7 +396,7 @@ final class StreamCommand {
 
   private static String contentsOf(StreamView stream) {
     List<Log> logs = logsOf(stream);
-    return "the stream %s, with %s%s in %s"
+    return "the stream %s, with %s%s in %s, and all that it has in the archive"
         .formatted(
             stream.name(),
             logs.size() < stream.partitions().size() ? "at least " : "",

@@ -68,7 +68,8 @@ class OperatorIT {
         .contains(" 150m\n", " 1GiB\n", " 16KiB\n", "5001");
     assertThat(keelson("stream list").output()).containsPattern("scans +1 +5001 ");
 
-    assertThat(keelson("stream delete scans").err()).contains("the stream scans, with", "--yes");
+    assertThat(keelson("stream delete scans").err())
+        .contains("the stream scans, with", "in the archive", "--yes");
     assertThat(typed("stream delete scans", "n").out()).contains("[y/N]", "nothing was deleted");
     assertThat(typed("stream delete scans", "y").output()).contains("Deleted scans.");
     assertThat(piped("tail scans", ""))

@@ -35,7 +35,10 @@ public record ArchiveHealth(Loop loop, Cluster cluster, @Nullable Archive archiv
     if (client.isAbandoned()) {
       return "the controller does not keep the metadata there up to date. Give every node the same --archive";
     }
-    return isLate ? "its uploads have yet to catch up" : null;
+    if (isLate) {
+      return "its uploads have yet to catch up";
+    }
+    return client.isHanging() ? "it does not answer" : null;
   }
 
   /** Until then the cluster is being upgraded, which a degraded status would hold up. */

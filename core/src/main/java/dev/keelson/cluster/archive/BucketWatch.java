@@ -89,6 +89,8 @@ public final class BucketWatch {
   private int checksVouchedFor;
   private boolean hasSigned;
   private long ticks;
+  private boolean isCalling;
+  private long calledAtTick;
   private long checkAtTick;
   private long trustAtTick;
   private long currentUntilMillis;
@@ -125,6 +127,7 @@ public final class BucketWatch {
 
   private void tick() {
     ticks++;
+    client.setHanging(isCalling && ticks - calledAtTick > TICKS_PER_CHECK / 2);
     step();
   }
 
@@ -243,10 +246,13 @@ public final class BucketWatch {
 
   private <T> void run(BucketClient.Job<T> job, Consumer<T> ifDone) {
     isBusy = true;
+    isCalling = true;
+    calledAtTick = ticks;
     client.call(
         job,
         result -> {
           isBusy = false;
+          isCalling = false;
           client.setRefusesOnlyWrites(false);
           if (result != null) {
             ifDone.accept(result);

@@ -129,6 +129,7 @@ final class ClusterRestore {
             topics,
             backup,
             0,
+            false,
             planned -> run.persist(_ -> commandsFor(planned), this::submit))
         .start();
   }

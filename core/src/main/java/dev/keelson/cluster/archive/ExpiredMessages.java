@@ -36,7 +36,7 @@ final class ExpiredMessages {
   private record Question(long order, long version, UUID topic, List<Long> deleted) {
     ByteBuffer encode() {
       var out = new Encoder().bits(order).number(version).uuid(topic);
-      return out.tagged(1, deleted, List.<Long>of(), ids -> out.list(ids, out::number))
+      return out.ignorable(1, deleted, List.<Long>of(), ids -> out.list(ids, out::number))
           .end()
           .written();
     }

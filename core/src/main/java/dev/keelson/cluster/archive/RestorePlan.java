@@ -66,6 +66,7 @@ final class RestorePlan {
   private final Set<String> outsideCut = new TreeSet<>();
   private final int partitions;
   private final long usedTerm;
+  private final boolean transactionsGoOn;
 
   /**
    * Makes a plan that has yet to {@link #start}.
@@ -81,6 +82,7 @@ final class RestorePlan {
       List<Topic> topics,
       @Nullable Backup backup,
       long usedTerm,
+      boolean transactionsGoOn,
       Consumer<Result> done) {
     this.run = run;
     this.client = client;
@@ -89,6 +91,7 @@ final class RestorePlan {
     origin = backup == null ? null : backup.origin();
     transactions = backup == null ? null : backup.transactions();
     this.usedTerm = usedTerm;
+    this.transactionsGoOn = transactionsGoOn;
     this.done = done;
     topics.forEach(topic -> topic.partitionIds().forEach(id -> tasks.add(new Task(topic, id))));
     partitions = tasks.size();
@@ -172,7 +175,8 @@ final class RestorePlan {
           .asSeed(
               origin == null
                   ? OptionalLong.empty()
-                  : OptionalLong.of(firstStoredOffset(source, folder)))
+                  : OptionalLong.of(firstStoredOffset(source, folder)),
+              transactionsGoOn)
           .putSeed(own, client.folderOf(id), term);
     }
     long highestOffset = Math.max(before.resumeOffset(), state.endOffset());

@@ -29,7 +29,7 @@ public record RestoredFrom(
                   .list(from.origins, origin -> origin.write(out))
                   .number(from.metadataMillis)
                   .number(from.transactionsMillis)
-                  .tagged(
+                  .ignorable(
                       1, from.outsideCut, List.<String>of(), names -> out.list(names, out::text))
                   .end(),
           in ->

@@ -107,7 +107,14 @@ public final class Restores {
                                       plan.growths()));
                   var plan =
                       new RestorePlan(
-                          run, client, old, List.of(topic), null, lastJumpOfTerms(), whenPlanned);
+                          run,
+                          client,
+                          old,
+                          List.of(topic),
+                          null,
+                          lastJumpOfTerms(),
+                          cluster.metadata().isOn(Feature.RESTORED_TRANSACTIONS),
+                          whenPlanned);
                   expired.awaitFinalPoints(run, topic, plan::start);
                 }));
   }

@@ -3,24 +3,32 @@ package dev.keelson.cluster.archive;
 import dev.keelson.archive.BackupView;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.archive.Archive;
 import java.util.function.Consumer;
 
 /** The backup as any node finds it in the bucket. */
 public final class StoredBackup implements BackupView {
   private static final long PATIENCE_NANOS = Nanos.seconds(8);
 
+  /** A controller whose release knows only lower levels stores no change at once. */
+  private static final int PROMPT_LEVEL = 6;
+
   private final Loop loop;
   private final Cluster cluster;
+  private final Archive archive;
   private final BucketClient client;
   private long storedVersion;
   private boolean isLooking;
 
-  public StoredBackup(Loop loop, Cluster cluster, BucketClient client) {
+  public StoredBackup(Loop loop, Cluster cluster, Archive archive) {
     this.loop = loop;
     this.cluster = cluster;
-    this.client = client;
+    this.archive = archive;
+    client = archive.client();
   }
 
   @Override
@@ -32,9 +40,36 @@ public final class StoredBackup implements BackupView {
   public void awaitAccounts(Consumer<Boolean> isStored) {
     if (BucketWatch.urlIn(cluster.metadata()) == null) {
       isStored.accept(true); // The first backup has yet to be made, and will have them.
+    } else if (cluster.metadata().nodes().stream()
+        .anyMatch(
+            node ->
+                cluster.isUp(node.id()) && node.release().featureLevels().max() < PROMPT_LEVEL)) {
+      isStored.accept(true);
     } else {
       await(cluster.metadata().accountsVersion(), loop.nanos(), isStored);
     }
+  }
+
+  /** A no comes after a pause, since the caller will ask again. */
+  @Override
+  public void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored) {
+    Topic topic = cluster.metadata().topicOf(partitionId);
+    Placement placement = cluster.metadata().placement(partitionId);
+    if (topic == null || placement == null || !topic.settings().cleanupPolicy().isBackedUp()) {
+      areStored.accept(true);
+      return;
+    }
+    client.call(
+        bucket ->
+            archive
+                .pointToRestore(partitionId, placement.recovery(), bucket)
+                .map(found -> found.point().endOffset())
+                .orElse(0L),
+        storedOffset -> {
+          boolean hasAll = storedOffset != null && storedOffset >= endOffset;
+          loop.schedule(
+              hasAll ? 0 : client.settings().retryNanos(), () -> areStored.accept(hasAll));
+        });
   }
 
   private void await(long version, long beganNanos, Consumer<Boolean> isStored) {

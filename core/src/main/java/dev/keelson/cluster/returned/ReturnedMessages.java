@@ -9,16 +9,21 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Encoder;
 import dev.keelson.store.SetAsideFiles;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SortedMap;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One node's part in returning messages. It is idle while nothing is set aside or being appended.
@@ -33,6 +38,9 @@ public final class ReturnedMessages {
   private final Executor worker;
   private final Attempt.Factory attempts;
   private final SetAsideSender sender;
+
+  /** For each returned stream that has been appended, where its origin's partitions ended then. */
+  private final Map<UUID, Map<Long, Long>> appendedEnds = new HashMap<>();
 
   /** {@code worker} gets one task at a time, which decodes one chunk. */
   public ReturnedMessages(
@@ -95,17 +103,57 @@ public final class ReturnedMessages {
         int partition = i;
         if (!ledgerOf(origin, returned, partition).isAppended()) {
           isAppended = false;
+          appendedEnds.remove(returned.id());
           steps.add(next -> append(origin, returned, partition, next));
         }
       }
       if (isAppended && partitions.leadership(origin.partitionId(0)) != null) {
-        steps.add(next -> finish(returned, attempts.begin(_ -> next.run()), next));
+        steps.add(next -> finish(origin, returned, 0, attempts.begin(_ -> next.run()), next));
       }
     }
     takeInTurn(steps, done);
   }
 
-  private static void finish(Topic returned, Attempt attempt, Runnable done) {
+  /**
+   * The returned stream stays until the origin's backup has its messages, partition by partition.
+   */
+  private void finish(Topic origin, Topic returned, int partition, Attempt attempt, Runnable done) {
+    if (partition == returned.partitions()) {
+      appendedEnds.remove(returned.id());
+      if (IntStream.range(0, partition).allMatch(i -> ledgerOf(origin, returned, i).isAppended())) {
+        delete(returned, attempt, done);
+      } else {
+        done.run(); // More has come back meanwhile.
+      }
+      return;
+    }
+    long id = origin.partitionId(partition);
+    Map<Long, Long> ends = appendedEnds.computeIfAbsent(returned.id(), _ -> new HashMap<>());
+    if (ends.size() < returned.partitions()) {
+      long unknown = origin.partitionId(ends.size());
+      partitions.read(
+          unknown,
+          Long.MAX_VALUE,
+          1,
+          0,
+          result -> {
+            if (result instanceof ReadResult.OutOfRange range) {
+              ends.put(unknown, range.endOffset());
+              loop.execute(() -> finish(origin, returned, partition, attempt, done));
+            } else {
+              done.run();
+            }
+          });
+      return;
+    }
+    Runnable next = () -> finish(origin, returned, partition + 1, attempt, done);
+    cluster
+        .backup()
+        .hasMessages(
+            id, ends.getOrDefault(id, 0L), areStored -> loop.execute(areStored ? next : done));
+  }
+
+  private static void delete(Topic returned, Attempt attempt, Runnable done) {
     var deletion = new Command.DeleteTopics(List.of(returned.id()));
     attempt.submit(ReturnedStreams.noteAppended(returned), () -> attempt.submit(deletion, done));
   }

@@ -48,6 +48,17 @@ public record Chain(
         Math.max(startOffset, offset), endOffset, cleanedOffset, compactedOffset, kept);
   }
 
+  /** Blocks. Stores in the folder those copies that the bucket reads from an old cluster's. */
+  public void copyInherited(Bucket bucket, String folder) throws IOException {
+    for (Copy copy : copies) {
+      if (!bucket.has(folder, copy.name)) {
+        var out = new Encoder();
+        Sealed.put(
+            bucket, folder + copy.name, out.list(copy.read(bucket, folder), out::bytes).end());
+      }
+    }
+  }
+
   public long bytes() {
     return copies.stream().mapToLong(Copy::bytes).sum();
   }

@@ -3,9 +3,12 @@ package dev.keelson.partition.archive;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.ObjectName;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.SetAsideFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,8 +23,10 @@ import java.util.stream.Stream;
  * they come back from the bucket. A receipt beside an object says that it has been gone through.
  */
 final class GivenUpObjects implements SetAsideFiles {
-  /** An object of another history that has no receipt for its partition's last recovery. */
-  record GivenUp(long log, ObjectName object) implements Name {
+  /**
+   * An object or a copy of another history that has no receipt for its partition's last recovery.
+   */
+  record GivenUp(long log, String object) implements Name {
     /** No recovery's own, since none vouches for any part of the object. */
     @Override
     public long recoveryVersion() {
@@ -84,16 +89,62 @@ final class GivenUpObjects implements SetAsideFiles {
 
   private Part read(Bucket bucket, GivenUp given, long offset, int maxBytes) throws IOException {
     String folder = client.folderOf(given.log);
-    if (offset == 0 && !bucket.has(folder, given.object.toString())) {
+    if (offset == 0 && !bucket.has(folder, given.object)) {
       return new Part(List.of(), 0, 0, true); // Its own history, or an operator, has deleted it.
     }
-    ObjectHead head = ObjectHead.read(bucket, folder, given.log, given.object);
+    ObjectName object = ObjectName.parse(given.object);
+    if (object == null) {
+      return partOf(new Chain.Copy(given.object, 0, 0).read(bucket, folder), offset, maxBytes);
+    }
+    ObjectHead head = ObjectHead.read(bucket, folder, given.log, object);
     List<ObjectHead.Block> range = head.rangeAt(offset, 1);
     List<Entry> entries =
         ObjectHead.entriesIn(
             head.readRange(bucket, folder, range), offset, Long.MIN_VALUE, maxBytes);
     long nextOffset = ObjectHead.endOf(entries);
-    return new Part(entries, nextOffset, 0, nextOffset >= given.object.endOffset());
+    return new Part(entries, nextOffset, 0, nextOffset >= object.endOffset());
+  }
+
+  private static Part partOf(List<ByteBuffer> copy, long offset, int maxBytes) {
+    var entries = new ArrayList<Entry>();
+    long bytes = 0;
+    for (ByteBuffer payload : copy) {
+      if (Payload.baseOffset(payload) >= offset && Payload.hasRecords(payload)) {
+        bytes += payload.remaining();
+        if (bytes > maxBytes && !entries.isEmpty()) {
+          return new Part(entries, Payload.baseOffset(payload), 0, false);
+        }
+        entries.add(
+            new Entry(
+                0,
+                0,
+                Entry.Kind.DATA,
+                Payload.records(payload),
+                Payload.timeMillis(payload),
+                payload));
+      }
+    }
+    return new Part(entries, entries.isEmpty() ? offset : ObjectHead.endOf(entries), 0, true);
+  }
+
+  /** Blocks. The copies that the last point of each earlier history names, in their order. */
+  static List<GivenUp> copiesBefore(long history, long log, BucketClient client, Bucket bucket)
+      throws IOException {
+    String folder = client.folderOf(log);
+    var copies = new ArrayList<GivenUp>();
+    for (String point : RestorePoint.lastOfEachBefore(history, bucket, folder)) {
+      try {
+        for (Chain.Copy copy : RestorePoint.read(bucket, folder, point).point().chain().copies()) {
+          var given = new GivenUp(log, copy.name());
+          if (!bucket.has(folder, given.receipt(history))) {
+            copies.add(given);
+          }
+        }
+      } catch (Bucket.BadObjectException e) {
+        client.noteDamage(e);
+      }
+    }
+    return copies;
   }
 
   @Override

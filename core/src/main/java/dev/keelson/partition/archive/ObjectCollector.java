@@ -84,7 +84,14 @@ final class ObjectCollector {
     }
     String folder = client.folderOf(sweep.partitionId);
     client.call(
-        bucket -> new Page(sweep, after, bucket.list(folder, after)),
+        bucket -> {
+          var page = new Page(sweep, after, bucket.list(folder, after));
+          if (page.listed.isEmpty() && sweep.history > 0) {
+            page.copies.addAll(
+                GivenUpObjects.copiesBefore(sweep.history, sweep.partitionId, client, bucket));
+          }
+          return page;
+        },
         page -> {
           if (page == null) {
             end(false);
@@ -99,6 +106,7 @@ final class ObjectCollector {
   private final class Page {
     private final Sweep sweep;
     private final List<String> listed;
+    private final List<GivenUp> copies = new ArrayList<>();
     private final List<String> expired = new ArrayList<>();
     private final List<String> orphans = new ArrayList<>();
     private final SequencedSet<ObjectName> suspects = new LinkedHashSet<>();
@@ -130,12 +138,13 @@ final class ObjectCollector {
 
     /** A later history is a rival's. If this one ever overrules that, it will be later still. */
     void noteGivenUp() {
+      givenUp.addAll(copies);
       for (String text : sweep.history == 0 ? List.<String>of() : listed) {
         ObjectName name = ObjectName.parse(text);
         if (name != null
             && name.history() < sweep.history
             && !sweep.index.isOwn(name, sweep.history)) {
-          givenUp.add(new GivenUp(sweep.partitionId, name));
+          givenUp.add(new GivenUp(sweep.partitionId, text));
         } else if (!givenUp.isEmpty() && text.equals(givenUp.getLast().receipt(sweep.history))) {
           givenUp.removeLast();
         }

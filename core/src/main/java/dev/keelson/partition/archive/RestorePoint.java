@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param endOffset the state's, or a lower one if the stream's uploads have been turned off
  * @param objects has the messages below the chain's start
  * @param state a {@link PartitionState}, with the producers and the leader epochs
- * @param needsCut whether it may have transactions, and so fits only the other points of one cut
+ * @param needsCut whether it may have transactions, and so fits only the other points of one cut.
+ *     In a seed it says that their coordinators live on, so that the open ones are not aborted.
  */
 public record RestorePoint(
     long index,
@@ -56,7 +57,9 @@ public record RestorePoint(
 
     /** Whether it fits a cut that has this point of its partition, or has none. */
     public boolean fits(@Nullable Stamp inCut) {
-      return inCut == null ? !point.needsCut : name.equals(Stamp.POINT + inCut);
+      return inCut == null
+          ? !point.needsCut || name.startsWith(SEED)
+          : name.equals(Stamp.POINT + inCut);
     }
   }
 
@@ -220,7 +223,7 @@ public record RestorePoint(
     return name.isEmpty() ? Optional.empty() : Optional.of(read(bucket, folder, name.get()));
   }
 
-  private static Stored read(Bucket bucket, String folder, String name) throws IOException {
+  static Stored read(Bucket bucket, String folder, String name) throws IOException {
     return Sealed.get(bucket, folder + name, in -> read(name, in));
   }
 
@@ -238,15 +241,36 @@ public record RestorePoint(
     return in.end(new Stored(name, term, point));
   }
 
-  /** Blocks. Deletes the seeds, and the points and copies from before a stamp, but for some. */
+  /** Blocks. The name of the last point of each history before this one, oldest first. */
+  static List<String> lastOfEachBefore(long history, Bucket bucket, String folder)
+      throws IOException {
+    var names = new ArrayList<String>();
+    for (String prefix = Stamp.pointsOf(history); !prefix.equals(Stamp.pointsOf(0)); ) {
+      String name = bucket.list(folder, prefix + "~").stream().findFirst().orElse("");
+      if (!name.startsWith(Stamp.POINT) || name.length() < prefix.length()) {
+        break;
+      }
+      names.addFirst(name);
+      prefix = name.substring(0, prefix.length());
+    }
+    return names;
+  }
+
+  /**
+   * Blocks. Deletes the seeds, and the points and copies from before a stamp, but for some. An
+   * earlier history keeps its last point and its copies, which may have what a recovery gave up.
+   */
   public static void deleteBefore(Stamp stamp, Set<String> kept, Bucket bucket, String folder)
       throws IOException {
+    List<String> givenUp = lastOfEachBefore(stamp.history(), bucket, folder);
+    String ownCopies = Stamp.COPY + Sealed.newestFirst(stamp.history());
     Predicate<String> isOld =
         name ->
             name.startsWith(SEED)
-                || (Stream.of(Stamp.POINT, Stamp.COPY, FINAL).anyMatch(name::startsWith)
+                || (Stream.of(Stamp.POINT, ownCopies, FINAL).anyMatch(name::startsWith)
                     && stamp.isAfter(name)
-                    && !kept.contains(name));
+                    && !kept.contains(name)
+                    && !givenUp.contains(name));
     for (List<String> page = bucket.list(folder, Stamp.COPY);
         !page.isEmpty();
         page = bucket.list(folder, page.getLast())) {
@@ -270,16 +294,17 @@ public record RestorePoint(
   /** The state with which a replica starts from this point. */
   public PartitionState restoredState() {
     PartitionState restored = leadersState();
-    restored.restoreTo(startOffset, endOffset, objects.withoutOffer());
+    restored.restoreTo(startOffset, endOffset, objects.withoutOffer(), needsCut);
     return restored;
   }
 
   /** One entry further, which is the seed's own. Another cluster inherits all from some offset. */
-  public RestorePoint asSeed(OptionalLong inheritedFrom) {
+  public RestorePoint asSeed(OptionalLong inheritedFrom, boolean transactionsGoOn) {
     ArchiveIndex seeded =
         inheritedFrom.isEmpty()
             ? objects
             : objects.inheriting(Math.min(startOffset, inheritedFrom.getAsLong()), endOffset);
-    return new RestorePoint(index + 1, startOffset, endOffset, seeded, chain, state, false);
+    return new RestorePoint(
+        index + 1, startOffset, endOffset, seeded, chain, state, transactionsGoOn);
   }
 }

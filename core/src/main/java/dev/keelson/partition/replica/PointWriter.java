@@ -456,14 +456,22 @@ final class PointWriter implements CutMember {
    */
   private RestorePoint keepingTheLast(RestorePoint next, Bucket bucket, String folder)
       throws IOException {
-    Optional<RestorePoint.Stored> found = RestorePoint.newestSince(recovery, bucket, folder);
+    RestorePoint last =
+        RestorePoint.newestSince(recovery, bucket, folder)
+            .map(RestorePoint.Stored::point)
+            .orElse(null);
     archive.client().requireMarker(bucket);
-    return found
-        .map(RestorePoint.Stored::point)
-        .filter(
-            last -> last.endOffset() >= next.endOffset() && last.endOffset() > next.startOffset())
-        .map(last -> last.startingAt(next.startOffset()))
-        .orElse(next);
+    if (last == null
+        && recovery.seedTerm() > 0
+        && !RestorePoint.seedsIn(bucket, folder).isEmpty()) {
+      last = RestorePoint.seed(bucket, folder, recovery.seedTerm());
+      last.chain().copyInherited(bucket, folder);
+    }
+    return last != null
+            && last.endOffset() >= next.endOffset()
+            && last.endOffset() > next.startOffset()
+        ? last.startingAt(next.startOffset())
+        : next;
   }
 
   /**

@@ -36,6 +36,7 @@ public final class Tiering {
   private static final int PERIODS_PER_WHOLE_SWEEP = 24;
 
   private static final long USUAL_COMMIT_NANOS = Nanos.millis(5);
+  private static final long PATIENCE_WITH_FULL_DISK_NANOS = Nanos.seconds(10);
   private static final long NONE_WAITS = Long.MIN_VALUE;
 
   private final Loop loop;
@@ -49,6 +50,7 @@ public final class Tiering {
   private long waitingSinceMillis = NONE_WAITS;
 
   private long seenArchivedOffset;
+  private long hadRoomAtNanos;
 
   // These three are null unless this replica leads.
   private @Nullable PointWriter points;
@@ -96,6 +98,7 @@ public final class Tiering {
     this.replica = replica;
     settings = archive.client().settings();
     log = replica.log();
+    hadRoomAtNanos = loop.nanos();
   }
 
   /** Called a few times a second, even while the replica sleeps, and once when it is deleted. */
@@ -249,12 +252,20 @@ public final class Tiering {
     return cleanup.compactBelow() > cleanup.startOffset() ? null : policy.local();
   }
 
-  /** A full disk would refuse publishes, so it gives up the older half of what is archived. */
+  /**
+   * A full disk would refuse publishes, so it gives up the older half of what is archived. Only
+   * whole segments go, so if that has not helped, it gives up all.
+   */
   private LocalRetention toKeep(@Nullable LocalRetention local) {
     if (local == null) {
       return LocalRetention.ALL;
     }
-    return links.health().report().isFull() ? local.atMost(log.sizeBytes() / 2) : local;
+    if (!links.health().report().isFull()) {
+      hadRoomAtNanos = loop.nanos();
+      return local;
+    }
+    boolean staysFull = loop.nanos() - hadRoomAtNanos > PATIENCE_WITH_FULL_DISK_NANOS;
+    return local.atMost(staysFull ? 0 : log.sizeBytes() / 2);
   }
 
   private boolean mayPropose() {

@@ -641,7 +641,9 @@ public final class PartitionState {
   }
 
   /** Makes a state from a backup that of a partition which has just the messages between these. */
-  public void restoreTo(long startOffset, long offset, ArchiveIndex objects) {
+  public void restoreTo(
+      long startOffset, long offset, ArchiveIndex objects, boolean transactionsGoOn) {
+    boolean keepsOpenOnes = transactionsGoOn && offset >= endOffset;
     if (offset < endOffset) {
       new Undo().rewindTo(appliedIndex, offset);
     }
@@ -649,7 +651,7 @@ public final class PartitionState {
     cleanup = new CleanupOffsets(startOffset, Math.min(cleanup.compactBelow(), offset), 0);
     archive = objects.receivedAt(serviceMillis);
 
-    if (transactions != null) {
+    if (transactions != null && !keepsOpenOnes) {
       forgetTransactionsBelow(offset);
     }
 

@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.RestoreResult;
@@ -23,6 +24,8 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
@@ -343,5 +346,66 @@ class SoundBackupTest {
     assertThat(requireNonNull(metadata.topic(NAME)).partitionIds())
         .map(id -> requireNonNull(metadata.placement(id)).slots().size())
         .containsExactly(1, 3, 3);
+  }
+
+  @Test
+  @KnownBug(id = "J5", failsWith = "cuts")
+  void cutsGoOnWhileAPartitionWithNoTransactionsIsDown() {
+    Simulation cluster = forTransactions().withStream("lone", 1);
+    var workload = new TransactionWorkload(cluster, TransactionWorkload.Plant.NONE);
+    cluster.runFor(seconds(1));
+    workload.finish();
+    cluster.leaderOf("lone").crash();
+    cluster.runFor(seconds(3));
+    var written = new ArrayList<String>();
+    cluster.bucket().beforePut = written::add;
+    cluster.runFor(seconds(5));
+
+    assertThat(written).as("cuts").anyMatch(key -> key.contains("/cut-"));
+  }
+
+  @Test
+  void aCompactedStreamWithUploadsOffKeepsItsBackupThroughARestore() {
+    var stream = compacted();
+    put(stream, "depot", "open");
+    stream.cluster.runFor(seconds(2));
+    stream.set(TopicSetting.REMOTE_LOG_COPY_DISABLE, true);
+    stream.cluster.runFor(seconds(2));
+    var firstFolder = List.copyOf(stream.bucket.objects.keySet());
+    Simulation second = restored(stream.cluster);
+    second.runFor(seconds(10));
+    firstFolder.forEach(second.bucket().objects::remove);
+
+    assertThat(restored(second).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  @KnownBug(id = "LE6", failsWith = "to be greater than")
+  void aNewLeaderKnowsHowOldTheLastPointIsThoughTheBucketHangs() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact");
+    stream.cluster.runFor(seconds(5));
+    stream.bucket.stall();
+    put(stream, "depot", "open");
+    stream.cluster.runFor(seconds(100));
+    stream.cluster.nodes().forEach(SimNode::restart);
+    stream.cluster.runFor(seconds(8));
+
+    assertThat(healthOf(stream.leader()).behindMillis()).isGreaterThan(60_000);
+  }
+
+  @Test
+  void aChangeToTheAccountsDoesNotWaitForAControllerThatMayBeOfAnOlderRelease() {
+    var older = new Release("0.4.0", new Range(4, 5), new Range(1, 5));
+    Simulation cluster =
+        Simulation.setup(3)
+            .archive(true)
+            .releases(node -> node == 2 ? Release.ofThisBuild("new") : older)
+            .start();
+    cluster.runFor(seconds(3));
+    cluster.bucket().stall();
+    cluster.submit(cluster.node(2), new Command.PutValue("u/ann/1", UTF_8.encode("secret"), false));
+
+    assertThat(areAccountsBackedUp(cluster)).isTrue();
   }
 }

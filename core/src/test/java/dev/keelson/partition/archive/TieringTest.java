@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.archive.TieredStream.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.archive.SimBucket;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
@@ -231,5 +232,40 @@ class TieringTest {
 
     assertThat(stream.logOf(away).startOffset()).isEqualTo(150);
     assertThat(Operator.discardedOn(away)).isEmpty();
+  }
+
+  @Test
+  void aFullDiskDropsAnArchivedSegmentThatIsItsLogsOnlyOne() {
+    var stream = new TieredStream(3);
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(5);
+    stream.cluster.runFor(seconds(70));
+    SimNode follower = stream.cluster.followersOf(NAME).getFirst();
+
+    follower.disk().setCapacityBytes(follower.disk().usedBytes() + (64 << 10));
+    stream.cluster.runFor(seconds(30));
+
+    assertThat(stream.logOf(follower).startOffset()).isEqualTo(5);
+    stream.assertWhole();
+  }
+
+  @Test
+  @KnownBug(id = "TC7", failsWith = "its durable index")
+  void aFollowerThatFilledUpWhileTheBucketWasDownCatchesUp() {
+    var stream = new TieredStream(3);
+    SimNode follower = stream.cluster.followersOf(NAME).getFirst();
+    follower.disk().setCapacityBytes(8 << 20);
+    stream.bucket.failures = 1;
+    SimProducer producer = stream.cluster.producer(NAME).sendSteadily(50, 4_000);
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.cluster.runFor(seconds(80));
+    producer.stop();
+
+    stream.bucket.heal();
+    stream.cluster.runFor(seconds(40));
+
+    assertThat(stream.logOf(follower).durableIndex())
+        .as("its durable index")
+        .isEqualTo(stream.logOf(stream.leader()).durableIndex());
   }
 }

@@ -58,6 +58,12 @@ public enum Invariant {
   NOTHING_VANISHES,
   /** Whatever a replica has dropped or skipped, short of the partition's start, the bucket has. */
   EVERY_MESSAGE_HAS_A_PLACE,
+
+  /**
+   * While the status is healthy, a restore would find all that it needs, and all that is a minute
+   * old.
+   */
+  HEALTHY_BACKUP_RESTORES,
   /**
    * No replica is allowed to delete a message, unless a client has trimmed it or it was beyond the
    * limits of some settings while those were still the controller's.

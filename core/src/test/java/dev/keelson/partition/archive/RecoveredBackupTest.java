@@ -1,0 +1,129 @@
+package dev.keelson.partition.archive;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.partition.archive.RestoreTest.put;
+import static dev.keelson.partition.archive.RestoreTest.restored;
+import static dev.keelson.partition.archive.TieredStream.NAME;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.ReturnedStreams;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a recovery gives up comes back from the bucket, and stays in the backup. */
+class RecoveredBackupTest {
+  private static final String RETURNED = NAME + ".returned";
+
+  /** Node 3 misses what happens meanwhile, and then is the only node that keeps its disk. */
+  private static Operator recoverAfter(Simulation cluster, Runnable meanwhile) {
+    cluster.runFor(seconds(2));
+    cluster.node(3).crash();
+    cluster.runFor(seconds(3));
+    meanwhile.run();
+    cluster.runFor(3 * cluster.bucket().intervalNanos);
+    cluster.nodes().stream().filter(SimNode::isRunning).forEach(SimNode::wipe);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    var operator = new Operator(cluster);
+    operator.recover(cluster.node(3));
+    operator.awaitWhole();
+    cluster.runFor(seconds(60));
+    return operator;
+  }
+
+  @Test
+  void aCompactedStreamsMessagesComeBackFromItsCopies() {
+    var stream = RestoreTest.compacted();
+    put(stream, "kept", "old");
+
+    Operator operator =
+        recoverAfter(
+            stream.cluster,
+            () -> IntStream.range(0, 40).forEach(i -> put(stream, "key" + i, "x".repeat(500))));
+
+    assertThat(operator.returnedOf(NAME)).isEqualTo(stream.texts.subList(1, 41));
+  }
+
+  @Test
+  void whatAReturnedStreamLosesInARecoveryReturnsAgain() {
+    var stream = new TieredStream(3);
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    recoverAfter(
+        stream.cluster,
+        () -> {
+          stream.publish(20);
+          stream.cluster.runFor(seconds(2));
+          stream.publish(1);
+          stream.cluster.runFor(seconds(2));
+          stream.bucket.hidden.add(stream.keys().getLast());
+        });
+
+    Operator operator =
+        recoverAfter(
+            stream.cluster,
+            () -> {
+              var givenUp = List.copyOf(stream.bucket.hidden);
+              stream.bucket.hidden.clear();
+              stream.cluster.runFor(seconds(10));
+              // As if they had come from a disk that is lost now.
+              givenUp.forEach(stream.bucket.objects::remove);
+            });
+
+    assertThat(operator.returnedOf(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void aRestoreJustAfterAnAppendHasTheReturnedMessages() {
+    var stream = SoundBackupTest.atProductionPace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    recoverAfter(stream.cluster, () -> stream.publish(5));
+    for (int points = 0; points < 2; points++) {
+      stream.publish(1);
+      stream.cluster.runFor(seconds(50));
+    }
+    Topic returned = requireNonNull(stream.cluster.metadata().topic(RETURNED));
+    stream.cluster.submit(ReturnedStreams.append(returned));
+    assertThat(
+            stream.cluster.runUntil(
+                () -> stream.cluster.metadata().topic(RETURNED) == null, seconds(70)))
+        .isTrue();
+    stream.cluster.runFor(seconds(32));
+
+    assertThat(restored(stream.cluster).readAll(NAME)).hasSize(7);
+  }
+
+  @Test
+  @KnownBug(id = "TC2", failsWith = "Expecting actual not to be null")
+  void aStreamThatTheRecoveredControllerLacksComesBackFromTheBucket() {
+    Simulation cluster = RestoreTest.withLongGrace().cluster;
+
+    recoverAfter(
+        cluster,
+        () -> {
+          cluster.withStream("orders", 2);
+          cluster.await("a message", cluster.publish("orders", "order 1")::isSaved);
+        });
+
+    assertThat(cluster.metadata().topic("orders")).isNotNull();
+  }
+
+  @Test
+  @KnownBug(id = "TC5", failsWith = "to be less than")
+  void aReturnedStreamKeepsNoMoreOnItsNodesThanItsOrigin() {
+    var stream = new TieredStream(3);
+    recoverAfter(stream.cluster, () -> stream.publish(300));
+
+    long returned = stream.cluster.partitionOf(RETURNED);
+
+    assertThat(requireNonNull(stream.cluster.leaderOf(RETURNED).log(returned)).sizeBytes())
+        .isLessThan(30_000);
+  }
+}

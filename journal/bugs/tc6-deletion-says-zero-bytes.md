@@ -1,0 +1,15 @@
+# TC6: A deletion says "0 B" of an archived stream
+
+**Found by** a tester, a model, after 0.4.0.
+
+**How it showed.** `stream delete` asked whether to delete a stream with 0 B, whose messages were in the bucket.
+
+**Cause.** It knows only the sizes on the leaders' disks.
+
+**Fix.** The question names the archive too.
+
+**Cost.** None that was seen.
+
+**What is left.** It gives no size for that.
+
+**Test.** `OperatorIT`.
