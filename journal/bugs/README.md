@@ -406,3 +406,4 @@ Models found these, as testers.
 - [TH2: A restore erases the backup of a compacted stream whose uploads are off](th2-restore-erases-backup-with-uploads-off.md)
 - [TH3: During an upgrade, changes to users are pending](th3-pending-during-upgrade.md)
 - [TH1: `stream restore` tears a transaction](th1-restore-tears-transaction.md)
+- [TE7: A displaced stream's retained messages are served as its namesake's](te7-displaced-retained-served.md)

@@ -1,5 +1,6 @@
 package dev.keelson.coordinator;
 
+import java.util.function.BooleanSupplier;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
@@ -49,11 +50,20 @@ public final class LeaderCalls<R> {
 
   /** Asks until a leader answers. If none has in time, the reply is {@code notHere}. */
   public void call(ByteBuffer request, long timeoutNanos, long patienceNanos, Consumer<R> done) {
-    attempt(request, timeoutNanos, loop.nanos() + patienceNanos, 0, done);
+    call(request, timeoutNanos, patienceNanos, () -> true, done);
+  }
+
+  /** The same, but it asks only while the request {@code isWanted}. */
+  public void call(ByteBuffer request, long timeoutNanos, long patienceNanos, BooleanSupplier isWanted, Consumer<R> done) {
+    attempt(request, timeoutNanos, loop.nanos() + patienceNanos, 0, isWanted, done);
   }
 
   private void attempt(
-      ByteBuffer bytes, long timeoutNanos, long deadlineNanos, int failures, Consumer<R> done) {
+      ByteBuffer bytes, long timeoutNanos, long deadlineNanos, int failures, BooleanSupplier isWanted, Consumer<R> done) {
+    if (!isWanted.getAsBoolean()) {
+      done.accept(notHere);
+      return;
+    }
     int node = nodeToAsk(failures);
     Consumer<@Nullable R> take =
         reply -> {
@@ -66,7 +76,7 @@ public final class LeaderCalls<R> {
             lastAnsweredBy = lastAnsweredBy == node ? -1 : lastAnsweredBy;
             loop.schedule(
                 Math.min(Nanos.millis((long) failures * failures), MAX_PAUSE_NANOS),
-                () -> attempt(bytes, timeoutNanos, deadlineNanos, failures + 1, done));
+                () -> attempt(bytes, timeoutNanos, deadlineNanos, failures + 1, isWanted, done));
           }
         };
     if (node == cluster.self() || rpc.pathTo(node) != null) {

@@ -261,7 +261,16 @@ public final class Conversation {
     return new SessionName(user.name(), clientId);
   }
 
+  /** Whether a will, or what came with the CONNECT, could follow the client's newer messages. */
+  private boolean bringsLateMessages() {
+    return peer.isConnectLate() && (terms.will() != null || peer.hasSentMore());
+  }
+
   private void claim() {
+    if (bringsLateMessages()) {
+      close(ReasonCode.UNAVAILABLE);
+      return;
+    }
     SessionHold claimed = broker.state().hold(name(), peer);
     hold = claimed;
     stoodStillNanos = broker.state().stoodStillNanos();
@@ -271,8 +280,8 @@ public final class Conversation {
         reply -> {
           if (!(reply instanceof StateReply.Granted granted)) {
             fail(reply);
-          } else if (peer.isConnectLate() && peer.hasSentMore()) {
-            close(ReasonCode.UNAVAILABLE); // Those packets could follow the client's newer ones.
+          } else if (bringsLateMessages()) {
+            close(ReasonCode.UNAVAILABLE);
           } else if (phase == Phase.CONNECTING) {
             standing = granted.standing();
             Subscriber ended = read(granted.discarded(), new Unreleased(broker.spareProducers));

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,23 +56,22 @@ final class RetainedKeeper {
   private final StateClock clock;
   private final ChangeLog log;
   private final StateRoom room;
-  private final LongPredicate isDeleted;
+  private final SettledMetadata metadata;
   private final NavigableMap<String, Kept> byTopic = new TreeMap<>();
   final Announcements announced;
 
   private String sweptTo = "";
 
-  /** {@code isDeleted} tells whether a partition's stream has been deleted. */
   RetainedKeeper(
       StateClock clock,
       ChangeLog log,
       StateRoom room,
       StreamReads streams,
-      LongPredicate isDeleted) {
+      SettledMetadata metadata) {
     this.clock = clock;
     this.log = log;
     this.room = room;
-    this.isDeleted = isDeleted;
+    this.metadata = metadata;
     announced = new Announcements(clock, log, room, streams, found -> offer(found, null));
   }
 
@@ -177,7 +175,7 @@ final class RetainedKeeper {
       Kept kept = each.getValue();
       if (!kept.isRemoval()
           && filter.matches(TopicFilter.levelsOf(each.getKey()))
-          && !isDeleted.test(kept.stored().partitionId())) {
+          && !metadata.isGone(kept.stored().partitionId()) && !metadata.hasLeft(kept.stored().partitionId(), kept.stored().place().stream())) {
         int weightBytes = kept.stored().message().weightBytes();
         if (bytes + weightBytes > roomBytes) {
           return new StateReply.RetainedPage(found, last, weightBytes);
@@ -194,14 +192,14 @@ final class RetainedKeeper {
   }
 
   void tick() {
-    announced.tick(isDeleted, this::hasValue);
+    announced.tick(metadata::isGone, this::hasValue);
     for (int i = 0; i < SWEPT_PER_TICK; i++) {
       Map.Entry<String, Kept> next = byTopic.higherEntry(sweptTo);
       sweptTo = next == null ? "" : next.getKey();
       if (next == null) {
         return;
       } else if (next.getValue().isOver(clock.millis())
-          || isDeleted.test(next.getValue().stored().partitionId())) {
+          || metadata.isGone(next.getValue().stored().partitionId())) {
         put(sweptTo, null);
       }
     }

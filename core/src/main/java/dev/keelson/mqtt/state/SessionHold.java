@@ -22,7 +22,7 @@ public final class SessionHold {
   private final SessionName name;
   private final long connection;
   private long revision;
-  private boolean hasLeft;
+  private volatile boolean hasLeft;
 
   SessionHold(StateCalls calls, Executor home, SessionName name, long connection) {
     this.calls = calls;
@@ -97,6 +97,8 @@ public final class SessionHold {
   }
 
   private void call(StateRequest request, long patienceNanos, Consumer<StateReply> done) {
-    calls.loop.execute(() -> calls.call(request, patienceNanos, done));
+    // A claim that was granted after its connection had ended would leave a false will.
+    BooleanSupplier isWanted = () -> !(hasLeft && request instanceof StateRequest.Claim);
+    calls.loop.execute(() -> calls.call(request, patienceNanos, isWanted, done));
   }
 }

@@ -66,6 +66,7 @@ final class SessionKeeper {
   private static final long WILL_PATIENCE_MILLIS = 2_000;
 
   private static final int MAX_CHANGES_PER_TICK = 1_024;
+  private static final int MAX_WITHDRAWN = 1_024;
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
   private record Due(long millis, SessionName name) {}
@@ -91,6 +92,9 @@ final class SessionKeeper {
 
   /** The wills that have records of their own: by session and topic, the oldest first. */
   private final Map<SessionName, Map<String, NavigableSet<Due>>> owed = new HashMap<>();
+
+  /** The last connections that left with no session. Their claims may still be on the way. */
+  private final SequencedSet<Long> withdrawn = new LinkedHashSet<>();
 
   private final ChangeLog log;
   private final StateRoom room;
@@ -128,7 +132,9 @@ final class SessionKeeper {
   StateReply claim(StateRequest.Claim claim) {
     SessionName name = claim.name();
     StoredSession old = sessions.get(name);
-    if (old == null) {
+    if (withdrawn.contains(claim.connection())) {
+      return StateReply.Plain.LOST;
+    } else if (old == null) {
       return grant(claim, null);
     } else if (old.connection() == claim.connection()) {
       return old.isHeld()
@@ -272,6 +278,8 @@ final class SessionKeeper {
           left.with(
               left.revision(), requireNonNullElse(leave.contents(), left.contents()), nowMillis());
       settle(leave.name(), fits(leave.name(), updated) ? updated : left);
+    } else if (withdrawn.add(leave.connection()) && withdrawn.size() > MAX_WITHDRAWN) {
+      withdrawn.removeFirst();
     }
     return StateReply.Plain.DONE;
   }

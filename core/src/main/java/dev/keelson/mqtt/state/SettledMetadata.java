@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.state;
 
+import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
 
@@ -26,6 +27,12 @@ public final class SettledMetadata {
 
   public Mark mark() {
     return mark;
+  }
+
+  /** Whether the partition's stream now has another name, as after a merge. */
+  boolean hasLeft(long partitionId, String stream) {
+    return cluster.metadata().fateOf(partitionId) instanceof PartitionFate.Live live
+        && !live.stream().equals(stream);
   }
 
   /** Whether what is remembered about the partition may be dropped. */

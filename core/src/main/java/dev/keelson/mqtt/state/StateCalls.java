@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.state;
 
+import java.util.function.BooleanSupplier;
 import static dev.keelson.mqtt.state.StateRequest.TIMEOUT_NANOS;
 
 import dev.keelson.cluster.Cluster;
@@ -52,10 +53,14 @@ final class StateCalls {
 
   /** Asks until a leader answers. If none has in time, the reply is {@code NOT_HERE}. */
   void call(StateRequest request, long patienceNanos, Consumer<StateReply> done) {
+    call(request, patienceNanos, () -> true, done);
+  }
+
+  void call(StateRequest request, long patienceNanos, BooleanSupplier isWanted, Consumer<StateReply> done) {
     ByteBuffer bytes = request.write(new Encoder().bits(partitionId)).end().written();
     long timeoutNanos =
         TIMEOUT_NANOS + (request instanceof StateRequest.Renew ? SessionKeeper.RENEWAL_NANOS : 0);
-    leader.call(bytes, timeoutNanos, patienceNanos, done);
+    leader.call(bytes, timeoutNanos, patienceNanos, isWanted, done);
   }
 
   void onClaiming(long connection) {

@@ -66,7 +66,7 @@ final class StateLeader {
             wills,
             fences,
             done -> leadership.readIndex(leads -> loop.execute(() -> done.accept(leads))));
-    retained = new RetainedKeeper(clock, log, room, streams, metadata::isGone);
+    retained = new RetainedKeeper(clock, log, room, streams, metadata);
     shares = new ShareKeeper(clock, log, room);
     log.load(
         this::replay,

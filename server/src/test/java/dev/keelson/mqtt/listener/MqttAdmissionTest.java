@@ -85,11 +85,12 @@ class MqttAdmissionTest {
   }
 
   @Test
-  void whatFollowedAConnectIntoAPausedNodeIsNotStoredAfterNewerMessages() {
+  void whatCameWithAConnectIntoAPausedNodeIsNotStoredAfterNewerMessages() {
     MqttConnectMessage connect = Packets.connect(MQTT_5, "truck").build();
     mqtt.connect(3, connect).leave();
     cluster.node(3).pause();
     mqtt.attempt(3, connect).send(retained("scans/7", "old")).hangUp();
+    mqtt.attempt(3, withWill(Packets.connect(MQTT_5, "truck").keepAlive(1), "scans/7", "offline"));
     cluster.runFor(Nanos.seconds(5));
     mqtt.connect(1, connect).send(retained("scans/7", "new")).leave();
 

@@ -1,5 +1,6 @@
 package dev.keelson.mqtt.listener;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +83,7 @@ class MqttFaultsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ValueSource(longs = {9, 33}) // A CONNECT waits in a paused node, and in one that is cut off.
   void everyDeviceIsRetainedAsItIsAndEachWillStandsBetweenItsConnections(long seed) {
     Simulation cluster = clusterFor(seed).withStream("status");
     var mqtt = new SimMqtt(cluster);

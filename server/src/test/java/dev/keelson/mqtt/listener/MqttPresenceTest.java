@@ -1,5 +1,7 @@
 package dev.keelson.mqtt.listener;
 
+import dev.keelson.schema.Release;
+import dev.keelson.schema.Range;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -162,5 +164,28 @@ class MqttPresenceTest {
     cluster.awaitReady().runFor(Nanos.seconds(12));
 
     assertThat(mqtt.values("status")).containsExactly("offline");
+  }
+
+  @Test
+  void atLevel5AClientWaitsForItsWillAndNothingOvertakes() {
+    var release = new Release("0.4.0", new Range(4, 5), new Range(4, 5));
+    Simulation old = Simulation.setup(3).releases(_ -> release).start().withStream("frail", 1);
+    var broker = new SimMqtt(old);
+    SimNode only = old.leaderOf("frail");
+    int other = only.id() % 3 + 1;
+    broker
+        .connect(other, truck("frail/7").build())
+        .send(retained("frail/7", "a", 0), retained("frail/7", "b", 0), retained("frail/7", "c", 0))
+        .hangUp();
+    SimMqttClient second = broker.connect(other, truck("frail/7").build());
+    only.crash();
+    second.hangUp();
+    assertThat(broker.attempt(other, truck("frail/7").build()).untilClosed()).isEmpty();
+
+    only.start();
+    old.runFor(Nanos.seconds(15));
+
+    broker.connect(other, truck("frail/7").build()).send(retained("frail/7", "online", 1)).next();
+    assertThat(broker.values("frail")).containsExactly("a", "b", "c", "offline", "offline", "online");
   }
 }
