@@ -407,3 +407,8 @@ Models found these, as testers.
 - [TH3: During an upgrade, changes to users are pending](th3-pending-during-upgrade.md)
 - [TH1: `stream restore` tears a transaction](th1-restore-tears-transaction.md)
 - [TE7: A displaced stream's retained messages are served as its namesake's](te7-displaced-retained-served.md)
+- [TG1: Slow uploads shut out all larger messages](tg1-slow-uploads-shut-out-others.md)
+- [TG2: In a rolling upgrade, QoS 2 is stored twice](tg2-qos2-twice-in-upgrade.md)
+- [TG3: One plain message leaves numbered ones in single file](tg3-numbered-in-single-file.md)
+- [TG4: Connections from before the raise have no fence](tg4-raise-leaves-connections-unfenced.md)
+- [TG6: A steady reader of large messages is evicted](tg6-steady-reader-evicted.md)

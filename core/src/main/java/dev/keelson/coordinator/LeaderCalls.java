@@ -1,6 +1,5 @@
 package dev.keelson.coordinator;
 
-import java.util.function.BooleanSupplier;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
@@ -10,6 +9,7 @@ import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +54,22 @@ public final class LeaderCalls<R> {
   }
 
   /** The same, but it asks only while the request {@code isWanted}. */
-  public void call(ByteBuffer request, long timeoutNanos, long patienceNanos, BooleanSupplier isWanted, Consumer<R> done) {
+  public void call(
+      ByteBuffer request,
+      long timeoutNanos,
+      long patienceNanos,
+      BooleanSupplier isWanted,
+      Consumer<R> done) {
     attempt(request, timeoutNanos, loop.nanos() + patienceNanos, 0, isWanted, done);
   }
 
   private void attempt(
-      ByteBuffer bytes, long timeoutNanos, long deadlineNanos, int failures, BooleanSupplier isWanted, Consumer<R> done) {
+      ByteBuffer bytes,
+      long timeoutNanos,
+      long deadlineNanos,
+      int failures,
+      BooleanSupplier isWanted,
+      Consumer<R> done) {
     if (!isWanted.getAsBoolean()) {
       done.accept(notHere);
       return;

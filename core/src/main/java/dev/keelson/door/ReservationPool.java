@@ -96,6 +96,9 @@ public final class ReservationPool {
   private final NavigableSet<Mark> spares = new ConcurrentSkipListSet<>(OLDEST_FIRST);
   private final AtomicBoolean serveDue = new AtomicBoolean();
 
+  /** The most that a caller who cannot wait has been refused since the pool last looked. */
+  private final AtomicLong refusedBytes = new AtomicLong();
+
   private volatile boolean evicted;
 
   // These belong to the control loop.
@@ -121,6 +124,7 @@ public final class ReservationPool {
   public @Nullable Reservation tryReserve(long bytes) {
     Reservation room = wouldGrant(bytes) ? reserve(bytes) : null;
     if (room == null) {
+      refusedBytes.accumulateAndGet(bytes, Math::max);
       serveSoon();
     }
     return room;
@@ -330,6 +334,9 @@ public final class ReservationPool {
       Waiter next = nextWaiter();
       Reservation room = next == null || !makeRoom(next.bytes()) ? null : reserve(next.bytes());
       if (next == null || room == null) {
+        if (next != null && order == Order.SMALLEST && hasRoomFor.test(0)) {
+          lastServed = next.user(); // The next user's request may be small enough.
+        }
         break;
       }
       evicted = false;
@@ -340,14 +347,14 @@ public final class ReservationPool {
     // Evict only one holder. Its memory is released later, and the release runs this method
     // again.
     Mark oldest = stalled.stream().findFirst().orElse(null);
-    if (!hasRoomFor.test(0)
+    Waiter next = nextWaiter();
+    if (!hasRoomFor.test(Math.max(refusedBytes.getAndSet(0), next == null ? 0 : next.bytes()))
         && oldest != null
         && control.nanos() - oldest.sinceNanos() > GRACE_NANOS) {
       evicted = true;
       stalled.remove(oldest);
       oldest.take().run();
     }
-    Waiter next = nextWaiter();
     if (next != null) {
       recheck = control.schedule(makeRoom(next.bytes()) ? 0 : RECHECK_NANOS, this::serveSoon);
     }

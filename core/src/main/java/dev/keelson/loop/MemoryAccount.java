@@ -106,6 +106,15 @@ public final class MemoryAccount {
       return usedBytes() >= limitBytes();
     }
 
+    /**
+     * Whether so much could be taken for a long time, and still leave room for smaller takers. A
+     * budget that is nearly empty admits any size.
+     */
+    public boolean leavesRoomAfter(long bytes) {
+      long limitBytes = limitBytes();
+      return usedBytes() < limitBytes / 4 || usedBytes() + bytes + bytes / 4 < limitBytes;
+    }
+
     /** Records memory that was taken, or with a negative number given back. */
     public void charge(long bytes) {
       if (bytes == 0) {

@@ -26,6 +26,7 @@ import dev.keelson.mqtt.state.StateReply;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.mqtt.topic.ReasonCode;
+import dev.keelson.partition.state.Fence;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -365,6 +366,17 @@ public final class Conversation {
         && broker.state().stoodStillNanos() - stoodStillNanos > LONG_PAUSE_NANOS) {
       makeSureOf(hold);
       return false;
+    } else if (hold != null
+        && standing.fence() == Fence.NONE
+        && broker.metadata().isOn(Feature.SESSION_FENCES)) { // The level has been raised since.
+      isBusy = true;
+      renewStanding(
+          Fence.NONE,
+          _ -> {
+            isBusy = false;
+            peer.resume();
+          });
+      return false;
     }
     QuotaMeter quota = door.quota();
     if (quota.limits(user.name()) && !hasPublished) { // Connecting again must gain nothing.
@@ -478,7 +490,7 @@ public final class Conversation {
             stream,
             broker.parts().door().partitionFor(to.stream(), to.keyBytes()),
             broker.metadata().isOn(Feature.TICKETS_WITH_SPREADS),
-            user.name(),
+            name(),
             broker.loop().random());
     Runnable add =
         inflow.setAside(
@@ -567,19 +579,23 @@ public final class Conversation {
 
     @Override
     public void checkStanding(long refusedFence, Consumer<Boolean> holdsSession) {
-      requireNonNull(hold)
-          .check(
-              refusedFence,
-              reply -> {
-                if (reply instanceof StateReply.Standing renewed) {
-                  standing = renewed;
-                } else {
-                  inflow.stop();
-                  fail(reply);
-                }
-                holdsSession.accept(reply instanceof StateReply.Standing);
-              });
+      renewStanding(refusedFence, holdsSession);
     }
+  }
+
+  private void renewStanding(long refusedFence, Consumer<Boolean> holdsSession) {
+    requireNonNull(hold)
+        .check(
+            refusedFence,
+            reply -> {
+              if (reply instanceof StateReply.Standing renewed) {
+                standing = renewed;
+              } else {
+                inflow.stop();
+                fail(reply);
+              }
+              holdsSession.accept(reply instanceof StateReply.Standing);
+            });
   }
 
   // Messages to the client.

@@ -132,10 +132,11 @@ public final class HttpListener {
         new StatusCollector(
             loop, node.peers(), node.partitions(), cluster, monitor, faults != null);
     var topics = new TopicLookup(node.door(), cluster);
-    var bodies = new HttpBudget(loop, List.of(account), bufferBytes, true);
-    var pages = new HttpBudget(loop, List.of(account, direct), bufferBytes, true);
-    var tails = new HttpBudget(loop, List.of(account), bufferBytes / 4, true);
-    var answers = new HttpBudget(loop, List.of(account, direct), bufferBytes / 4, false);
+    var bodies = new HttpBudget(loop, List.of(account), bufferBytes, HttpBudget.Use.UPLOADS);
+    var pages = new HttpBudget(loop, List.of(account, direct), bufferBytes, HttpBudget.Use.PAGES);
+    var tails = new HttpBudget(loop, List.of(account), bufferBytes / 4, HttpBudget.Use.PAGES);
+    var answers =
+        new HttpBudget(loop, List.of(account, direct), bufferBytes / 4, HttpBudget.Use.OTHER);
 
     routes.addAll(new PublishRoutes().routes());
     reads = new ReadRoutes(loop, node.partitions(), topics, pages, tails, bufferBytes);

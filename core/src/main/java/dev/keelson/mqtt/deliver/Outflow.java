@@ -73,7 +73,7 @@ final class Outflow {
     this.sources = sources;
     this.client = client;
     this.rights = rights;
-    ownMark = Long.toHexString(name.hash());
+    ownMark = name.mark();
     inbox = sources.feeds().newInbox(client, this::sendMore);
     own = new Reading(sources, inbox, false);
     unacknowledged = new Unacknowledged(client, window, sources.state().historyOf(name));

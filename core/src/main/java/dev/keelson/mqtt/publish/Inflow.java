@@ -120,6 +120,10 @@ public final class Inflow {
       goesAlone = isNumbered() || message.retain();
     }
 
+    boolean mayGoBeside(Pending previous) {
+      return isNumbered() && previous.numbering.key() == numbering.key();
+    }
+
     boolean isNumbered() {
       return !numbering.isNone();
     }
@@ -177,10 +181,7 @@ public final class Inflow {
   public void add(int packetId, ApplicationMessage message, Destination to, Numbering numbering) {
     Pending pending = enqueue(packetId, message, to, numbering);
     Pending previous = lastOfTopic.put(message.topic(), pending);
-    if (previous == null
-        || (previous.wasSent
-            && pending.isNumbered()
-            && previous.numbering.key() == numbering.key())) {
+    if (previous == null || (previous.wasSent && pending.mayGoBeside(previous))) {
       send(pending);
     } else {
       previous.nextOfTopic = pending;
@@ -478,6 +479,17 @@ public final class Inflow {
 
     @Override
     protected void onInOrder() {
+      Pending next = first.nextOfTopic;
+      if (next != null && next.answer == null && next.mayGoBeside(first)) {
+        first.nextOfTopic = null;
+        owner.execute(
+            () -> {
+              holds--;
+              send(next);
+              owner.onRoom();
+            });
+        return;
+      }
       holds--;
       if (hasWaited) {
         owner.onRoom();

@@ -4,6 +4,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.Numbering;
 import dev.keelson.mqtt.publish.SpareProducers.Place;
 import dev.keelson.mqtt.publish.SpareProducers.Producer;
+import dev.keelson.mqtt.state.SessionName;
 import dev.keelson.mqtt.topic.ApplicationMessage;
 import dev.keelson.partition.BatchSender;
 import dev.keelson.quota.Quotas;
@@ -76,14 +77,21 @@ public final class Unreleased {
       ApplicationMessage message,
       @Nullable Topic stream,
       int partition,
-      boolean maySaveSpread,
-      String user,
+      boolean isAtLevel6,
+      SessionName session,
       RandomGenerator random) {
-    int digest = digestOf(message.without(ApplicationMessage.SESSION));
+    // Below level 6 the digest covers No Local's mark, which a repeat may have gained or lost.
+    ApplicationMessage bare = message.without(ApplicationMessage.SESSION);
+    int digest = digestOf(isAtLevel6 ? bare : message);
     Ticket ticket = byPacketId.get(packetId);
     busy = null;
-    // The digest in a ticket that 0.4.0 saved covers the session's mark.
-    if (ticket == null || (ticket.digest() != digest && ticket.digest() != digestOf(message))) {
+    if (ticket == null
+        || (ticket.digest() != digestOf(bare)
+            && ticket.digest()
+                != digestOf(
+                    message.hasHeader(ApplicationMessage.SESSION::equals)
+                        ? message
+                        : asMarked(message, session)))) {
       Place place =
           stream == null ? NEW_STREAM : new Place(stream.id(), stream.partitions(), partition);
       Producer idle = idleByPlace.remove(place);
@@ -94,9 +102,10 @@ public final class Unreleased {
               busy.next(),
               digest,
               ApplicationMessage.number(message.text(ApplicationMessage.EXPIRY_SECONDS)),
-              maySaveSpread ? place.partitions() : 1);
+              isAtLevel6 ? place.partitions() : 1);
       byPacketId.put(packetId, ticket);
     }
+    String user = session.user();
     // The key is nobody's, since the producer serves one user after another.
     long key = Numbering.keyOf("", "mqtt/" + Long.toHexString(ticket.producer()));
     return new Numbered(
@@ -109,6 +118,13 @@ public final class Unreleased {
             user.equals(Quotas.ANONYMOUS) ? 0 : BatchSender.userOf(user),
             ticket.sequence(),
             ticket.firstSpread()));
+  }
+
+  /** The mark comes before the topic's header. */
+  private static ApplicationMessage asMarked(ApplicationMessage message, SessionName session) {
+    String topic = message.text(ApplicationMessage.TOPIC);
+    ApplicationMessage marked = message.with(ApplicationMessage.SESSION, session.mark());
+    return topic == null ? marked : marked.with(ApplicationMessage.TOPIC, topic);
   }
 
   /** For a message that its client has numbered. */

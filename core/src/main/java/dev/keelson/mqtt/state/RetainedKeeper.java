@@ -175,7 +175,8 @@ final class RetainedKeeper {
       Kept kept = each.getValue();
       if (!kept.isRemoval()
           && filter.matches(TopicFilter.levelsOf(each.getKey()))
-          && !metadata.isGone(kept.stored().partitionId()) && !metadata.hasLeft(kept.stored().partitionId(), kept.stored().place().stream())) {
+          && !metadata.isGone(kept.stored().partitionId())
+          && !metadata.hasLeft(kept.stored().partitionId(), kept.stored().place().stream())) {
         int weightBytes = kept.stored().message().weightBytes();
         if (bytes + weightBytes > roomBytes) {
           return new StateReply.RetainedPage(found, last, weightBytes);

@@ -37,6 +37,11 @@ public record SessionName(String user, String clientId) implements Comparable<Se
     return Hash.of(Hash.of(user), Hash.of(clientId));
   }
 
+  /** Stands for the session in its own messages, which No Local must pass over. */
+  public String mark() {
+    return Long.toHexString(hash());
+  }
+
   @Override
   public int compareTo(SessionName other) {
     return ORDER.compare(this, other);

@@ -1,8 +1,8 @@
 package dev.keelson.mqtt.state;
 
-import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.PartitionFate;
 
 /**
  * How far the metadata had got when it was last whole. It changes in place, so a shard could

@@ -1,6 +1,5 @@
 package dev.keelson.mqtt.state;
 
-import java.util.function.BooleanSupplier;
 import static dev.keelson.mqtt.state.StateRequest.TIMEOUT_NANOS;
 
 import dev.keelson.cluster.Cluster;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -56,7 +56,11 @@ final class StateCalls {
     call(request, patienceNanos, () -> true, done);
   }
 
-  void call(StateRequest request, long patienceNanos, BooleanSupplier isWanted, Consumer<StateReply> done) {
+  void call(
+      StateRequest request,
+      long patienceNanos,
+      BooleanSupplier isWanted,
+      Consumer<StateReply> done) {
     ByteBuffer bytes = request.write(new Encoder().bits(partitionId)).end().written();
     long timeoutNanos =
         TIMEOUT_NANOS + (request instanceof StateRequest.Renew ? SessionKeeper.RENEWAL_NANOS : 0);

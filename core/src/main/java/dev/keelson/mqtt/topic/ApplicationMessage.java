@@ -36,7 +36,7 @@ public record ApplicationMessage(
   private static final String RESERVED = "mqtt.";
   private static final String QOS = "mqtt.qos";
   private static final String RETAIN = "mqtt.retain";
-  static final String TOPIC = "mqtt.topic";
+  public static final String TOPIC = "mqtt.topic";
 
   private static final List<Header> QOS_HEADERS =
       List.of(header(QOS, "0"), header(QOS, "1"), header(QOS, "2"));

@@ -13,9 +13,18 @@ import org.jspecify.annotations.Nullable;
  * A memory budget for all connections together. Small and large reservations have a {@link
  * ReservationPool} each, of half the capacity, so that neither kind can crowd out the other. A pool
  * that is not full grants a reservation of any size, so it is overdrawn by at most one reservation.
+ * But a large upload, which may be slow, must leave room for smaller ones.
  */
 public final class HttpBudget {
   private static final int SMALL_BYTES = 64 << 10;
+
+  /** What the large reservations hold. */
+  public enum Use {
+    UPLOADS,
+    PAGES,
+    /** Answers such as metrics, which must not wait. */
+    OTHER
+  }
 
   private final long capacityBytes;
   private final ReservationPool small;
@@ -23,27 +32,26 @@ public final class HttpBudget {
 
   /**
    * The first of the {@code accounts} is the heap. A large message also waits while that is
-   * overdrawn, or every budget could overdraw it by one. {@code forMessages} is false for answers
-   * such as metrics, which must not wait.
+   * overdrawn, or every budget could overdraw it by one.
    */
-  public HttpBudget(
-      Loop control, List<MemoryAccount> accounts, long capacityBytes, boolean forMessages) {
+  public HttpBudget(Loop control, List<MemoryAccount> accounts, long capacityBytes, Use use) {
     this.capacityBytes = capacityBytes;
-    this.small = newPool(control, accounts, false);
-    this.large = newPool(control, accounts, forMessages);
+    this.small = newPool(control, accounts, Use.OTHER);
+    this.large = newPool(control, accounts, use);
   }
 
-  private ReservationPool newPool(
-      Loop control, List<MemoryAccount> accounts, boolean mindsOverdraft) {
+  private ReservationPool newPool(Loop control, List<MemoryAccount> accounts, Use use) {
     var shares = accounts.stream().map(account -> account.share(capacityBytes / 2)).toList();
     LongPredicate hasRoom =
-        _ -> {
+        bytes -> {
           for (int i = 0; i < shares.size(); i++) {
-            if (shares.get(i).isFull()) {
+            if (use == Use.UPLOADS
+                ? !shares.get(i).leavesRoomAfter(bytes)
+                : shares.get(i).isFull()) {
               return false;
             }
           }
-          return !(mindsOverdraft && shares.getFirst().isAccountOverdrawn());
+          return !(use != Use.OTHER && shares.getFirst().isAccountOverdrawn());
         };
     return new ReservationPool(control, shares, hasRoom, ReservationPool.Order.SMALLEST);
   }

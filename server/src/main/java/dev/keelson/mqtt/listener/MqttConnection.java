@@ -87,6 +87,9 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
   /** The four bytes of a packet that follows all that the socket has been given, or else 0. */
   private int shortPacket;
 
+  /** All that the socket has been given, less short packets. */
+  private long queuedBytes;
+
   private long heardNanos;
   private long maxSilentNanos = CONNECT_WITHIN_NANOS;
   private long credentialExpiresMillis;
@@ -397,6 +400,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
 
   private void send(ByteBuf packet) {
     queueShortPacket();
+    queuedBytes += packet.readableBytes();
     socket.send(packet);
     flushSoon();
   }
@@ -449,7 +453,7 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
     if (socket.unsentBytes() == 0) {
       releaseOutgoingRoom();
     } else if (outgoingRoom != null) {
-      outgoingRoom.markTransferring(() -> -socket.unsentBytes(), this::evict);
+      outgoingRoom.markTransferring(() -> queuedBytes - socket.unsentBytes(), this::evict);
     }
     reportHeldBytes();
     resume();

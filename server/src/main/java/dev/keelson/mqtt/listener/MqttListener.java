@@ -116,8 +116,8 @@ public final class MqttListener {
         new ReservationPool(
             control,
             List.of(packetMemory),
-            _ -> !packetMemory.isFull(),
-            ReservationPool.Order.OLDEST);
+            packetMemory::leavesRoomAfter,
+            ReservationPool.Order.SMALLEST);
     version3Codecs = loops.each(_ -> new PacketCodec(MqttVersion.MQTT_3_1_1));
     version5Codecs = loops.each(_ -> new PacketCodec(MqttVersion.MQTT_5));
     connections = loops.each(_ -> new Connections());

@@ -105,7 +105,7 @@ class BadPacketsTest {
     }
 
     SimMqttClient client = mqtt.connect(1);
-    byte[] packet = client.encode(Packets.publish("s", "m".repeat(50_000), 1, 1));
+    byte[] packet = client.encode(Packets.publish("s", "m".repeat(900_000), 1, 1));
     client.sendBytes(Arrays.copyOf(packet, 100)).soon();
     assertThat(mqtt.listenerOf(cluster.node(1)).largePackets.usedBytes())
         .isLessThan(SimMqtt.BUFFER_BYTES + PacketBuffer.MAX_PACKET_BYTES);

@@ -166,4 +166,31 @@ class MqttAnswersTest {
 
     assertThat(mqtt.attempt(1, Packets.resume(MQTT_5, "truck").build()).untilClosed()).isEmpty();
   }
+
+  @Test
+  void slowUploadsLeaveRoomForSmallerMessagesInBothDirections() {
+    SimMqttClient office = mqtt.connect(1).subscribe(0, "scans/depot");
+    byte[] photo = office.encode(Packets.publish("scans/7", "x".repeat(900_000), 1, 1));
+    byte[] note = office.encode(Packets.publish("scans/depot", "x".repeat(40_000), 1, 1));
+    IntStream.range(0, 8).forEach(_ -> mqtt.connect(1).sendBytes(Arrays.copyOf(photo, 20_000)));
+    SimMqttClient depot = mqtt.connect(1).sendBytes(Arrays.copyOf(note, 1_000));
+    cluster.runFor(Nanos.millis(100));
+
+    assertThat(depot.isBeingRead()).isTrue();
+    depot.sendBytes(Arrays.copyOfRange(note, 1_000, note.length));
+    assertThat(office.soon()).hasSize(1);
+  }
+
+  @Test
+  void numberedMessagesThatQueuedBehindAPlainOneGoSideBySide() {
+    SimMqttClient truck = mqtt.connect(1).send(Packets.publish("scans/7", "plain", 1, 1));
+    IntStream.range(0, 100).forEach(i -> truck.send(Packets.numbered("scans/7", "" + i, 2 + i, i)));
+    long beganNanos = cluster.nanos();
+    truck.next();
+
+    cluster.runFor(20 * (cluster.nanos() - beganNanos));
+
+    assertThat(truck.received()).hasSize(100).endsWith("PUBACK 101");
+    assertThat(mqtt.values("scans").stream().skip(1).map(Integer::valueOf).toList()).isSorted();
+  }
 }

@@ -1,19 +1,22 @@
 package dev.keelson.mqtt.listener;
 
-import dev.keelson.schema.Release;
-import dev.keelson.schema.Range;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
 import dev.keelson.loop.Nanos;
 import dev.keelson.mqtt.MqttSettings;
+import dev.keelson.schema.Range;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders.ConnectBuilder;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -186,6 +189,44 @@ class MqttPresenceTest {
     old.runFor(Nanos.seconds(15));
 
     broker.connect(other, truck("frail/7").build()).send(retained("frail/7", "online", 1)).next();
-    assertThat(broker.values("frail")).containsExactly("a", "b", "c", "offline", "offline", "online");
+    assertThat(broker.values("frail"))
+        .containsExactly("a", "b", "c", "offline", "offline", "online");
+  }
+
+  @Test
+  void connectionsFromBeforeTheRaiseAreFencedToo() {
+    var release = new AtomicReference<>(new Release("0.4.0", new Range(4, 5), new Range(4, 5)));
+    Simulation raised =
+        Simulation.setup(3)
+            .releases(_ -> requireNonNull(release.get()))
+            .start()
+            .withStream("status");
+    var broker = new SimMqtt(raised);
+    release.set(new Release("0.5.0", new Range(4, 6), new Range(4, 6)));
+    raised.nodes().forEach(SimNode::crash);
+    raised.nodes().forEach(SimNode::start);
+    raised.awaitReady().runFor(Nanos.seconds(10));
+    int other = raised.leaderOf("status").id();
+    SimNode paused = raised.node(other % 3 + 1);
+    List<String> topics = IntStream.range(0, 40).mapToObj(i -> "status/" + i).toList();
+    List<SimMqttClient> trucks =
+        topics.stream().map(topic -> broker.connect(paused.id(), truck(topic).build())).toList();
+    raised.submit(new Command.SetFeatureLevel(6));
+    raised.runFor(Nanos.seconds(10));
+
+    for (int i = 0; i < topics.size(); i++) {
+      trucks.get(i).send(retained(topics.get(i), "old", 1));
+      raised.runFor(Nanos.micros(200));
+    }
+    paused.pause();
+    for (String topic : topics) {
+      broker.connect(other, truck(topic).build()).send(retained(topic, "online", 1)).next();
+    }
+    paused.resume();
+    raised.runFor(Nanos.seconds(15));
+
+    assertThat(broker.connect(other).subscribe(0, "status/#").soon())
+        .hasSameSizeAs(topics)
+        .allMatch(each -> each.endsWith("online"));
   }
 }

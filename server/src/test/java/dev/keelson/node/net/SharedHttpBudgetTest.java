@@ -18,7 +18,8 @@ class SharedHttpBudgetTest {
 
   private final RealLoops real = RealLoops.fixed(SHARDS);
   private final HttpBudget budget =
-      new HttpBudget(real.control, List.of(MemoryAccount.unlimited()), BYTES, true);
+      new HttpBudget(
+          real.control, List.of(MemoryAccount.unlimited()), BYTES, HttpBudget.Use.UPLOADS);
   private final AtomicInteger holders = new AtomicInteger();
   private int finished;
 

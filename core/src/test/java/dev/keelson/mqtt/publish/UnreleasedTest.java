@@ -1,0 +1,43 @@
+package dev.keelson.mqtt.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.door.Numbering;
+import dev.keelson.mqtt.state.SessionName;
+import dev.keelson.mqtt.topic.ApplicationMessage;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class UnreleasedTest {
+  private final SessionName session = new SessionName("", "truck");
+  private final Unreleased unreleased = new Unreleased(new SpareProducers());
+  private final Random random = new Random(1);
+
+  @Test
+  void atLevel5ATicketHasTheDigestOfThePreviousReleaseAndStillFitsAnUnmarkedRepeat() {
+    ApplicationMessage marked =
+        new ApplicationMessage("/scans", ByteBuffer.allocate(1), 2, false, List.of())
+            .with(ApplicationMessage.SESSION, session.mark())
+            .with(ApplicationMessage.TOPIC, "/scans");
+    var old = new CRC32C();
+    old.update(marked.with(ApplicationMessage.EXPIRY_SECONDS, "").write(new Encoder()).written());
+
+    Numbering first = number(marked);
+
+    var out = new Encoder();
+    unreleased.write(out);
+    var in = new Decoder(out.written());
+    assertThat(in.list(() -> List.of(in.number(), in.bits(), in.number(), in.number())).getFirst())
+        .endsWith((long) (int) old.getValue());
+    assertThat(number(marked.without(ApplicationMessage.SESSION))).isEqualTo(first);
+  }
+
+  private Numbering number(ApplicationMessage message) {
+    return unreleased.number(1, message, null, 0, false, session, random).numbering();
+  }
+}
