@@ -370,6 +370,7 @@ Models found these, as testers.
 - [BU6: A restart makes a mistaken retention final](bu6-restart-ends-undo.md)
 - [BU8: A first transaction sets a stream's backup back](bu8-first-transaction-sets-back.md)
 - [BU9: The status is healthy while the backup is 90 s behind](bu9-healthy-beyond-a-minute.md)
+- [J25: A jump of offsets gives librdkafka a false error, and crashes kafka-python](j25-answer-with-only-an-empty-batch.md)
 - [LE6: A new leader hides a stale backup](le6-new-leader-hides-backlog.md)
 - [J6: A deleted stream comes back without its last messages](j6-deletion-loses-last-messages.md)
 - [BU11: A deleted stream comes back without messages that were uploaded](bu11-restore-drops-uploaded.md)

@@ -1,5 +1,7 @@
 package dev.keelson.kafka;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +82,36 @@ class EmptyBatchesTest {
         .containsExactly("1 records up to 1", "1 records up to 12", "0 records up to 22");
   }
 
+  /** It takes an answer with bytes and no record for part of a message that is too large. */
+  @Test
+  void librdkafkaIsTakenToTheEndByAMarker() {
+    saveEmpty(5);
+    consumer.send(
+        3,
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("librdkafka")
+            .setClientSoftwareVersion("2.0.2"));
+    consumer.answer(ApiVersionsResponseData.class);
+
+    consumer.send(11, fetch("scans", 0).setMaxWaitMs(0));
+    node.runMillis(20);
+
+    assertThat(batches()).containsExactly("a marker up to 5");
+  }
+
+  /** kafka-python 2.0 fails on an answer with no record, and shows a marker as a message. */
+  @Test
+  void oldestFetchWaitsBeforeEmptyBatchesUntilAMessageFollows() {
+    saveEmpty(5);
+    consumer.send(4, fetch("scans", 0).setMaxWaitMs(0));
+    node.runMillis(20);
+    assertThat(batches()).isEmpty();
+
+    scans.save(batch("a"));
+    consumer.send(4, fetch("scans", 0));
+    assertThat(batches()).containsExactly("1 records up to 6");
+  }
+
   private void saveEmpty(int offsets) {
     scans.save(Payload.batch(BatchFilter.gap(0, offsets)));
   }
@@ -90,7 +122,8 @@ class EmptyBatchesTest {
     var records = (MemoryRecords) answer.responses().getFirst().partitions().getFirst().records();
     for (var batch : records.batches()) {
       batch.ensureValid();
-      batches.add(batch.countOrNull() + " records up to " + batch.nextOffset());
+      String what = batch.isControlBatch() ? "a marker" : batch.countOrNull() + " records";
+      batches.add(what + " up to " + batch.nextOffset());
     }
     return batches;
   }

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.dialect;
 
+import static dev.keelson.kafka.dialect.Quirk.MISREADS_EMPTY_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
@@ -53,6 +54,7 @@ public final class Dialect {
               RESETS_OFFSETS_ONCE,
               CHANGES_METADATA_ONCE,
               TAKES_PARTIAL_FETCH,
+ MISREADS_EMPTY_BATCH,
               STAYS_WITH_DEAD_FOLLOWER,
               FETCHES_OFFSETS_ONCE),
           new Dialect(
@@ -63,11 +65,7 @@ public final class Dialect {
               CHANGES_METADATA_ONCE),
           // librdkafka goes by many more names. Allowing for these of its quirks harms no other
           // client.
-          new Dialect(
-              ".+",
-              INSISTS_ON_OLDEST_BATCH,
-              RETRIES_END_OF_TRANSACTION,
-              NAMES_MEMBER_WITHOUT_JOINING));
+          new Dialect(".+", INSISTS_ON_OLDEST_BATCH, RETRIES_END_OF_TRANSACTION, MISREADS_EMPTY_BATCH, NAMES_MEMBER_WITHOUT_JOINING));
 
   private final Pattern softwareNames;
   private final Set<Quirk> quirks = EnumSet.noneOf(Quirk.class);

@@ -44,6 +44,9 @@ public enum Quirk {
   /** Its admin calls do not repeat a change of the metadata that gets NOT_CONTROLLER. */
   CHANGES_METADATA_ONCE,
 
+  /** It takes an answer that has only an empty batch for a message that is too large. */
+  MISREADS_EMPTY_BATCH,
+
   /** It takes the answer to a full fetch even if that leaves some partitions out. */
   TAKES_PARTIAL_FETCH,
 

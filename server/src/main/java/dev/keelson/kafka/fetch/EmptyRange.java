@@ -1,5 +1,9 @@
 package dev.keelson.kafka.fetch;
 
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.dialect.Quirk;
+import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
 import java.nio.ByteBuffer;
@@ -14,6 +18,23 @@ import org.jspecify.annotations.Nullable;
  */
 record EmptyRange(long fromOffset, long toOffset, int leaderEpoch) {
   static final int BATCH_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
+  private static final Transaction OF_NOBODY = Transaction.firstOf(Long.MAX_VALUE, (short) 0);
+
+  /** What a client is sent for a range that no message follows yet. */
+  enum Form {
+    EMPTY_BATCH,
+    MARKER,
+    /** The client waits before the range. Some of the oldest understand neither of the others. */
+    NOTHING;
+
+    static Form of(Call fetch) {
+      if (fetch.client().has(Quirk.MISREADS_EMPTY_BATCH)) {
+        return MARKER;
+      }
+      return fetch.version() == FetchVersions.OLDEST ? NOTHING : EMPTY_BATCH;
+    }
+  }
 
   /**
    * The range of an empty batch that was read at {@code offset}, with the one that it continues.
@@ -30,8 +51,8 @@ record EmptyRange(long fromOffset, long toOffset, int leaderEpoch) {
   }
 
   /** A batch that takes a consumer to the end of the range. */
-  ByteBuffer batch() {
-    ByteBuffer payload = BatchFilter.INSTANCE.placeholder(toOffset);
+  ByteBuffer batch(Form form) {
+    ByteBuffer payload = form == Form.MARKER ? Payload.of(0, TransactionalBatches.marker(OF_NOBODY, false, 0)) : BatchFilter.INSTANCE.placeholder(toOffset);
     Payload.stamp(payload, toOffset - 1, leaderEpoch);
     return Payload.batch(payload);
   }

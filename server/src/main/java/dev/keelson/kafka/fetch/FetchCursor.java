@@ -122,6 +122,7 @@ final class FetchCursor {
   /** Whether the staged batches go in the response that is being written. */
   private boolean sending;
 
+  private @Nullable ByteBuffer emptyEnding;
   private boolean reading;
 
   /** Its place in the line for room for a large batch, if any. */
@@ -725,17 +726,21 @@ final class FetchCursor {
   }
 
   /** Puts the staged batches in the response that is about to be written. */
-  void send() {
+  void send(EmptyRange.Form form) {
     sending = true;
+    emptyEnding =
+        empty != null && empty.toOffset() == nextOffset && form != EmptyRange.Form.NOTHING
+            ? empty.batch(form)
+            : null;
   }
 
   int sendingBytes() {
-    return sending ? stagedBytes + (emptyEnding() == null ? 0 : EmptyRange.BATCH_BYTES) : 0;
+    return sending ? stagedBytes + (emptyEnding == null ? 0 : emptyEnding.remaining()) : 0;
   }
 
-  /** The offsets with no records that follow the staged batches, if there are any. */
-  @Nullable EmptyRange emptyEnding() {
-    return empty != null && empty.toOffset() == nextOffset ? empty : null;
+  /** What is being sent for offsets with no records that follow the staged batches, if anything. */
+  @Nullable ByteBuffer emptyEnding() {
+    return emptyEnding;
   }
 
   @Nullable KeptBatches kept() {

@@ -232,9 +232,9 @@ final class FetchResponseWriter {
     if (cursor.sendingBytes() > 0) {
       putKept(out, cursor.kept());
       cursor.copyBorrowed(out);
-      EmptyRange ending = cursor.emptyEnding();
+      ByteBuffer ending = cursor.emptyEnding();
       if (ending != null) {
-        out.put(ending.batch());
+        out.put(ending.duplicate());
       }
     }
     LeaderAndEpoch hint = hintOf(cursor);

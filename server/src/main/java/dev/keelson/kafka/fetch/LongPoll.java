@@ -322,7 +322,7 @@ final class LongPoll {
     if (current.mayOmit() && current.listed() != null) {
       listed.removeIf(cursor -> !cursor.hasAnswer());
     }
-    boolean replays = chooseBatches(Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
+    boolean replays = chooseBatches(EmptyRange.Form.of(current.call()), Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
     replaying = replays && prompt;
     if (!toReport.isEmpty()) {
       // The next fetch's rounds will take up a part of the interval too.
@@ -346,7 +346,7 @@ final class LongPoll {
    * Chooses the batches that go in a response, oldest first, and says whether any came from the
    * disk.
    */
-  private boolean chooseBatches(int maxBytes) {
+  private boolean chooseBatches(EmptyRange.Form form, int maxBytes) {
     long bytes = 0;
     boolean replays = false;
     for (FetchCursor cursor : toReport) {
@@ -354,7 +354,7 @@ final class LongPoll {
       if (cursor.hasStaged() && (bytes == 0 || bytes + cursor.stagedBytes() <= maxBytes)) {
         bytes += cursor.stagedBytes();
         replays |= cursor.isCold();
-        cursor.send();
+        cursor.send(form);
         sent.add(cursor);
       }
     }
