@@ -6,7 +6,7 @@
 
 **Cause.** A position was a bare offset, and a new stream begins at 0.
 
-**Fixed** by [positions](../reader-positions.md), which name their stream. Every page and event gives one. What is left is a reader that throws its position away, and keeps only the offset.
+**Fixed** by [positions](../reader-positions.md), which name their stream. Every page and event gives one. A reader that keeps only the offset needed more.
 
 ## A bare offset cannot be decided
 
@@ -19,12 +19,17 @@ Both can exist in one run, so the cluster's state is the same for both, and so a
 | the messages from 0 on | is right | gets 100 twice, and for ever, since it comes to 100 again |
 | an error | is told | can never read on |
 
-Only offsets that are never used twice under one name would separate them. But a stream with no majority can be deleted, so its end is not known, and Kafka's tools and the released guide take a new stream to begin at 0.
-The first answer is taken. No message is lost by it: all 150 stay readable.
+## So a name never has an offset twice (also J17)
 
-**It is not silent.** The answer to a bare offset above 0 says `mayBeOtherStream` if the name may have been used before. A deletion marks one of 1,024 hashes of names, as in 0.3.0, so the metadata does not grow.
+Each node's report of a deletion says how far its replicas had got, and `NameEnds` keeps the highest. For a node that cannot tell, and for streams that a recovery or a restore may have lost, it guesses two billion.
+A namesake's leader fills its log up to there with empty batches, and trims those, so that they count neither as messages nor as lag. A read from before that start is led across.
+Merely to start higher was worse than the bug: clients were out of range, went to the end, and got nothing.
+
+**Cost.** Feature level 6, up to 270 KB of metadata, and programs can no longer expect offset 0. A reader that builds a table is no longer out of range in a namesake, as it sometimes was.
+
+The answer to a bare offset above 0 says `mayBeOtherStream` if the name may have been used before. A deletion marks one of 1,024 hashes of names, as in 0.3.0, so the metadata does not grow.
 A recovered controller may have lost any stream, so all its names count as used. The mark is thus never missing, and is often needless: B gets it too. A reader with a position never does.
 
-A Kafka consumer that keeps its own offsets is in the same place as with Kafka. A group's committed offset names its partition's id, and does not count for a namesake.
+A group's committed offset names its partition's id, and does not count for a namesake.
 
-**Tests.** `PositionTest.bareOffsetInANamesakeIsToldThatItMayBeOfTheEarlierStream` has both readers. `bareOffsetFromADeletedStreamSkipsNothingInItsNamesake` is expected to fail.
+**Tests.** `NamesakeTest`, and `PositionTest.bareOffsetFromADeletedStreamSkipsNothingInItsNamesake`.

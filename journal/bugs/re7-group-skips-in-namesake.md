@@ -10,6 +10,4 @@
 
 **Cost.** Four bytes for each hash, and a longer placement for namesakes.
 
-**What is left.** Readers that keep no epoch (N68).
-
 **Test.** `NamesakeTest.everyLeaderEpochOfADeletedStreamEndsAtTheStartOfItsNamesake`.

@@ -76,8 +76,17 @@ public record RecoveryPoint(
   private static final long OFFSET_STEP = 1_000_000;
 
   /** Of a new partition whose name has been used. Each earlier epoch ends at its start. */
-  public static RecoveryPoint beginningIn(int epoch) {
-    return new RecoveryPoint(0, 0, 0, 0, 0, 0, epoch, 0, 0, List.of(), 0, List.of());
+  public static RecoveryPoint beginningAt(int epoch, long offset) {
+    return new RecoveryPoint(0, 0, 0, 0, 0, 0, epoch, 0, offset, List.of(), 0, List.of());
+  }
+
+  private boolean isBeginning() {
+    return equals(beginningAt(epoch, resumeOffset));
+  }
+
+  /** Lower offsets were those of earlier streams with this one's name. 0 after a recovery. */
+  public long firstOffset() {
+    return isBeginning() ? resumeOffset : 0;
   }
 
   public static long termJump(RandomGenerator random) {
@@ -140,7 +149,7 @@ public record RecoveryPoint(
 
   /** Without the list, only the last recovery is known, and a saved offset of 0 says nothing. */
   public List<Cut> knownCuts() {
-    return cuts.isEmpty() && epoch > 0 && !equals(beginningIn(epoch))
+    return cuts.isEmpty() && epoch > 0 && !isBeginning()
         ? List.of(new Cut(epoch, savedOffset == 0 ? Long.MAX_VALUE : savedOffset, resumeOffset))
         : cuts;
   }

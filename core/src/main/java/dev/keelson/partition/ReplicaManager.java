@@ -146,7 +146,7 @@ public interface ReplicaManager {
 
   /**
    * Deletes those of some partitions' replicas whose slots had been taken away by {@code version}.
-   * Then {@code done} gets the partitions that are left with no such replica. That metadata must be
+   * Then {@code done} gets the partitions that are left with no such replica, each with the end offset of the deleted one, or 0. That metadata must be
    * durable here first, or a restart could bring a slot back with an empty log. A replica stays
    * until all that a recovery has given up of it is set aside.
    *
@@ -158,7 +158,7 @@ public interface ReplicaManager {
       long version,
       Map<Long, Long> generations,
       LongFunction<RecoveryPoint> recoveries,
-      Consumer<List<Long>> done);
+      Consumer<Map<Long, Long>> done);
 
   /**
    * Sets who is told of a partition whose replica could be neither assigned nor deleted while it

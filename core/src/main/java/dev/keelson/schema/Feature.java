@@ -27,6 +27,7 @@ public enum Feature {
   RESTORED_TRANSACTIONS(6, "a transaction goes on in a stream that is deleted and restored"),
   ARCHIVE_FLOORS(
       6, "a late deletion in the bucket takes nothing that `stream restore` brought back"),
+  NAME_ENDS(6, "a stream that is made again begins beyond the offsets that its name has had"),
   CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password");
 
   /** The level of the oldest data folders. */

@@ -1,5 +1,9 @@
 package dev.keelson.cluster;
 
+import java.util.stream.IntStream;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.partition.ReadResult;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,11 +43,95 @@ class NamesakeTest {
     }
   }
 
+  @Test
+  void namesakeBeginsWhereItsNameEndedAndLeadsOlderOffsetsThere() {
+    for (int life = 1; life <= 3; life++) {
+      operator.save("scans", "a");
+      operator.save("scans", "b");
+
+      makeAgain();
+      cluster.runFor(seconds(1));
+
+      assertThat(leadership().startOffset()).isEqualTo(2L * life);
+      assertThat(leadership().endOffset()).isEqualTo(2L * life);
+      assertThat(readAt(1)).isInstanceOf(ReadResult.Batches.class);
+    }
+  }
+
+  @Test
+  void nameThatWasNeverUsedBeginsAtZeroThoughItSharesAHash() {
+    operator.save("scans", "old");
+    makeAgain();
+    String other =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "other-" + i)
+            .filter(name -> Metadata.usedNameHash(name) == Metadata.usedNameHash("scans"))
+            .findFirst()
+            .orElseThrow();
+
+    cluster.withStream(other);
+    operator.save(other, "first");
+
+    assertThat(operator.readByOffset(other)).containsOnlyKeys(0L);
+  }
+
+  @Test
+  void namesakeBeginsBeyondAnEndThatOnlyADeadNodeKnew() {
+    var alone = new Command.NewTopic("alone", 1, 1, TopicSettings.DEFAULT, List.of(List.of(3)));
+    cluster.withTopics(List.of(alone));
+    operator.save("alone", "old");
+    cluster.node(3).crash();
+    cluster.runFor(seconds(10));
+    delete("alone");
+    cluster.submit(new Command.DeclareDead(3));
+
+    cluster.withTopics(List.of(new Command.NewTopic("alone", 1, 1, TopicSettings.DEFAULT)));
+    operator.save("alone", "new");
+
+    assertThat(operator.readByOffset("alone").firstKey()).isPositive();
+  }
+
+  @Test
+  void streamThatARecoveryHasLostLeavesNoOffsetToItsNamesake() {
+    cluster.node(3).crash();
+    cluster.runFor(seconds(10));
+    var lost = new Command.NewTopic("lost", 1, 1, TopicSettings.DEFAULT);
+    cluster.withTopics(List.of(lost));
+    operator.save("lost", "old");
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    operator.recover(cluster.node(3));
+
+    cluster.withTopics(List.of(lost));
+    operator.save("lost", "new");
+
+    assertThat(operator.readByOffset("lost").firstKey()).isPositive();
+  }
+
+  private ReadResult readAt(long offset) {
+    var results = new ArrayList<ReadResult>();
+    cluster
+        .leaderOf("scans")
+        .<ReadResult>request(
+            (core, reply) ->
+                core.partitions().read(cluster.partitionOf("scans"), offset, 1_000, 0, reply),
+            new ReadResult.Unavailable(),
+            results::add);
+    cluster.await("the read", () -> !results.isEmpty());
+    return results.getFirst();
+  }
+
   private void makeAgain() {
-    var id = requireNonNull(cluster.metadata().topic("scans")).id();
+    delete("scans");
+    cluster.withStream("scans");
+  }
+
+  private void delete(String stream) {
+    var id = requireNonNull(cluster.metadata().topic(stream)).id();
     cluster.submit(new Command.DeleteTopics(List.of(id)));
     cluster.runFor(seconds(3));
-    cluster.withStream("scans");
   }
 
   private LeaderHandle leadership() {

@@ -1,5 +1,8 @@
 package dev.keelson.cluster.archive;
 
+import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.Origin;
 import dev.keelson.cluster.archive.MetadataFolder.Mark;
@@ -98,7 +101,10 @@ record Backup(
     long unusedId = Math.max(claimed, metadata.nextPartitionId()) + (1L << 30);
     values.put(
         ValueFamily.CLAIMED_IDS.key(ValueFamily.ONLY), ValueFamily.CLAIMED_IDS.encode(unusedId));
-    values.put(ValueFamily.USED_NAMES.key("any"), ByteBuffer.allocate(0));
+    int lostEpochs =
+        RecoveryPoint.EPOCH_GAP
+            + NameEnds.lostEpochs(metadata, metadata.placement(ReplicaManager.CONTROLLER_PARTITION));
+    values.put(ValueFamily.USED_NAMES.key("any"), ByteBuffer.allocate(Integer.BYTES).putInt(0, lostEpochs));
     return values;
   }
 }

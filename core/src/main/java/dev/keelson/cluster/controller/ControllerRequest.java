@@ -58,8 +58,31 @@ public sealed interface ControllerRequest {
 
   record Settled(List<SettledMove> moves) implements ControllerRequest {}
 
-  /** See {@link Change.Checkpointed}. An earlier release does not give its incarnation. */
-  record Checkpointed(int node, long version, @Nullable Integer incarnation)
+  /**
+   * How far a node's replicas of deleted streams had got.
+   *
+   * @param unknownUpTo the node cannot tell that for deletions up to this version
+   */
+  record Ends(long unknownUpTo, Map<Long, Long> byNameHash) {
+    public static final Ends UNKNOWN = new Ends(Long.MAX_VALUE, Map.of());
+
+    void write(Encoder out) {
+      out.number(unknownUpTo)
+          .list(
+              List.copyOf(byNameHash.entrySet()),
+              end -> out.bits(end.getKey()).number(end.getValue()));
+    }
+
+    static Ends read(Decoder in) {
+      var ends = new Ends(in.number(), new TreeMap<>());
+      in.list(() -> Map.entry(in.bits(), in.number()))
+          .forEach(end -> ends.byNameHash.put(end.getKey(), end.getValue()));
+      return ends;
+    }
+  }
+
+  /** See {@link Change.Checkpointed}. Earlier releases give no incarnation, or no ends. */
+  record Checkpointed(int node, long version, @Nullable Integer incarnation, Ends ends)
       implements ControllerRequest {}
 
   /** See {@link Change.Prepared}. {@code raiseVersion} says which raise is meant. */
@@ -186,11 +209,10 @@ public sealed interface ControllerRequest {
                   grants,
                   one -> out.number(one.version()).list(one.partitionIds(), out::number).end());
       case Merge merge -> merge.write(out.constant(Kind.MERGE));
-      case Checkpointed(int node, long version, var incarnation) ->
+      case Checkpointed(int node, long version, var incarnation, Ends ends) ->
           out.constant(Kind.CHECKPOINTED)
               .number(node)
-              .number(version)
-              .ignorable(1, incarnation, null, out::number);
+              .number(version).ignorable(1, incarnation, null, out::number).ignorable(2, ends, Ends.UNKNOWN, known -> known.write(out));
     }
     return out.end().written();
   }
@@ -224,7 +246,7 @@ public sealed interface ControllerRequest {
                   in.list(() -> in.end(new Change.CleanupEnded(in.number(), in.list(in::number)))));
           case MERGE -> Merge.read(in);
           case CHECKPOINTED ->
-              new Checkpointed(in.integer(), in.number(), in.tagged(1, in::integer));
+              new Checkpointed(in.integer(), in.number(), in.tagged(1, in::integer), in.tagged(2, () -> Ends.read(in), Ends.UNKNOWN));
         };
     return in.end(request);
   }

@@ -1,5 +1,7 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.placement.NameEnds;
+import dev.keelson.cluster.controller.ControllerRequest.Ends;
 import static dev.keelson.cluster.metadata.ValueFamily.DEAD_NODES;
 import static java.util.Objects.requireNonNull;
 
@@ -52,6 +54,11 @@ final class DeletionRules {
   void delete(Topic topic) {
     var nodes = formerProcesses();
     addHolders(topic, nodes);
+    if (nodes.stream().anyMatch(this::isDeclaredDead)) {
+      var ends = new NameEnds(delta);
+      ends.raiseByAGuess(Hash.of(topic.name()));
+      ends.store();
+    }
     Topic groups = delta.topic(Topic.GROUPS);
     if (groups != null) {
       addHolders(groups, nodes);
@@ -127,7 +134,7 @@ final class DeletionRules {
         node != null
             && node.state() == Node.State.REMOVED
             && pending().formerProcesses(report.version()).contains(node.id());
-    release(report.node(), hasLeft ? delta.version() : report.version());
+    release(report.node(), hasLeft ? delta.version() : report.version(), report.ends());
   }
 
   /** The word is taken for the processes that were replaced under this id, if any are awaited. */
@@ -135,15 +142,15 @@ final class DeletionRules {
     int predecessor = PendingDeletions.predecessorOf(id);
     Node node = delta.node(id);
     if (pending().awaits(predecessor, delta.version())) {
-      release(predecessor, delta.version());
+      release(predecessor, delta.version(), Ends.UNKNOWN);
     } else if (node == null && !pending().awaits(id, delta.version())) {
       return Verdict.NOT_FOUND;
     } else if (node == null || node.state() == Node.State.REMOVED) {
-      release(id, delta.version());
+      release(id, delta.version(), Ends.UNKNOWN);
     } else if (isUp.test(id)) {
       return Verdict.NODE_IS_UP;
     } else {
-      release(id, delta.version());
+      release(id, delta.version(), Ends.UNKNOWN);
       delta.add(DEAD_NODES.put(id, true));
     }
     return Verdict.DONE;
@@ -165,7 +172,20 @@ final class DeletionRules {
     retired.add(formerProcess);
   }
 
-  private void release(int node, long version) {
+  private void noteEnds(int node, long version, Ends reported) {
+    var ends = new NameEnds(delta);
+    pending().waitingFor(node).stream()
+        .filter(deletion -> deletion.version() <= Math.min(version, reported.unknownUpTo()))
+        .map(PendingDeletion::nameHash)
+        .filter(nameHash -> PendingDeletions.isOfDeletedStream(nameHash, delta.committed()))
+        .distinct()
+        .forEach(ends::raiseByAGuess);
+    reported.byNameHash().forEach(ends::raise);
+    ends.store();
+  }
+
+  private void release(int node, long version, Ends ends) {
+    noteEnds(node, version, ends);
     // What is added later in this delta must not wait for a process that will never report again.
     if (version == delta.version()) {
       released.add(node);

@@ -1,5 +1,8 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.schema.Feature;
+import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
@@ -43,19 +46,15 @@ record UsedName(int nextEpoch) {
   /** Where a new partition of this stream begins. */
   static RecoveryPoint beginningOf(Topic topic, MetadataDelta delta) {
     int epoch = topic.settings().internal() ? 0 : firstEpochFor(topic.name(), delta);
-    return epoch == 0 ? RecoveryPoint.NONE : RecoveryPoint.beginningIn(epoch);
+    // Only Keelson writes to the others, and it counts on their beginning at 0.
+    boolean continues = !topic.settings().isReadOnly() && delta.committed().isOn(Feature.NAME_ENDS);
+    long offset = continues ? new NameEnds(delta).endOf(Hash.of(topic.name())) : 0;
+    return epoch == 0 ? RecoveryPoint.NONE : RecoveryPoint.beginningAt(epoch, offset);
   }
 
-  /** A recovery of the controller or a restore may have lost a stream of any name. */
   private static int firstEpochFor(String name, MetadataDelta delta) {
-    return nextEpochOf(Metadata.usedNameHash(name), delta)
-        + nextEpochOf("any", delta)
-        + recoveryEpochOf(ReplicaManager.CONTROLLER_PARTITION, delta);
-  }
-
-  private static int nextEpochOf(Object key, MetadataDelta delta) {
-    ByteBuffer used = ValueFamily.USED_NAMES.get(delta, key);
-    return used == null ? 0 : decode(used).nextEpoch;
+    return NameEnds.epochIn(ValueFamily.USED_NAMES.get(delta, Metadata.usedNameHash(name)))
+        + NameEnds.lostEpochs(delta, delta.placement(ReplicaManager.CONTROLLER_PARTITION));
   }
 
   private static int recoveryEpochOf(long partitionId, MetadataDelta delta) {
@@ -65,10 +64,5 @@ record UsedName(int nextEpoch) {
 
   ByteBuffer encode() {
     return ByteBuffer.allocate(Integer.BYTES).putInt(0, nextEpoch);
-  }
-
-  /** A restore knows no epochs, and writes an empty value. So did release 0.4.0. */
-  static UsedName decode(ByteBuffer value) {
-    return new UsedName(value.hasRemaining() ? value.getInt() : RecoveryPoint.EPOCH_GAP);
   }
 }

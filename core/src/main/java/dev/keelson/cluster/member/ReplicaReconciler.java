@@ -1,5 +1,6 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
@@ -47,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * Otherwise a restart could bring the slot back with an empty log.
  */
 final class ReplicaReconciler {
-  private record WantedReplica(Assignment assignment, long generation) {}
+  private record WantedReplica(Assignment assignment, long generation, long nameHash) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
 
@@ -73,6 +74,7 @@ final class ReplicaReconciler {
   private final PartitionTable<WantedReplica> wanted = new PartitionTable<>();
 
   private final NewReplicas unopened;
+  private final DeletedEnds ends = new DeletedEnds();
 
   /** The partitions that may have a replica here from another slot, and since which version. */
   private final Map<Long, Long> leftovers = new LinkedHashMap<>();
@@ -208,6 +210,7 @@ final class ReplicaReconciler {
   /** Starts from the checkpoint, or from the cluster's first metadata if there is none. */
   void recover(Metadata first) {
     cache.replace(checkpoint.recover(first));
+    ends.onStart(cache.version());
     for (WantedReplica replica : wanted.values()) {
       if (unknownLogs.remove(replica.assignment().partitionId(), replica.generation())) {
         leftovers.remove(replica.assignment().partitionId());
@@ -293,6 +296,7 @@ final class ReplicaReconciler {
     }
     if (before != null && (replica == null || replica.generation() != before.generation())) {
       leftovers.put(partitionId, cache.version());
+      ends.onUnassigned(partitionId, before.nameHash());
     }
     countSlots(before, -1);
     countSlots(replica, 1);
@@ -357,7 +361,7 @@ final class ReplicaReconciler {
                 : PausedCleanup.policyOf(topic, cache.metadata()),
             placement.recovery(),
             topic == null ? 1 : topic.settings().minInSyncReplicas());
-    return new WantedReplica(assignment, slot.generation());
+    return new WantedReplica(assignment, slot.generation(), topic == null ? 0 : Hash.of(topic.name()));
   }
 
   /**
@@ -424,7 +428,9 @@ final class ReplicaReconciler {
         generations,
         this::recoveryOf,
         cleared -> {
-          for (long partitionId : cleared) {
+          cleared.forEach(ends::onDeleted);
+          ends.retainFor(cache.metadata().pendingDeletions());
+          for (long partitionId : cleared.keySet()) {
             leftovers.computeIfPresent(partitionId, (_, since) -> since <= version ? null : since);
             takeNewSlot(partitionId);
           }
@@ -458,7 +464,7 @@ final class ReplicaReconciler {
   private Optional<ControllerRequest> nextDeletionReport() {
     return cache.metadata().pendingDeletions().awaits(self, appliedVersion)
         ? Optional.of(
-            new ControllerRequest.Checkpointed(self, appliedVersion, incarnation.getAsInt()))
+            new ControllerRequest.Checkpointed(self, appliedVersion, incarnation.getAsInt(), ends.report()))
         : Optional.empty();
   }
 

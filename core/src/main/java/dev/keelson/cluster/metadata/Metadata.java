@@ -417,7 +417,11 @@ public final class Metadata implements ValueFamily.Values {
   }
 
   public static int usedNameHash(String name) {
-    return Math.floorMod(Hash.of(name), USED_NAME_HASHES);
+    return usedNameHash(Hash.of(name));
+  }
+
+  public static int usedNameHash(long nameHash) {
+    return Math.floorMod(nameHash, USED_NAME_HASHES);
   }
 
   /** About what the topics and values take up in a snapshot. */

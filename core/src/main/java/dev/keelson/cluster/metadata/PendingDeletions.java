@@ -47,11 +47,16 @@ public final class PendingDeletions {
   /** The same, for all streams that the metadata no longer has. */
   public SortedSet<Integer> awaitedForAllBut(Metadata existing, long version) {
     var names = new HashSet<>(byName.keySet());
-    names.removeAll(List.of(ACCOUNTS, FORMER_PROCESSES));
-    names.removeIf(existing::hasTopicWithNameHash);
+    names.removeIf(name -> !isOfDeletedStream(name, existing));
     var nodes = new TreeSet<Integer>();
     names.forEach(name -> nodes.addAll(awaited(name, version)));
     return nodes;
+  }
+
+  public static boolean isOfDeletedStream(long nameHash, Metadata existing) {
+    return nameHash != ACCOUNTS
+        && nameHash != FORMER_PROCESSES
+        && !existing.hasTopicWithNameHash(nameHash);
   }
 
   /** Who has yet to save the passwords and rules as they were at that version. */
@@ -85,7 +90,11 @@ public final class PendingDeletions {
   }
 
   public Set<PendingDeletion> of(String name) {
-    return byName.getOrDefault(Hash.of(name), Set.of());
+    return of(Hash.of(name));
+  }
+
+  public Set<PendingDeletion> of(long nameHash) {
+    return byName.getOrDefault(nameHash, Set.of());
   }
 
   public List<PendingDeletion> all() {

@@ -106,6 +106,9 @@ public final class ValueFamily<V> {
   /** Hashes of deleted streams' names: see {@link Metadata#mayHaveUsed}. */
   public static final ValueFamily<ByteBuffer> USED_NAMES = of("used/", Codec.BYTES, MergeRule.NOTE);
 
+  /** The same hashes: where those streams' offsets ended, as {@code NameEnds} stores it. */
+  public static final ValueFamily<ByteBuffer> NAME_ENDS = of("ended/", Codec.BYTES, MergeRule.NOTE);
+
   /** A name whose creation was last refused, or a prefix of such names and a star. */
   public static final ValueFamily<Boolean> REFUSED_TOPICS =
       of("refused-topic/", Codec.MARK, MergeRule.NOTE);

@@ -6,7 +6,7 @@
  * <p>{@code CopysetDesign} divides the nodes into overlapping groups, called copysets. {@code
  * Layout} puts each new partition on one of them, and {@code Rebalance} plans moves for existing
  * partitions. All three put the rule in {@code Racks} first. {@code Capacity} then keeps each node
- * within its limit on replicas.
+ * within its limit on replicas. {@code NameEnds} gives the offset at which a new partition begins.
  */
 @NullMarked
 package dev.keelson.cluster.placement;

@@ -410,7 +410,7 @@ public final class Subscriber {
     // A restore or a merge may have brought it back since. If it has only moved, and has also been
     // opened to the client, the session gets older messages too, which is better than to miss some.
     long resumeOffset = placement.recovery().resumeOffset();
-    return resumeOffset > 0 || partitionId < History.idOf(metadata)
+    return resumeOffset > placement.recovery().firstOffset() || partitionId < History.idOf(metadata)
         ? resumeOffset
         : Reading.UNKNOWN;
   }

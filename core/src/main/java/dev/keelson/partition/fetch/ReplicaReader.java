@@ -50,6 +50,10 @@ final class ReplicaReader implements PartitionReader {
   private final LeaderEpochs epochs;
   private final List<RecoveryPoint.Cut> cuts;
   private final ReadHistory history;
+
+  /** A reader of an earlier stream with this name is led here, even before the log has got here. */
+  private final long firstOffset;
+
   private final StoredLog.Recent recent;
   private final Queue<Runnable> watchers = new ConcurrentLinkedQueue<>();
   private long watchedOffset;
@@ -85,6 +89,7 @@ final class ReplicaReader implements PartitionReader {
     this.epochs = replica.state().epochs().copy();
     Assignment assignment = replica.assignment();
     this.cuts = assignment == null ? List.of() : assignment.recovery().knownCuts();
+    this.firstOffset = assignment == null ? 0 : assignment.recovery().firstOffset();
     this.epoch = replica.state().logEpoch().number();
     onCommit();
     this.history = epochs.history(endOffset, cuts);
@@ -170,6 +175,8 @@ final class ReplicaReader implements PartitionReader {
       done.accept(new ReadResult.Unavailable());
     } else if (offset < start) {
       done.accept(readBefore(start, offset));
+    } else if (offset > endOffset() && offset <= firstOffset) {
+      done.accept(new ReadResult.Unavailable());
     } else if (offset > endOffset()) {
       readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, isolation, done));
     } else if (offset >= end) {
@@ -307,7 +314,7 @@ final class ReplicaReader implements PartitionReader {
    * gets an empty batch like those that were deleted.
    */
   private ReadResult readBefore(long start, long offset) {
-    if (history.afterJumps(offset) < start) {
+    if (history.afterJumps(Math.max(offset, firstOffset)) < start || offset < 0) {
       return new ReadResult.OutOfRange(start, endOffset(), history);
     }
     ByteBuffer gap = Payload.batch(BatchFilter.gap(offset, start));

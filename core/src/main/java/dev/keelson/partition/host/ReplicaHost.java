@@ -1,5 +1,6 @@
 package dev.keelson.partition.host;
 
+import java.util.LinkedHashMap;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
@@ -382,10 +383,14 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       long version,
       Map<Long, Long> generations,
       LongFunction<RecoveryPoint> recoveries,
-      Consumer<List<Long>> done) {
-    this.<List<Long>>askShards(
+      Consumer<Map<Long, Long>> done) {
+    this.<Map<Long, Long>>askShards(
         (shard, reply) -> reply.accept(shard.deleteUnassigned(version, generations, recoveries)),
-        deleted -> done.accept(deleted.stream().flatMap(List::stream).toList()));
+        deleted -> {
+ var all = new LinkedHashMap<Long, Long>();
+ deleted.forEach(all::putAll);
+ done.accept(all);
+ });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.partition.host;
 
+import java.util.LinkedHashMap;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.Slices;
@@ -269,9 +270,9 @@ final class Shard {
   }
 
   /** See {@link ReplicaManager#deleteUnassigned}. */
-  List<Long> deleteUnassigned(
+  Map<Long, Long> deleteUnassigned(
       long version, Map<Long, Long> generations, LongFunction<RecoveryPoint> recoveries) {
-    var cleared = new ArrayList<Long>();
+    var cleared = new LinkedHashMap<Long, Long>();
     generations.forEach(
         (partitionId, assigned) -> {
           if (!loop.equals(loop.loops().shardOf(partitionId))) {
@@ -279,13 +280,13 @@ final class Shard {
           }
           Hosted hosted = byPartition.get(partitionId);
           if (hosted == null || hosted.replica.log().generation() == assigned) {
-            cleared.add(partitionId);
+            cleared.put(partitionId, 0L);
           } else if (hosted.replica.log().generation() <= version
               && hosted.mayBeDeleted(recoveries)) {
+            cleared.put(partitionId, hosted.replica.state().logEndOffset());
             byPartition.remove(partitionId);
             hosted.delete();
             produce.onReplicaDeleted(partitionId);
-            cleared.add(partitionId);
           }
         });
     if (byPartition.size() < all.size()) {

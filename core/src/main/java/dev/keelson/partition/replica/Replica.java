@@ -1,5 +1,6 @@
 package dev.keelson.partition.replica;
 
+import dev.keelson.partition.state.PartitionCommand;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Loop;
@@ -390,6 +391,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       ByteBuffer gap = BatchFilter.gap(from, resumeOffset);
       Payload.stamp(gap, from, state.logEpoch().number());
       raft.propose(Entry.Kind.DATA, Payload.records(gap), 0, gap);
+      if (state.logEndOffset() == assignment.recovery().firstOffset() && raft.isAccepting()) {
+        // The offsets of earlier streams must not count as this one's messages.
+        raft.propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(resumeOffset).encode());
+      }
     }
   }
 

@@ -449,10 +449,19 @@ public final class ResponseChecker {
               .formatted(partition, endOffset(), startOffset, endOffset));
     }
     // As in Kafka, what is not yet committed counts towards a limit on size.
-    if (startOffset > trimmedBelow
+    if (startOffset > Math.max(trimmedBelow, endOfFirstGap())
         && longestLogBytes - partition.holding(startOffset - 1).endBytes < retentionBytes) {
       throw NOTHING_VANISHES.broken("%s was said to start at %d".formatted(partition, startOffset));
     }
+  }
+
+  /** No message was ever below this offset, as in a stream whose name has been used before. */
+  private long endOfFirstGap() {
+    long offset = 0;
+    while (offset < endOffset() && partition.holding(offset).isGap) {
+      offset = partition.holding(offset).endOffset;
+    }
+    return offset;
   }
 
   /** A leadership begins inside the commit of its leader's first entry. */

@@ -28,6 +28,10 @@ public final class WrittenEntry {
   /** Whether it only fills offsets that a recovery has given up. */
   final boolean isGap;
 
+  /** Whether any entry up to this one has messages. A namesake begins with a gap. */
+  private final boolean hasMessagesSoFar;
+
+
   /** An upper bound on the bytes that a store needs for the log up to this entry. */
   public final long endBytes;
 
@@ -93,6 +97,7 @@ public final class WrittenEntry {
     endBytes = 0;
     timeMillis = 0;
     isGap = false;
+    hasMessagesSoFar = false;
     endOffset = 0;
     startOffset = 0;
     author = 0;
@@ -114,8 +119,9 @@ public final class WrittenEntry {
     timeMillis = entry.timeMillis();
     isGap =
         kind == Entry.Kind.DATA
-            && (recoveryVersion > 0 || isRestored)
+            && (recoveryVersion > 0 || isRestored || !previous.hasMessagesSoFar)
             && BatchFilter.INSTANCE.isPlaceholder(entry.payload());
+    hasMessagesSoFar = previous.hasMessagesSoFar || (records > 0 && !isGap);
     endOffset = previous.endOffset + records;
     command = kind == Entry.Kind.COMMAND ? PartitionCommand.decode(entry.payload()) : null;
     startOffset =

@@ -1,0 +1,39 @@
+package dev.keelson.cluster.member;
+
+import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.metadata.PendingDeletions;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
+/** How far this node's replicas of deleted streams had got, until the controller has been told. */
+final class DeletedEnds {
+  private final Map<Long, Long> nameHashesByPartition = new HashMap<>();
+  private final Map<Long, Long> endsByNameHash = new TreeMap<>();
+
+  /** Replicas that were deleted up to this version may have gone before this process began. */
+  private long unknownUpTo;
+
+  void onStart(long metadataVersion) {
+    unknownUpTo = metadataVersion;
+  }
+
+  void onUnassigned(long partitionId, long nameHash) {
+    nameHashesByPartition.put(partitionId, nameHash);
+  }
+
+  void onDeleted(long partitionId, long endOffset) {
+    Long nameHash = nameHashesByPartition.remove(partitionId);
+    if (nameHash != null && endOffset > 0) {
+      endsByNameHash.merge(nameHash, endOffset, Math::max);
+    }
+  }
+
+  /** Forgets the ends that have been reported, and those of replicas that have only moved. */
+  void retainFor(PendingDeletions pending) {
+    endsByNameHash.keySet().removeIf(nameHash -> pending.of(nameHash).isEmpty());
+  }
+
+  ControllerRequest.Ends report() {
+    return new ControllerRequest.Ends(unknownUpTo, new TreeMap<>(endsByNameHash));
+  }
+}
