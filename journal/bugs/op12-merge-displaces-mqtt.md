@@ -10,6 +10,7 @@
 
 **Cost.** What is adopted may exceed the room, and its expiry begins again.
 
-**What is left.** A client that has begun a new session before the adoption keeps that one. It was told that no session was present.
+**What is left.** A client that has begun a new session before the adoption keeps that one. It was told that no session was present, so MQTT has made it drop its half of the old one, and the two cannot be joined (OP12b).
+To turn lasting sessions away until cleanup resumes would keep them, but would also shut devices out after each recovery of a cluster that had no MQTT before.
 
-**Test.** `MqttMergeTest.sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes`.
+**Test.** `MqttMergeTest.sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes`. `sessionReturnsThoughItsOwnClientCameBeforeItsNodes` is expected to fail.

@@ -107,6 +107,9 @@ public interface Cluster {
   /** Tells {@code listener} of each partition for which a newer leader has been heard of. */
   void onLeaderChange(LongConsumer listener);
 
+  /** Names the user who falls back to a password in the nodes' files if none is stored. */
+  void setAdministrator(String user);
+
   /**
    * Has the controller carry out a command, at most once however often it must be resent. {@code
    * done} is called once, later, within half a minute. What it changes is recorded in the audit log

@@ -109,6 +109,15 @@ public final class PausedCleanup {
     }
   }
 
+  /** Gives each partition a value of its own, which tells it from those that may yet return. */
+  public static void onDeletion(MetadataDelta delta, Topic topic) {
+    Long firstNewId = PAUSE.get(delta, ONLY);
+    byte paused = (byte) pausedIn(topic, delta);
+    topic.partitionIds().stream()
+        .filter(id -> firstNewId != null && id < firstNewId)
+        .forEach(id -> delta.add(PAUSED_SETTINGS.put(id, paused)));
+  }
+
   /** The policy that the stream's replicas go by. */
   public static CleanupPolicy policyOf(Topic topic, Metadata metadata) {
     return settingsInForce(topic, metadata, -1).cleanupPolicy();

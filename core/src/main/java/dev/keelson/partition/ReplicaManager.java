@@ -146,9 +146,10 @@ public interface ReplicaManager {
 
   /**
    * Deletes those of some partitions' replicas whose slots had been taken away by {@code version}.
-   * Then {@code done} gets the partitions that are left with no such replica, each with the end offset of the deleted one, or 0. That metadata must be
-   * durable here first, or a restart could bring a slot back with an empty log. A replica stays
-   * until all that a recovery has given up of it is set aside.
+   * Then {@code done} gets the partitions that are left with no such replica, each with the end
+   * offset of the deleted one, or 0. That metadata must be durable here first, or a restart could
+   * bring a slot back with an empty log. A replica stays until all that a recovery has given up of
+   * it is set aside.
    *
    * @param generations for each partition to look at, of the slot that this node has at that
    *     version, or -1

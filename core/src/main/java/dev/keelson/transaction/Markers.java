@@ -1,6 +1,7 @@
 package dev.keelson.transaction;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.group.Groups;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
@@ -23,7 +24,9 @@ record Markers(Loops loops, Partitions partitions, Cluster cluster, Groups group
 
   /** Tries once. {@code done} is told whether the partition has the marker, or is gone. */
   void tryPartition(Decision decision, long partitionId, Consumer<Boolean> done) {
-    if (cluster.metadata().isGone(partitionId)) {
+    // A partition that returns asks about its open transactions, so only a commit need wait for it.
+    Metadata metadata = cluster.metadata();
+    if (decision.commits() ? metadata.isGone(partitionId) : metadata.isDeleted(partitionId)) {
       done.accept(true);
       return;
     }

@@ -316,11 +316,14 @@ class DeletionTest {
     rig.cache.replace(
         ((MetadataUpdate.Snapshot) MetadataUpdate.decode(rig.snapshot())).toMetadata());
 
-    rig.decide(new ControllerRequest.Checkpointed(holder, before, null, ControllerRequest.Ends.UNKNOWN));
+    rig.decide(
+        new ControllerRequest.Checkpointed(holder, before, null, ControllerRequest.Ends.UNKNOWN));
     assertThat(rig.decide(rig.firstSending(createTopic("one"))))
         .containsExactly(new ControllerReply.NotNow());
 
-    rig.decide(new ControllerRequest.Checkpointed(holder, rig.cache.version(), null, ControllerRequest.Ends.UNKNOWN));
+    rig.decide(
+        new ControllerRequest.Checkpointed(
+            holder, rig.cache.version(), null, ControllerRequest.Ends.UNKNOWN));
     assertThat(rig.submit(createTopic("one"))).containsExactly(Verdict.DONE);
   }
 }

@@ -1,18 +1,18 @@
 package dev.keelson.cluster;
 
-import java.util.stream.IntStream;
-import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.cluster.metadata.Metadata;
-import dev.keelson.partition.ReadResult;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.ReadResult;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A stream is deleted and made again, under readers that know only its name. */

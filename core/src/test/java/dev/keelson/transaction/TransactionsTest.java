@@ -453,6 +453,27 @@ class TransactionsTest {
   }
 
   @Test
+  void aStreamThatIsDeletedWhileCleanupIsPausedIsOwedNoMarker() {
+    use(Simulation.ofNodes(5));
+    placeOrdersOn(List.of(4));
+    List.of(1, 2, 3).forEach(node -> cluster.node(node).crash());
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recoverWithoutResuming(cluster.node(4), Recoveries.Scope.ALL);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    via = nodes.connect(cluster.node(4));
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    write(holder, 0, "order");
+
+    var id = requireNonNull(cluster.metadata().topic("placed")).id();
+    cluster.submit(new Command.DeleteTopics(List.of(id)));
+    end(holder, true);
+    cluster.runFor(seconds(30));
+
+    assertThat(lasting()).isEmpty();
+  }
+
+  @Test
   void aSurvivingPartitionAbortsNothingWhileItsCoordinatorsTopicMayReturn() {
     use(Simulation.ofNodes(5));
     placeOrdersOn(List.of(4));

@@ -155,6 +155,9 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
+  public void setAdministrator(String user) {}
+
+  @Override
   public void onLeaderChange(LongConsumer listener) {
     leaderListeners.add(listener);
   }

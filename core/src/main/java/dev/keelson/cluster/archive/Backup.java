@@ -1,13 +1,13 @@
 package dev.keelson.cluster.archive;
 
-import dev.keelson.partition.ReplicaManager;
-import dev.keelson.partition.RecoveryPoint;
-import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.Origin;
 import dev.keelson.cluster.archive.MetadataFolder.Mark;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.cluster.placement.NameEnds;
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.ReplicaManager;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -103,8 +103,11 @@ record Backup(
         ValueFamily.CLAIMED_IDS.key(ValueFamily.ONLY), ValueFamily.CLAIMED_IDS.encode(unusedId));
     int lostEpochs =
         RecoveryPoint.EPOCH_GAP
-            + NameEnds.lostEpochs(metadata, metadata.placement(ReplicaManager.CONTROLLER_PARTITION));
-    values.put(ValueFamily.USED_NAMES.key("any"), ByteBuffer.allocate(Integer.BYTES).putInt(0, lostEpochs));
+            + NameEnds.lostEpochs(
+                metadata, metadata.placement(ReplicaManager.CONTROLLER_PARTITION));
+    values.put(
+        ValueFamily.USED_NAMES.key("any"),
+        ByteBuffer.allocate(Integer.BYTES).putInt(0, lostEpochs));
     return values;
   }
 }

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -74,6 +75,8 @@ public final class Controller {
   /** By partition id, or -1 if no leader has announced itself. */
   private final LongToIntFunction announcedEpoch;
 
+  private final Supplier<String> administrator;
+
   private final IdClaims idClaims;
   private final RollCall rollCall;
   private final Absences absences;
@@ -107,7 +110,9 @@ public final class Controller {
       Leaders leaders,
       Consumer<MetadataDelta> loneRuns,
       Absences absences,
+      Supplier<String> administrator,
       ClusterSettings settings) {
+    this.administrator = administrator;
     this.loop = loop;
     this.leadership = leadership;
     this.cache = cache;
@@ -217,7 +222,7 @@ public final class Controller {
                           new AuditRecorder(delta, loop.wallMillis()));
                   merge(
                       isUnmerged && cache.version() == version
-                          ? logic.merge(theirs)
+                          ? logic.merge(theirs, administrator.get())
                           : Collections.emptyIterator(),
                       delta,
                       version,

@@ -126,9 +126,9 @@ final class ControllerLogic {
   }
 
   /** See {@link HistoryMerge}. This is in place of all else, {@link #begin} included. */
-  Iterator<Runnable> merge(Metadata theirs) {
+  Iterator<Runnable> merge(Metadata theirs, String administrator) {
     return new HistoryMerge(delta, audit, deletions, theirs)
-        .steps()
+        .steps(administrator)
         .then(
             () -> {
               delta.add(theirs.cleanupGrantedToAll(delta.version()));
@@ -483,6 +483,7 @@ final class ControllerLogic {
     deletions.delete(topic);
     delta.add(usedName);
     ReturnedStreams.onDeletion(topic, delta);
+    PausedCleanup.onDeletion(delta, topic);
     if (!TopicSettings.DEFAULT.keepsAsMuchAs(topic.settings())) {
       deletedTopics.remember(topic.name());
     }

@@ -212,7 +212,9 @@ public sealed interface ControllerRequest {
       case Checkpointed(int node, long version, var incarnation, Ends ends) ->
           out.constant(Kind.CHECKPOINTED)
               .number(node)
-              .number(version).ignorable(1, incarnation, null, out::number).ignorable(2, ends, Ends.UNKNOWN, known -> known.write(out));
+              .number(version)
+              .ignorable(1, incarnation, null, out::number)
+              .ignorable(2, ends, Ends.UNKNOWN, known -> known.write(out));
     }
     return out.end().written();
   }
@@ -246,7 +248,11 @@ public sealed interface ControllerRequest {
                   in.list(() -> in.end(new Change.CleanupEnded(in.number(), in.list(in::number)))));
           case MERGE -> Merge.read(in);
           case CHECKPOINTED ->
-              new Checkpointed(in.integer(), in.number(), in.tagged(1, in::integer), in.tagged(2, () -> Ends.read(in), Ends.UNKNOWN));
+              new Checkpointed(
+                  in.integer(),
+                  in.number(),
+                  in.tagged(1, in::integer),
+                  in.tagged(2, () -> Ends.read(in), Ends.UNKNOWN));
         };
     return in.end(request);
   }

@@ -1,10 +1,9 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.cluster.placement.NameEnds;
-import dev.keelson.cluster.controller.ControllerRequest.Ends;
 import static dev.keelson.cluster.metadata.ValueFamily.DEAD_NODES;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.cluster.controller.ControllerRequest.Ends;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.PendingDeletion;
 import dev.keelson.cluster.metadata.Hash;
@@ -14,6 +13,7 @@ import dev.keelson.cluster.metadata.PendingDeletions;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -69,7 +69,7 @@ final class HistoryMerge {
   /**
    * The work, as short steps. The committed metadata must not change until all have run in order.
    */
-  Steps steps() {
+  Steps steps(String administrator) {
     var keys = new TreeSet<String>();
     var steps = new Steps();
     for (Metadata side : List.of(theirs, ours)) {
@@ -88,6 +88,7 @@ final class HistoryMerge {
         .forEach(theirs::topics, this::mergeTopic)
         .then(this::moveOvertakenRecords)
         .forEach(() -> keys, this::mergeValue)
+        .then(() -> keepAPasswordFor(administrator))
         .forEach(ours::topics, this::listIfDeleted)
         .then(this::finish);
   }
@@ -333,6 +334,20 @@ final class HistoryMerge {
       }
       case DENIAL -> noteValue(key, their, their != null);
       case LISTED -> noteValue(key, their, false);
+    }
+  }
+
+  /**
+   * The one right that is taken. With no stored password the administrator's first would count
+   * again, and nobody else could set a new one. So the newer password replaces the one it revoked.
+   */
+  private void keepAPasswordFor(String administrator) {
+    String prefix = AccountKeys.USERS + administrator + "/";
+    Map<String, ByteBuffer> before = ours.values(prefix);
+    if (before.keySet().stream().noneMatch(delta::hasValue)) {
+      Map<String, ByteBuffer> newer = theirs.values(prefix);
+      report.removeIf(item -> item.target().startsWith(prefix));
+      (newer.isEmpty() ? before : newer).forEach((key, value) -> noteValue(key, value, true));
     }
   }
 

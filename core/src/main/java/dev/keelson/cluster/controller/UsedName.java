@@ -1,16 +1,16 @@
 package dev.keelson.cluster.controller;
 
-import dev.keelson.cluster.metadata.Hash;
-import dev.keelson.schema.Feature;
-import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.function.LongToIntFunction;
 

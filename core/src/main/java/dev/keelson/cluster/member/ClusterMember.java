@@ -97,6 +97,7 @@ public final class ClusterMember implements Cluster {
   private final AddressFinder addresses;
   private final CleanupBarrier cleanupBarrier;
   private @Nullable Controller controller;
+  private volatile String administrator = "";
   private List<Integer> down = List.of();
   private long historyId;
   private boolean caughtUp;
@@ -296,6 +297,11 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
+  public void setAdministrator(String user) {
+    administrator = user;
+  }
+
+  @Override
   public void onLeaderChange(LongConsumer listener) {
     gossip.leaders().onChange(listener);
   }
@@ -492,6 +498,7 @@ public final class ClusterMember implements Cluster {
               lastLeaders(),
               strayHistory::contribute,
               peers.absences(),
+              () -> administrator,
               settings);
     }
   }

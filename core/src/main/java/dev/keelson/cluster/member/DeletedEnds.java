@@ -2,9 +2,10 @@ package dev.keelson.cluster.member;
 
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.PendingDeletions;
-import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
+
 /** How far this node's replicas of deleted streams had got, until the controller has been told. */
 final class DeletedEnds {
   private final Map<Long, Long> nameHashesByPartition = new HashMap<>();

@@ -1,12 +1,12 @@
 package dev.keelson.cluster.member;
 
-import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.History;
 import dev.keelson.cluster.Migration;
 import dev.keelson.cluster.PausedCleanup;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.ControllerRequest.ForgottenSlot;
+import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Placement;
@@ -361,7 +361,8 @@ final class ReplicaReconciler {
                 : PausedCleanup.policyOf(topic, cache.metadata()),
             placement.recovery(),
             topic == null ? 1 : topic.settings().minInSyncReplicas());
-    return new WantedReplica(assignment, slot.generation(), topic == null ? 0 : Hash.of(topic.name()));
+    return new WantedReplica(
+        assignment, slot.generation(), topic == null ? 0 : Hash.of(topic.name()));
   }
 
   /**
@@ -464,7 +465,8 @@ final class ReplicaReconciler {
   private Optional<ControllerRequest> nextDeletionReport() {
     return cache.metadata().pendingDeletions().awaits(self, appliedVersion)
         ? Optional.of(
-            new ControllerRequest.Checkpointed(self, appliedVersion, incarnation.getAsInt(), ends.report()))
+            new ControllerRequest.Checkpointed(
+                self, appliedVersion, incarnation.getAsInt(), ends.report()))
         : Optional.empty();
   }
 

@@ -376,14 +376,16 @@ public final class Metadata implements ValueFamily.Values {
   /**
    * Whether the partition's {@linkplain #fateOf fate} is {@code GONE}, so that what is remembered
    * about it may be dropped. While cleanup is paused, a merge may yet bring back a partition that a
-   * recovery of the controller lacks.
+   * recovery of the controller lacks, unless this history has had it and deleted it.
    */
   public boolean isGone(long partitionId) {
     if (!isDeleted(partitionId) || ValueFamily.RESTORING.has(this, ValueFamily.ONLY)) {
       return false;
     }
     Long firstNewId = ValueFamily.PAUSE.get(this, ValueFamily.ONLY);
-    return firstNewId == null || partitionId >= firstNewId;
+    return firstNewId == null
+        || partitionId >= firstNewId
+        || ValueFamily.PAUSED_SETTINGS.has(this, partitionId);
   }
 
   /**

@@ -1,26 +1,27 @@
 package dev.keelson.cluster.placement;
 
-import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.partition.ReplicaManager;
-import dev.keelson.partition.RecoveryPoint;
-import dev.keelson.cluster.metadata.ValueFamily;
-import dev.keelson.schema.Feature;
 import dev.keelson.cluster.metadata.Hash;
-import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Metadata;
-import org.jspecify.annotations.Nullable;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.ReplicaManager;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where the offsets of deleted streams ended. A new partition begins beyond those of its name, so
  * that a reader which keeps only a name and an offset skips nothing.
  *
- * <p>Names are divided among the hashes of {@link Metadata#usedNameHash}. Each hash keeps its latest
- * names apart, and one end for all its older ones. Ends are stored less the {@linkplain #lostOffsets
- * offsets that may have been lost}, so a recovery or a restore raises them all.
+ * <p>Names are divided among the hashes of {@link Metadata#usedNameHash}. Each hash keeps its
+ * latest names apart, and one end for all its older ones. Ends are stored less the {@linkplain
+ * #lostOffsets offsets that may have been lost}, so a recovery or a restore raises them all.
  */
 public final class NameEnds {
   /** The guess for how far a partition has got, if no replica can tell. */
@@ -102,8 +103,8 @@ public final class NameEnds {
   }
 
   /**
-   * A recovery of the controller or a restore may have lost a stream of any name. Each adds at least
-   * {@link RecoveryPoint#EPOCH_GAP} to this.
+   * A recovery of the controller or a restore may have lost a stream of any name. Each adds at
+   * least {@link RecoveryPoint#EPOCH_GAP} to this.
    */
   public static int lostEpochs(ValueFamily.Values values, @Nullable Placement controller) {
     return epochIn(ValueFamily.USED_NAMES.get(values, "any"))

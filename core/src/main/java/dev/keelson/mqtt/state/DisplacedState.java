@@ -37,13 +37,31 @@ record DisplacedState(Loop loop, Cluster cluster, Partitions partitions, LeaderH
             .toList();
   }
 
-  /** Gives the last value of each key, unless the leadership ends first. */
+  /**
+   * Gives the last value of each key, unless the leadership ends first. A key that the leader's own
+   * log has written or removed is left out, since that is newer.
+   */
   void read(long partitionId, Consumer<NavigableMap<ByteBuffer, ByteBuffer>> done) {
     var found = new TreeMap<ByteBuffer, ByteBuffer>();
-    read(partitionId, 0, found, () -> done.accept(found));
+    Consumer<RecordReader.Fields> put =
+        record -> {
+          ByteBuffer value = record.value();
+          found.compute(
+              copyOf(requireNonNull(record.key())), (_, _) -> value == null ? null : copyOf(value));
+        };
+    Consumer<RecordReader.Fields> remove = record -> found.remove(requireNonNull(record.key()));
+    read(
+        partitionId,
+        0,
+        put,
+        () -> read(leadership.partitionId(), 0, remove, () -> done.accept(found)));
   }
 
-  private void read(long id, long from, NavigableMap<ByteBuffer, ByteBuffer> found, Runnable done) {
+  private static ByteBuffer copyOf(ByteBuffer bytes) {
+    return ByteBuffer.wrap(Utils.toArray(bytes));
+  }
+
+  private void read(long id, long from, Consumer<RecordReader.Fields> found, Runnable done) {
     partitions.read(
         id,
         from,
@@ -68,14 +86,10 @@ record DisplacedState(Loop loop, Cluster cluster, Partitions partitions, LeaderH
         });
   }
 
-  private static void apply(ByteBuffer batch, NavigableMap<ByteBuffer, ByteBuffer> found) {
+  private static void apply(ByteBuffer batch, Consumer<RecordReader.Fields> found) {
     try (RecordReader records = RecordReader.ofStored(batch)) {
       while (records.next()) {
-        RecordReader.Fields fields = records.fields();
-        ByteBuffer value = fields.value();
-        found.compute(
-            ByteBuffer.wrap(Utils.toArray(requireNonNull(fields.key()))),
-            (_, _) -> value == null ? null : ByteBuffer.wrap(Utils.toArray(value)));
+        found.accept(records.fields());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,6 +1,5 @@
 package dev.keelson.partition.host;
 
-import java.util.LinkedHashMap;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Loops;
 import dev.keelson.loop.MemoryAccount;
@@ -41,6 +40,7 @@ import dev.keelson.raft.Raft;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -387,10 +387,10 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     this.<Map<Long, Long>>askShards(
         (shard, reply) -> reply.accept(shard.deleteUnassigned(version, generations, recoveries)),
         deleted -> {
- var all = new LinkedHashMap<Long, Long>();
- deleted.forEach(all::putAll);
- done.accept(all);
- });
+          var all = new LinkedHashMap<Long, Long>();
+          deleted.forEach(all::putAll);
+          done.accept(all);
+        });
   }
 
   @Override

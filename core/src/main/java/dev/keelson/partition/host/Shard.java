@@ -1,6 +1,5 @@
 package dev.keelson.partition.host;
 
-import java.util.LinkedHashMap;
 import dev.keelson.loop.Nanos;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.Slices;
@@ -53,6 +52,7 @@ import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,6 +1,5 @@
 package dev.keelson.partition.replica;
 
-import dev.keelson.partition.state.PartitionCommand;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Loop;
@@ -16,6 +15,7 @@ import dev.keelson.partition.archive.TieredLog;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.EndingsRoom;
 import dev.keelson.partition.state.ForgottenBelow;
+import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.identity.Absences;

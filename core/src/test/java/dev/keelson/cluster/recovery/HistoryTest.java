@@ -260,6 +260,25 @@ class HistoryTest {
     assertThat(reported()).contains("taken: DeleteValue " + EVE, "listed: PutValue " + EVE);
   }
 
+  /** With none stored, the first password in the nodes' files would count again. */
+  @Test
+  void theAdministratorGetsTheNewerPasswordAndIsNeverLeftWithNone() {
+    beforeTheCut = () -> put(EVE);
+    recoverFromALogWith(
+        whileCutOff(() -> new Command.PutValue(EVE, ByteBuffer.allocate(77), false)),
+        () ->
+            cluster.submit(
+                cluster.node(4), new Command.PutValue(EVE, ByteBuffer.allocate(99), false)),
+        true);
+    cluster.nodes().stream()
+        .filter(SimNode::isRunning)
+        .forEach(node -> node.core().cluster().setAdministrator("eve"));
+    startTheRest();
+
+    assertThat(cluster.metadata().value(EVE)).isEqualTo(ByteBuffer.allocate(99));
+    assertThat(reported()).contains("taken: PutValue " + EVE);
+  }
+
   @Test
   void aPasswordThatCommittedInPlaceOfAnotherRevokesThatOneAndIsListed() {
     beforeTheCut = () -> put(EVE);

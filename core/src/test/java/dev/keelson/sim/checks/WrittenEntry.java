@@ -31,7 +31,6 @@ public final class WrittenEntry {
   /** Whether any entry up to this one has messages. A namesake begins with a gap. */
   private final boolean hasMessagesSoFar;
 
-
   /** An upper bound on the bytes that a store needs for the log up to this entry. */
   public final long endBytes;
 

@@ -1,11 +1,11 @@
 package dev.keelson.kafka.fetch;
 
-import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.dialect.Quirk;
-import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.kafka.network.Call;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.state.TransactionalBatches;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,10 @@ record EmptyRange(long fromOffset, long toOffset, int leaderEpoch) {
 
   /** A batch that takes a consumer to the end of the range. */
   ByteBuffer batch(Form form) {
-    ByteBuffer payload = form == Form.MARKER ? Payload.of(0, TransactionalBatches.marker(OF_NOBODY, false, 0)) : BatchFilter.INSTANCE.placeholder(toOffset);
+    ByteBuffer payload =
+        form == Form.MARKER
+            ? Payload.of(0, TransactionalBatches.marker(OF_NOBODY, false, 0))
+            : BatchFilter.INSTANCE.placeholder(toOffset);
     Payload.stamp(payload, toOffset - 1, leaderEpoch);
     return Payload.batch(payload);
   }

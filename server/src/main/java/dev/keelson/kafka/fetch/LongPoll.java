@@ -322,7 +322,9 @@ final class LongPoll {
     if (current.mayOmit() && current.listed() != null) {
       listed.removeIf(cursor -> !cursor.hasAnswer());
     }
-    boolean replays = chooseBatches(EmptyRange.Form.of(current.call()), Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
+    boolean replays =
+        chooseBatches(
+            EmptyRange.Form.of(current.call()), Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
     replaying = replays && prompt;
     if (!toReport.isEmpty()) {
       // The next fetch's rounds will take up a part of the interval too.

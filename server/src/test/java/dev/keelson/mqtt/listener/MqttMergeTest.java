@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static io.netty.handler.codec.mqtt.MqttVersion.MQTT_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.sim.SimNode;
@@ -18,6 +19,41 @@ class MqttMergeTest {
 
   @Test
   void sessionsAndRetainedMessagesReturnThoughAClientCameBeforeTheirNodes() {
+    mergeAfter(() -> mqtt.connect(4, Packets.resume(MQTT_5, "other").build()).soon());
+
+    assertThat(mqtt.connect(1).subscribe(1, "orders/limit").soon())
+        .as("the retained messages")
+        .containsExactly("PUBLISH orders/limit 80");
+    assertThat(truck().soon()).containsExactly("PUBLISH orders/7 return");
+  }
+
+  @Test
+  void sessionThatItsClientHasEndedSinceTheRecoveryDoesNotReturn() {
+    mergeAfter(
+        () ->
+            mqtt.connect(4, Packets.connect(MQTT_5, "truck").build())
+                .send(MqttMessage.DISCONNECT)
+                .soon());
+
+    assertThat(truck().soon()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(id = "OP12b", failsWith = "the old session's message")
+  void sessionReturnsThoughItsOwnClientCameBeforeItsNodes() {
+    mergeAfter(
+        () ->
+            mqtt.connect(4, Packets.resume(MQTT_5, "truck").build())
+                .send(MqttMessage.DISCONNECT)
+                .soon());
+
+    assertThat(truck().soon())
+        .as("the old session's message")
+        .containsExactly("PUBLISH orders/7 return");
+  }
+
+  /** A recovery lacks all of MQTT's state, until its nodes return. */
+  private void mergeAfter(Runnable meanwhile) {
     cluster.runFor(seconds(3));
     List<SimNode> ignorant = cluster.nodes().subList(3, 5);
     ignorant.forEach(SimNode::crash);
@@ -31,15 +67,9 @@ class MqttMergeTest {
     cluster.runFor(seconds(5));
     new Operator(cluster).recoverWithoutResuming(cluster.node(4), Recoveries.Scope.ALL);
     cluster.runFor(seconds(5));
-    mqtt.connect(4, Packets.resume(MQTT_5, "other").build()).soon();
-
+    meanwhile.run();
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(20));
-
-    assertThat(mqtt.connect(1).subscribe(1, "orders/limit").soon())
-        .as("the retained messages")
-        .containsExactly("PUBLISH orders/limit 80");
-    assertThat(truck().soon()).containsExactly("PUBLISH orders/7 return");
   }
 
   private SimMqttClient truck() {
