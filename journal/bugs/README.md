@@ -413,6 +413,7 @@ Models found these, as testers.
 - [TG3: One plain message leaves numbered ones in single file](tg3-numbered-in-single-file.md)
 - [TG4: Connections from before the raise have no fence](tg4-raise-leaves-connections-unfenced.md)
 - [TG6: A steady reader of large messages is evicted](tg6-steady-reader-evicted.md)
+- [J3 and others: What stays open after recoveries and retries](j3-left-open-after-recoveries.md)
 - [TE5: A merge brings back the administrator's first password](te5-merge-revives-first-password.md)
 - [TF1: While cleanup is paused, a deletion holds a transaction and the backup](tf1-marker-owed-to-deleted-stream.md)
 - [TF3: A merge revives ended sessions, and publishes their wills](tf3-merge-revives-ended-sessions.md)

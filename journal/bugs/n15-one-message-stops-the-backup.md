@@ -18,4 +18,4 @@ By reading, the task also stops at a message that unpacks to over 9 MB.
 **Cost.** Compression adds about 33 bytes to a megabyte that does not compress, so such a message within that much of its stream's limit now stops the task, as a tester of the fix showed (`messageThatCompressionTakesOverTheLimitIsCopied`, expected to fail).
 The fix is kept, since without it every compressed message that unpacks beyond the limit does. A node that took such a batch would pass the limit that its readers rely on.
 
-**Closed for backups.** [The bucket is the backup](../backup-and-restore.md) now, so the recipe with MirrorMaker has gone, and `BackupIT` with it.
+**Closed for backups.** [The bucket is the backup](../backup-and-restore.md) now, so the recipe with MirrorMaker has gone, and `BackupIT` with it. It stays open for migrations, where `MirrorMakerIT.messageWithNoKeyFromBeforeCompactionIsCopied` is expected to fail.

@@ -16,4 +16,4 @@ The rest would take a policy class of our own on MirrorMaker's class path, and n
 
 **Cost.** None.
 
-**Closed for backups.** [The bucket is the backup](../backup-and-restore.md) now, so the recipe with MirrorMaker has gone, and `BackupIT` with it.
+**Closed for backups.** [The bucket is the backup](../backup-and-restore.md) now, so the recipe with MirrorMaker has gone, and `BackupIT` with it. It stays open for migrations, where `MirrorMakerIT.topicNamedLikeHeartbeatsKeepsItsName` is expected to fail.

@@ -4,6 +4,8 @@
 
 **How it shows.** A device's numbers 0 to 39 went to three partitions. A restore or a recovery ends one of them at number 19, and keeps 39 in another. Number 40 follows on, and is saved with no word of a gap.
 
+Likewise, a resend whose original has expired gets `sequence-used` with the highest number of any partition, which lies beyond the lost ones.
+
 **Cause.** [A partition sees only some of a device's numbers](../keyed-numbering.md), so none knows that one is missing.
 
 | option | why not |

@@ -1,5 +1,6 @@
 package dev.keelson.core;
 
+import dev.keelson.cluster.recovery.LostPartitions;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
@@ -93,6 +94,7 @@ public final class Core {
     cluster = member;
     setAsideFiles =
         archive == null ? store.setAsideFiles() : archive.withGivenUpObjects(store.setAsideFiles());
+    new LostPartitions(loop, cluster, replicas).watch();
     new WrongArchiveMark(loop, cluster, archive);
     cutSteps = new CutSteps(loop, links, cluster, replicas, archive);
     if (archive != null) {

@@ -46,6 +46,9 @@ public interface LeaderHandle {
   /** Those of these producer IDs that the partition knows as self-named, as a device's are. */
   void selfNamedAmong(List<Long> producerIds, Consumer<List<Long>> done);
 
+  /** The most partitions over which keys have been spread, as the log has it. */
+  void spread(Consumer<Integer> done);
+
   /** The oldest first. */
   void openTransactions(Consumer<List<Transaction.Open>> done);
 

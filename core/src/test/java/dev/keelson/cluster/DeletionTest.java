@@ -1,5 +1,7 @@
 package dev.keelson.cluster;
 
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.KnownBug;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.cluster.Stories.createTopic;
 import static dev.keelson.loop.Nanos.millis;
@@ -71,6 +73,25 @@ class DeletionTest {
 
     assertThat(createAgain()).isEqualTo(DONE);
     assertThat(cluster.nanos() - beganNanos).isLessThan(seconds(1));
+  }
+
+  /** To that node this is the same as a controller that is down, when it must serve. */
+  @Test
+  @KnownBug(id = "J10", failsWith = "the publish is acknowledged")
+  void cutOffNodeAcknowledgesNothingOnceItsStreamsDeletionIsPending() {
+    var alone = new Command.NewTopic("alone", 1, 1, TopicSettings.DEFAULT, List.of(List.of(3)));
+    Simulation three = Simulation.ofNodes(3).withTopics(List.of(alone));
+    three.runFor(seconds(3));
+    var id = requireNonNull(three.metadata().topic("alone")).id();
+    three.node(3).host().isolate();
+    three.runFor(seconds(3));
+    three.submit(three.node(1), new Command.DeleteTopics(List.of(id)));
+
+    var publish = new Publish(three, requireNonNull(three.node(3).metadata().topic(id)).partitionId(0), null, 1);
+    publish.send(three.node(3), List.of(new byte[1]));
+    three.runFor(seconds(3));
+
+    assertThat(publish.isSaved()).as("the publish is acknowledged").isFalse();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.keelson.door;
 
+import dev.keelson.cluster.Recoveries;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -76,6 +77,44 @@ class KeyedPublishTest {
   }
 
   @Test
+  @KnownBug(id = "J13", failsWith = "the answer to a true retry")
+  void aRetryIsADuplicateThoughItsOriginalHasExpired() {
+    String[] batch = {"parcel-7=left", "parcel-7=arrived"};
+    stream.connect(1).publish(0, batch);
+    stream.cluster.trimBefore(stream.topic().partitionId(5), 2);
+    stream.cluster.runFor(seconds(60));
+
+    assertThat(stream.connect(2).publish(0, batch))
+        .as("the answer to a true retry")
+        .isInstanceOf(Duplicate.class);
+  }
+
+  @Test
+  @KnownBug(id = "J14", failsWith = "the answer to another message")
+  void aNumberThatIsReusedWithAKeyOfAnotherPartitionIsRefused() {
+    stream.connect(1).publish(0, "parcel-7=monday");
+
+    assertThat(stream.connect(2).publish(0, "parcel-8=tuesday"))
+        .as("the answer to another message")
+        .isInstanceOf(Reused.class);
+  }
+
+  @Test
+  @KnownBug(id = "J22", failsWith = "a partition's numbers")
+  void aBatchThatIsSavedInPartKeepsItsOrderThoughPartitionsAreAdded() {
+    savePartOfTheScans();
+    stream.growTo(7);
+    stream.connect(2).publish(0, SCANS);
+
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
+    for (int partition = 0; partition < 7; partition++) {
+      assertThat(stream.read(partition).stream().map(List.of(SCANS)::indexOf).toList())
+          .as("a partition's numbers")
+          .isSorted();
+    }
+  }
+
+  @Test
   void aRetryIsToldTheOffsetOfItsOriginalWithinABatch() {
     stream.connect(1).publish(0, SCANS);
 
@@ -138,6 +177,17 @@ class KeyedPublishTest {
 
   @Test
   void aBatchThatIsSavedInPartIsNeverSaidToBeSavedUpToItsHighestNumber() {
+    savePartOfTheScans();
+
+    assertThat(stream.connect(2).publish(40, "parcel-7=next")).isInstanceOf(Refusal.class);
+    for (int i = 0; i < SCANS.length; i += 2) {
+      assertThat(stream.connect(2).publish(i, SCANS[i], SCANS[i + 1]))
+          .isInstanceOfAny(Saved.class, Duplicate.class);
+    }
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
+  }
+
+  private void savePartOfTheScans() {
     SimNode entrance = stream.cluster.node(1);
     stream.connect(1).send(Numbering.of("user", "truck", 0), List.of(SCANS), _ -> {});
     long id =
@@ -150,13 +200,6 @@ class KeyedPublishTest {
     entrance.crash();
     stream.cluster.runFor(millis(1_500));
     assertThat(stream.readAll()).hasSizeBetween(1, 39);
-
-    assertThat(stream.connect(2).publish(40, "parcel-7=next")).isInstanceOf(Refusal.class);
-    for (int i = 0; i < SCANS.length; i += 2) {
-      assertThat(stream.connect(2).publish(i, SCANS[i], SCANS[i + 1]))
-          .isInstanceOfAny(Saved.class, Duplicate.class);
-    }
-    assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
   }
 
   /** Of the 40 scans, the partition loses those from number 20 on. */
@@ -196,6 +239,21 @@ class KeyedPublishTest {
     assertThat(stream.connect(2).publish(40, "parcel-7=next"))
         .as("the answer to the next number")
         .isInstanceOf(OutOfSequence.class);
+  }
+
+  @Test
+  @KnownBug(id = "N71", failsWith = "where the device is to go on")
+  void aResendOfAnExpiredMessageDoesNotSendItsDevicePastLostOnes() {
+    int homeOfFirst = Home.of("parcel-0".getBytes(UTF_8), 3).partition();
+    restoreWithOnePartitionBehind((homeOfFirst + 1) % 3);
+    List<String> kept = stream.readAll();
+    int firstLost =
+        IntStream.range(0, 40).filter(i -> !kept.contains(SCANS[i])).findFirst().orElseThrow();
+    stream.cluster.trimBefore(stream.topic().partitionId(homeOfFirst), 1);
+
+    var used = (Outcome.Used) stream.connect(2).publish(0, SCANS[0]);
+
+    assertThat(used.next()).as("where the device is to go on").isLessThanOrEqualTo(firstLost);
   }
 
   @Test
@@ -289,17 +347,20 @@ class KeyedPublishTest {
     cluster.node(2).wipe();
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(5));
-    new Operator(cluster).recover(survivor);
+    new Operator(cluster).recoverWithoutResuming(survivor, Recoveries.Scope.ALL);
     cluster.runFor(seconds(10));
     assertThat(stream.topic().partitions()).isEqualTo(2);
   }
 
   @Test
-  @KnownBug(id = "N72", failsWith = "yet to hear of partitions")
   void numberedPublishesGoOnAfterARecoveryHasLostAddedPartitions() {
     loseAnAddedPartitionInARecoveryOfTheController();
 
-    assertThat(stream.connect(3).publish(0, SCANS[0])).isInstanceOf(Outcome.class);
+    new Operator(stream.cluster).resumeCleanup(stream.cluster.node(3));
+    stream.cluster.runFor(seconds(3));
+
+    assertThat(stream.connect(3).publish(0, SCANS)).isInstanceOf(Saved.class);
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
   }
 
   @Test

@@ -364,6 +364,17 @@ class RestartRuleTest extends OnePartition {
   }
 
   @Test
+  @KnownBug(id = "J7", failsWith = "the last copy")
+  void lastCopyOfASavedMessageIsKeptOnAFullDisk() {
+    goOnWithoutTheParcelAfter(SimNode::cutPower);
+    leader.disk().setCapacityBytes(leader.disk().usedBytes() + (1 << 20));
+    leader.start();
+    cluster.runFor(seconds(120));
+
+    assertThat(Operator.discardedOn(leader)).as("the last copy").contains(PARCEL);
+  }
+
+  @Test
   @KnownBug(id = "L2", failsWith = "the stream and what was returned")
   void savedMessageStaysReadableThoughAMachineGoesBackWithItsMemory() {
     goOnWithoutTheParcelAfter(SimNode::cutPower);

@@ -473,6 +473,36 @@ class TransactionsTest {
     assertThat(lasting()).isEmpty();
   }
 
+  /** The decision is only in set-aside files of the coordinators' topic, which nothing reads. */
+  @Test
+  @KnownBug(id = "J4", failsWith = "the committed message")
+  void aCommitStaysWholeThoughARecoveryGaveUpItsDecision() {
+    placeOrdersOn(List.of(3));
+    Holder holder = init("a", TIMEOUT_MILLIS);
+    write(holder, 0, "credit");
+    long credits = orders;
+    orders = cluster.partitionOf("orders");
+    write(holder, 0, "debit");
+    cluster.runFor(seconds(1));
+    cluster.node(3).crash();
+    cluster.runFor(seconds(3));
+    via.ask(new TransactionRequest.End(holder, true, true, Origin.NONE), _ -> {});
+    cluster.runFor(seconds(2));
+    assertThat(read()).containsExactly("debit");
+    List.of(1, 2).forEach(node -> cluster.node(node).crash());
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    new Operator(cluster).recover(cluster.node(3));
+
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(90));
+
+    orders = credits;
+    assertThat(cluster.metadata().topic("placed.returned") != null || read().contains("credit"))
+        .as("the committed message is in its stream, or has returned")
+        .isTrue();
+  }
+
   @Test
   void aSurvivingPartitionAbortsNothingWhileItsCoordinatorsTopicMayReturn() {
     use(Simulation.ofNodes(5));

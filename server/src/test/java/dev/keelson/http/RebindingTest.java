@@ -1,5 +1,6 @@
 package dev.keelson.http;
 
+import dev.keelson.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.sim.Simulation;
@@ -45,6 +46,17 @@ class RebindingTest {
   void clientThatIsNoBrowserMaySendOneWord() {
     assertThat(status("GET /v1/streams/scans", "x", "")).isEqualTo(200);
     assertThat(status("GET /v1/streams/scans", "evil.example", "")).isEqualTo(403);
+  }
+
+  /** The proxy has removed the only sign that a page cannot hide. */
+  @Test
+  @KnownBug(id = "J34", failsWith = "the page's read")
+  void pageOfAnotherNameCannotReadThroughAProxyThatReplacesTheHost() {
+    String browser = "Accept-Encoding: gzip\r\nVia: 1.1 edge\r\n";
+
+    assertThat(status("GET /v1/streams/scans/messages?wait=0", "127.0.0.1:8080", browser))
+        .as("the page's read")
+        .isEqualTo(403);
   }
 
   @Test

@@ -320,6 +320,11 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
+    public void spread(Consumer<Integer> done) {
+      done.accept(0);
+    }
+
+    @Override
     public void openTransactions(Consumer<List<Transaction.Open>> done) {
       done.accept(List.of());
     }

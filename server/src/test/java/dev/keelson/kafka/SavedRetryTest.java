@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.only;
 import static dev.keelson.kafka.KafkaRequests.produce;
@@ -170,6 +171,22 @@ class SavedRetryTest {
 
     assertThat(outcomes).containsExactly(new Outcome.Refused(Outcome.Reason.OVERLOADED));
     assertThat(cluster.readAll("scans")).isEmpty();
+  }
+
+  /** To a node this is the same as the next test's deliberate resend. */
+  @Test
+  @KnownBug(id = "J18", failsWith = "the refused message")
+  void attemptThatIsDelayedUntilTheLimitIsRaisedStaysOutAfterARefusal() {
+    String attempt = SimHttpClient.request(ONE, LARGE, DEVICE, "Sequence: 0");
+    SimHttpClient delayed = http.connect(leader);
+    configure(SIZE);
+    assertThat(device.send(attempt).answer().status()).isEqualTo(413);
+    configure("{\"maxMessageBytes\":5000}");
+
+    delayed.send(attempt);
+    cluster.runFor(seconds(1));
+
+    assertThat(cluster.readAll("scans")).as("the refused message").isEmpty();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.keelson.clients;
 
+import org.apache.kafka.clients.producer.ProducerRecord;
+import java.util.concurrent.Callable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -45,16 +47,11 @@ class MirrorMakerIT {
   @Test
   void topicsAndAGroupMoveOverAndTheGroupGoesOnFromWhereItWas(@TempDir Path folder)
       throws Exception {
-    int port = kafkaPorts.kafka().port();
-    try (Program broker = KafkaProcesses.startBroker(folder, port, kafkaPorts.peer().port())) {
-      TopicsOf.await(
-          () -> !kafka.admin.describeCluster().nodes().get().isEmpty(), broker::toString);
+    try (Program _ = startKafka(folder)) {
       fillKafka();
       assertThat(dispatch(kafka, 800)).isEqualTo(scans(200, 1_000));
 
-      Path settings = Files.writeString(folder.resolve("mm2.properties"), settingsFromTheGuide());
-      try (Program mirror =
-          KafkaProcesses.start("org.apache.kafka.connect.mirror.MirrorMaker", settings)) {
+      try (Program mirror = startMirror(folder, settingsFromTheGuide())) {
         TopicsOf.await(() -> offsetInKeelson() == 800, mirror::toString);
         kafka.publish("scans", scans(1_000, 1_050));
         TopicsOf.await(() -> keelson.readAll("scans").size() == 850, mirror::toString);
@@ -68,34 +65,87 @@ class MirrorMakerIT {
     assertThat(dispatch(keelson, 50)).isEqualTo(scans(1_000, 1_050));
   }
 
+  /** MirrorMaker's own policy chooses the name. */
+  @Test
+  @KnownBug(id = "N34", failsWith = "the copy's name")
+  void topicNamedLikeHeartbeatsKeepsItsName(@TempDir Path folder) throws Exception {
+    try (Program _ = startKafka(folder)) {
+      kafka.create("truck-heartbeats", 1, 1, Map.of());
+      try (Program mirror = startMirror(folder, settingsFromTheGuide())) {
+        Callable<List<String>> copies =
+            () ->
+                keelson.admin.listTopics().names().get().stream()
+                    .filter(name -> name.contains("truck"))
+                    .toList();
+        TopicsOf.await(() -> !copies.call().isEmpty(), mirror::toString);
+        assertThat(copies.call()).as("the copy's name").containsExactly("truck-heartbeats");
+      }
+    }
+  }
+
+  /** Kafka's clients expect a compacted topic to refuse such a message. */
+  @Test
+  @KnownBug(id = "N15", failsWith = "the task has failed")
+  void messageWithNoKeyFromBeforeCompactionIsCopied(@TempDir Path folder) throws Exception {
+    try (Program _ = startKafka(folder)) {
+      kafka.create("photos", 1, 1, Map.of());
+      try (var producer = kafka.producer(Map.of())) {
+        producer.send(new ProducerRecord<>("photos", "no key")).get();
+      }
+      kafka.set("photos", Map.of("cleanup.policy", "compact"));
+      keelson.create("photos", 1, 3, Map.of("cleanup.policy", "compact"));
+      try (Program mirror = startMirror(folder, settingsFromTheGuide())) {
+        TopicsOf.await(
+            () -> hasFailed(mirror) || keelson.readAll("photos").size() == 1, mirror::toString);
+        assertThat(hasFailed(mirror)).as("the task has failed").isFalse();
+      }
+    }
+  }
+
   /** No answer to a producer means "skip this topic", and one task copies both. */
   @Test
   @KnownBug(id = "L9", failsWith = "the task that copies scans")
   void topicWhoseSettingsAreRefusedStopsNoOther(@TempDir Path folder) throws Exception {
-    int port = kafkaPorts.kafka().port();
-    try (Program broker = KafkaProcesses.startBroker(folder, port, kafkaPorts.peer().port())) {
-      TopicsOf.await(
-          () -> !kafka.admin.describeCluster().nodes().get().isEmpty(), broker::toString);
+    try (Program _ = startKafka(folder)) {
       kafka.create("scans", 1, 1, Map.of());
       kafka.create("accounts", 1, 1, Map.of("unclean.leader.election.enable", "true"));
       String text = settingsFromTheGuide().replace("unclean.leader.election.enable, ", "");
-      Path settings = Files.writeString(folder.resolve("mm2.properties"), text);
-      try (Program mirror =
-          KafkaProcesses.start("org.apache.kafka.connect.mirror.MirrorMaker", settings)) {
+      try (Program mirror = startMirror(folder, text)) {
         kafka.publish("scans", scans(0, 1));
         TopicsOf.await(() -> keelson.readAll("scans").size() == 1, mirror::toString);
         kafka.publish("accounts", List.of("a=1"));
 
-        Supplier<Boolean> hasFailed = () -> mirror.toString().contains("Task is being killed");
-        for (int copied = 1; copied < 50 && !hasFailed.get(); copied++) {
+        for (int copied = 1; copied < 50 && !hasFailed(mirror); copied++) {
           int count = copied + 1;
           kafka.publish("scans", scans(copied, count));
           TopicsOf.await(
-              () -> hasFailed.get() || keelson.readAll("scans").size() == count, mirror::toString);
+              () -> hasFailed(mirror) || keelson.readAll("scans").size() == count, mirror::toString);
         }
-        assertThat(hasFailed.get()).as("the task that copies scans has failed").isFalse();
+        assertThat(hasFailed(mirror)).as("the task that copies scans has failed").isFalse();
       }
     }
+  }
+
+  private Program startKafka(Path folder) throws Exception {
+    Program broker =
+        KafkaProcesses.startBroker(folder, kafkaPorts.kafka().port(), kafkaPorts.peer().port());
+    try {
+      TopicsOf.await(
+          () -> !kafka.admin.describeCluster().nodes().get().isEmpty(), broker::toString);
+      return broker;
+    } catch (AssertionError | Exception e) {
+      broker.close();
+      throw e;
+    }
+  }
+
+  private static Program startMirror(Path folder, String settings) throws Exception {
+    Path file = Files.writeString(folder.resolve("mm2.properties"), settings);
+    return KafkaProcesses.start("org.apache.kafka.connect.mirror.MirrorMaker", file);
+  }
+
+  private static boolean hasFailed(Program mirror) {
+    return mirror.toString().contains("Task is being killed");
   }
 
   /** The first scans are deleted, so that a message has another offset in each cluster. */

@@ -123,6 +123,11 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
   }
 
   @Override
+  public void spread(Consumer<Integer> done) {
+    onShard(reply -> reply.accept(replica.state().logSpread()), done);
+  }
+
+  @Override
   public void openTransactions(Consumer<List<Transaction.Open>> done) {
     onShard(reply -> reply.accept(replica.state().openTransactions()), done);
   }

@@ -460,6 +460,16 @@ class LastCopyTest {
   }
 
   @Test
+  @KnownBug(id = "J9", failsWith = "a value of that key")
+  void aKeyWhoseDamagedValueWasPassedOverStillHasAValue() {
+    aDamagedValueThatOnlyALostMessageReplacedIsPassedOverAndThatMessageIsReturned();
+
+    assertThat(cluster.readAll("scans"))
+        .as("a value of that key")
+        .anyMatch(text -> text.startsWith(keyed(3)));
+  }
+
+  @Test
   void aDamagedValueThatASavedMessageReplacedStopsNothing() {
     var shared = new ArrayList<>(keyedTexts(0, 20));
     shared.add(keyed(3) + "newer");

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.recovery;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,20 @@ class StrayFirstNodeTest {
 
     assertThat(cluster.readAll("scans")).containsExactly("before", "together", "meanwhile");
     assertThat(operator.returnedOf("scans")).containsExactly("astray");
+  }
+
+  /** It sees just what a cluster of one sees after a reboot. */
+  @Test
+  @KnownBug(id = "J8", failsWith = "the stream itself")
+  void whatTheFirstNodeAcknowledgesAstrayStaysInItsStream() {
+    SimDisk.Backup backup = backUp();
+    grow(List.of(1, 2, 3));
+    strayFrom(backup);
+    save(first, "scans", "astray");
+
+    meetAndOverrule();
+
+    assertThat(cluster.readAll("scans")).as("the stream itself").contains("astray");
   }
 
   @Test

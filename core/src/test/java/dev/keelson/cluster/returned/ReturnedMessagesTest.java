@@ -1,5 +1,6 @@
 package dev.keelson.cluster.returned;
 
+import dev.keelson.KnownBug;
 import static dev.keelson.cluster.metadata.SettingEdit.set;
 import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
 import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
@@ -82,6 +83,38 @@ class ReturnedMessagesTest {
     assertThat(operator.returnedOf(stream)).containsExactly("doomed 1", "doomed 2");
     assertThat(cluster.readAll(stream)).containsExactly("before", "after", "the end");
     assertThat(cluster.replicasOf("scans.returned")).hasSize(3);
+  }
+
+  /** To the majority, a survivor that was recovered beyond a cut looks like a dead one. */
+  @Test
+  @KnownBug(id = "J3", failsWith = "the stream itself")
+  void whatAGivenUpMajorityAcknowledgesIsInItsStream() {
+    cluster.history.mayHaveRivals = true;
+    create(TopicSettings.DEFAULT);
+    saveEverywhere("before");
+    cluster.cutOff(old());
+    recover();
+    operator.save(stream, "after");
+    saveVia(4, "acknowledged");
+
+    cluster.network().heal();
+    bringBack();
+    operator.save(stream, "the end");
+
+    assertThat(cluster.readAll(stream)).as("the stream itself").contains("acknowledged");
+  }
+
+  @Test
+  @KnownBug(id = "J20", failsWith = "the message and its retry")
+  void retryThatComesAfterAnAppendIsStoredOnce() {
+    create(TopicSettings.DEFAULT);
+    giveUp(() -> saveAsProducer(7, 0, "lost"));
+    bringBack();
+    append();
+
+    saveAsProducer(7, 0, "lost");
+
+    assertThat(cluster.readAll(stream)).as("the message and its retry").containsExactly("lost");
   }
 
   @Test

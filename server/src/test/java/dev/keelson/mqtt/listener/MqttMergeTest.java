@@ -39,6 +39,28 @@ class MqttMergeTest {
   }
 
   @Test
+  @KnownBug(id = "LE20", failsWith = "the retained message")
+  void retainedMessageThatARecoveryGaveUpReturnsWithItsDisks() {
+    Simulation three = Simulation.ofNodes(3).withStream("orders");
+    var broker = new SimMqtt(three);
+    broker.connect(1).send(Packets.message("orders/limit", "80", 1, 1).retained(true).build()).next();
+    three.runFor(seconds(2));
+    three.node(3).crash();
+    three.runFor(seconds(3));
+    broker.connect(1).send(Packets.message("orders/limit", "50", 1, 1).retained(true).build()).next();
+    three.nodes().subList(0, 2).forEach(SimNode::crash);
+    three.node(3).start();
+    three.runFor(seconds(5));
+    new Operator(three).recover(three.node(3));
+    three.nodes().forEach(SimNode::start);
+    three.runFor(seconds(30));
+
+    assertThat(broker.connect(1).subscribe(1, "orders/limit").soon())
+        .as("the retained message")
+        .containsExactly("PUBLISH orders/limit 50");
+  }
+
+  @Test
   @KnownBug(id = "OP12b", failsWith = "the old session's message")
   void sessionReturnsThoughItsOwnClientCameBeforeItsNodes() {
     mergeAfter(
