@@ -6,7 +6,7 @@
 
 **Cause.** A number that its partition lacked was taken for another key's.
 
-**Fix.** In a stream that was recovered or restored, such a number gets `sequence-used`.
+**Fix.** In a stream that was recovered or restored, such a number gets `sequence-used`. A QoS 2 message that the node numbered gets a new number instead, since a used one counts as stored there.
 
 **Cost.** A number that really is reused under another key gets that answer too there.
 

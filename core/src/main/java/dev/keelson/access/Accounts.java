@@ -56,7 +56,7 @@ public final class Accounts {
     this.cluster = cluster;
     this.administrator = administrator;
     this.wallMillis = wallMillis;
-    cluster.setAdministrator(administrator.name());
+    cluster.setMergeRules(new AccountKeys.MergeRules(administrator.name(), Fleet::sharedPartOf));
   }
 
   /** Changes whenever a user, a fleet, a rule or a revocation may have. */

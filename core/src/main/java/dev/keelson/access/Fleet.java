@@ -11,6 +11,7 @@ import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -18,6 +19,8 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
@@ -48,6 +51,11 @@ public record Fleet(List<String> authorities, NameField nameField, @Nullable Tok
   public record Tokens(String issuer, String audience, String nameClaim, List<String> keys) {
     public long anchorOf(String key) {
       return Hash.of(String.join("\n", issuer, audience, nameClaim, key));
+    }
+
+    private @Nullable Tokens among(Set<Long> anchors) {
+      List<String> kept = keys.stream().filter(key -> anchors.contains(anchorOf(key))).toList();
+      return kept.isEmpty() ? null : new Tokens(issuer, audience, nameClaim, kept);
     }
 
     private void write(Encoder out) {
@@ -130,6 +138,20 @@ public record Fleet(List<String> authorities, NameField nameField, @Nullable Tok
         && other.tokens != null
         && tokens.issuer.equals(other.tokens.issuer)
         && tokens.audience.equals(other.tokens.audience);
+  }
+
+  /** The stored fleet that trusts only what both of these stored ones do, if there is anything. */
+  public static Optional<ByteBuffer> sharedPartOf(ByteBuffer stored, ByteBuffer otherStored) {
+    Fleet one = STORED.decode(stored);
+    Map<Long, Long> keysByAnchor = one.anchors();
+    keysByAnchor.values().retainAll(STORED.decode(otherStored).anchors().keySet());
+    Set<Long> anchors = keysByAnchor.keySet();
+    var shared =
+        new Fleet(
+            one.authorities.stream().filter(each -> anchors.contains(one.anchorOf(each))).toList(),
+            one.nameField,
+            one.tokens == null ? null : one.tokens.among(anchors));
+    return shared.anchors().isEmpty() ? Optional.empty() : Optional.of(STORED.encode(shared));
   }
 
   public Command put(String name) {

@@ -2,7 +2,10 @@ package dev.keelson.cluster;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.ValueFamily;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,17 @@ public final class AccountKeys {
   /** All have the same length. */
   private static final List<String> PREFIXES =
       List.of(USERS, RULES, ValueFamily.FLEETS.prefix(), ValueFamily.REVOCATIONS.prefix());
+
+  /**
+   * What a merge must know of accounts, whose values it cannot read.
+   *
+   * @param administrator who falls back to a password in the nodes' files if none is stored
+   * @param sharedFleet gives what two stored versions of a fleet both trust, if anything
+   */
+  public record MergeRules(
+      String administrator, BiFunction<ByteBuffer, ByteBuffer, Optional<ByteBuffer>> sharedFleet) {
+    public static final MergeRules NONE = new MergeRules("", (_, _) -> Optional.empty());
+  }
 
   private AccountKeys() {}
 

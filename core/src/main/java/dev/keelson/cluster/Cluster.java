@@ -107,8 +107,8 @@ public interface Cluster {
   /** Tells {@code listener} of each partition for which a newer leader has been heard of. */
   void onLeaderChange(LongConsumer listener);
 
-  /** Names the user who falls back to a password in the nodes' files if none is stored. */
-  void setAdministrator(String user);
+  /** A secured node calls this as it starts. */
+  void setMergeRules(AccountKeys.MergeRules rules);
 
   /**
    * Has the controller carry out a command, at most once however often it must be resent. {@code

@@ -1,6 +1,5 @@
 package dev.keelson.core;
 
-import dev.keelson.cluster.recovery.LostPartitions;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
@@ -14,6 +13,7 @@ import dev.keelson.cluster.archive.StoredBackup;
 import dev.keelson.cluster.member.ClusterMember;
 import dev.keelson.cluster.member.ReturningNodes;
 import dev.keelson.cluster.member.WrongArchiveMark;
+import dev.keelson.cluster.recovery.LostPartitions;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.MemoryAccount;
 import dev.keelson.partition.Partitions;

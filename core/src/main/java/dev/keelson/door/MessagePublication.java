@@ -95,6 +95,14 @@ public abstract class MessagePublication extends Publication {
     return false;
   }
 
+  /**
+   * Whether the node chose the numbers, and gives a message another if its own is reused. It is
+   * then told so of a number that was lost, too, and never takes that for stored.
+   */
+  protected boolean mayRenumber() {
+    return false;
+  }
+
   /** Where long batches are built. */
   protected Executor workers() {
     return session.door().converting;
@@ -414,7 +422,7 @@ public abstract class MessagePublication extends Publication {
         () ->
             end(
                 outcome instanceof Outcome.Reused reused
-                        && !(reused.isOnlyMissing() && survey().mayHaveLostAny())
+                        && !(reused.isOnlyMissing() && survey().mayHaveLostAny() && !mayRenumber())
                     ? new Outcome.Reused(reused.sequence(), survey().highestNext())
                     : new Outcome.Used(survey().highestNext()));
     survey().ask(survey().allHomes(), () -> false, ifAnswered(STALE, then));

@@ -1,5 +1,6 @@
 package dev.keelson.transaction;
 
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.coordinator.StateClock;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -111,6 +112,11 @@ final class TransactionCoordinator {
   /** Any loop may ask. */
   double fullness() {
     return ids.fullness();
+  }
+
+  private boolean isDisplaced() {
+    Topic topic = markers.cluster().metadata().topicOf(leadership.partitionId());
+    return topic != null && !topic.name().equals(Topic.TRANSACTIONS);
   }
 
   private void onLoaded(Consumer<String> onDoubt) {
@@ -277,7 +283,7 @@ final class TransactionCoordinator {
   private void review(List<TransactionalId> active) {
     long nowMillis = clock.millis();
     for (TransactionalId id : active) {
-      rules.expireIfDue(id);
+      rules.expireIfDue(id, isDisplaced());
       if (id.isIdle() && nowMillis - id.savedMillis > SAVE_COMPLETION_AFTER_MILLIS) {
         ids.save(id);
       }

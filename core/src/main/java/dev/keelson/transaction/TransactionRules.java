@@ -273,8 +273,9 @@ final class TransactionRules {
     return TransactionReply.of(Errors.NONE);
   }
 
-  void expireIfDue(TransactionalId id) {
-    if (id.isOpen() && clock.millis() - id.beganMillis > id.timeoutMillis) {
+  /** No client can reach a displaced topic, so its transactions are due at once. */
+  void expireIfDue(TransactionalId id, boolean isDisplaced) {
+    if (id.isOpen() && (isDisplaced || clock.millis() - id.beganMillis > id.timeoutMillis)) {
       conclude(id, Ending.EXPIRED, inNextEpoch(id));
     }
   }

@@ -1,7 +1,5 @@
 package dev.keelson.cluster;
 
-import dev.keelson.sim.clients.Publish;
-import dev.keelson.KnownBug;
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.cluster.Stories.createTopic;
 import static dev.keelson.loop.Nanos.millis;
@@ -9,6 +7,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.ControllerRig;
@@ -22,6 +21,7 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.sim.Setup;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -87,7 +87,9 @@ class DeletionTest {
     three.runFor(seconds(3));
     three.submit(three.node(1), new Command.DeleteTopics(List.of(id)));
 
-    var publish = new Publish(three, requireNonNull(three.node(3).metadata().topic(id)).partitionId(0), null, 1);
+    var publish =
+        new Publish(
+            three, requireNonNull(three.node(3).metadata().topic(id)).partitionId(0), null, 1);
     publish.send(three.node(3), List.of(new byte[1]));
     three.runFor(seconds(3));
 

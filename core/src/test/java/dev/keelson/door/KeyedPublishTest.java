@@ -1,6 +1,5 @@
 package dev.keelson.door;
 
-import dev.keelson.cluster.Recoveries;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +10,7 @@ import dev.keelson.KnownBug;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.door.KeyedStream.Client;
 import dev.keelson.partition.BatchSender;

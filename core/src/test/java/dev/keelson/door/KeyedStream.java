@@ -67,6 +67,7 @@ final class KeyedStream {
     private final SimNode node;
     private final long processId;
     private final ClientSession session;
+    boolean mayRenumber;
 
     Client(SimNode node) {
       this.node = node;
@@ -87,7 +88,7 @@ final class KeyedStream {
 
     void send(Numbering numbers, List<String> messages, Consumer<Object> done) {
       node.<Object>request(
-          (_, reply) -> new Request(session, numbers, messages, reply).start(),
+          (_, reply) -> new Request(session, numbers, messages, mayRenumber, reply).start(),
           new Outcome.Unknown(),
           done);
     }
@@ -99,12 +100,24 @@ final class KeyedStream {
 
   private static final class Request extends MessagePublication {
     private final List<String> texts;
+    private final boolean mayRenumber;
     private final Consumer<Object> reply;
 
-    Request(ClientSession session, Numbering numbers, List<String> texts, Consumer<Object> reply) {
+    Request(
+        ClientSession session,
+        Numbering numbers,
+        List<String> texts,
+        boolean mayRenumber,
+        Consumer<Object> reply) {
       super(session, Rights.ALL, "scans", OfferedBatch.ANY_PARTITION, numbers);
       this.texts = texts;
+      this.mayRenumber = mayRenumber;
       this.reply = reply;
+    }
+
+    @Override
+    protected boolean mayRenumber() {
+      return mayRenumber;
     }
 
     @Override

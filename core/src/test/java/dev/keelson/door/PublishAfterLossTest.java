@@ -86,6 +86,9 @@ class PublishAfterLossTest {
 
     assertThat(stream.connect(2).publish(1, "truck=1")).isEqualTo(new Outcome.Used(3));
     assertThat(stream.connect(2).publish(2, "truck=other")).isEqualTo(new Outcome.Reused(2, 3));
+
+    device.mayRenumber = true; // As at QoS 2, where a used number counts as stored.
+    assertThat(device.publish(1, "truck=1")).isEqualTo(new Outcome.Reused(1, 3));
   }
 
   private static String[] keyed(int first, int count) {

@@ -425,6 +425,20 @@ class TransactionsTest {
 
   @Test
   void aCommitStaysWholeThoughARecoveryLackedItsCoordinatorAndAnotherWasMade() {
+    displaceTheCoordinatorAfter(
+        holder -> via.ask(new TransactionRequest.End(holder, true, true, Origin.NONE), _ -> {}));
+
+    assertThat(read()).containsExactly("credit");
+  }
+
+  @Test
+  void aDisplacedCoordinatorAbortsWhatNoClientCanEndAnyMore() {
+    displaceTheCoordinatorAfter(_ -> {});
+
+    assertThat(isHeldBackOn(3)).isFalse();
+  }
+
+  private void displaceTheCoordinatorAfter(Consumer<Holder> lastStep) {
     use(Simulation.ofNodes(5));
     cluster.runFor(seconds(3));
     List<SimNode> ignorant = cluster.nodes().subList(3, 5);
@@ -434,7 +448,7 @@ class TransactionsTest {
     write(holder, 0, "credit");
     cluster.node(3).crash();
     cluster.runFor(seconds(3));
-    via.ask(new TransactionRequest.End(holder, true, true, Origin.NONE), _ -> {});
+    lastStep.accept(holder);
     cluster.runFor(seconds(2));
     cluster.node(1).crash();
     cluster.node(2).crash();
@@ -448,8 +462,6 @@ class TransactionsTest {
 
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(30));
-
-    assertThat(read()).containsExactly("credit");
   }
 
   @Test

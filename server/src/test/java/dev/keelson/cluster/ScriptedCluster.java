@@ -155,7 +155,7 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
-  public void setAdministrator(String user) {}
+  public void setMergeRules(AccountKeys.MergeRules rules) {}
 
   @Override
   public void onLeaderChange(LongConsumer listener) {

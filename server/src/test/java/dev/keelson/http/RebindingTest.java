@@ -1,8 +1,8 @@
 package dev.keelson.http;
 
-import dev.keelson.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.sim.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,7 +1,5 @@
 package dev.keelson.clients;
 
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.concurrent.Callable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
@@ -14,9 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -119,7 +118,8 @@ class MirrorMakerIT {
           int count = copied + 1;
           kafka.publish("scans", scans(copied, count));
           TopicsOf.await(
-              () -> hasFailed(mirror) || keelson.readAll("scans").size() == count, mirror::toString);
+              () -> hasFailed(mirror) || keelson.readAll("scans").size() == count,
+              mirror::toString);
         }
         assertThat(hasFailed(mirror)).as("the task that copies scans has failed").isFalse();
       }

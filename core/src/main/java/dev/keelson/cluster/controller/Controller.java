@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
@@ -75,7 +76,7 @@ public final class Controller {
   /** By partition id, or -1 if no leader has announced itself. */
   private final LongToIntFunction announcedEpoch;
 
-  private final Supplier<String> administrator;
+  private final Supplier<AccountKeys.MergeRules> mergeRules;
 
   private final IdClaims idClaims;
   private final RollCall rollCall;
@@ -110,9 +111,9 @@ public final class Controller {
       Leaders leaders,
       Consumer<MetadataDelta> loneRuns,
       Absences absences,
-      Supplier<String> administrator,
+      Supplier<AccountKeys.MergeRules> mergeRules,
       ClusterSettings settings) {
-    this.administrator = administrator;
+    this.mergeRules = mergeRules;
     this.loop = loop;
     this.leadership = leadership;
     this.cache = cache;
@@ -222,7 +223,7 @@ public final class Controller {
                           new AuditRecorder(delta, loop.wallMillis()));
                   merge(
                       isUnmerged && cache.version() == version
-                          ? logic.merge(theirs, administrator.get())
+                          ? logic.merge(theirs, mergeRules.get())
                           : Collections.emptyIterator(),
                       delta,
                       version,

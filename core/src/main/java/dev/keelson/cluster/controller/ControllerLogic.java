@@ -126,9 +126,9 @@ final class ControllerLogic {
   }
 
   /** See {@link HistoryMerge}. This is in place of all else, {@link #begin} included. */
-  Iterator<Runnable> merge(Metadata theirs, String administrator) {
-    return new HistoryMerge(delta, audit, deletions, theirs)
-        .steps(administrator)
+  Iterator<Runnable> merge(Metadata theirs, AccountKeys.MergeRules rules) {
+    return new HistoryMerge(delta, audit, deletions, rules, theirs)
+        .steps()
         .then(
             () -> {
               delta.add(theirs.cleanupGrantedToAll(delta.version()));

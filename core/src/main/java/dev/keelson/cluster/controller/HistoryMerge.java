@@ -45,6 +45,7 @@ final class HistoryMerge {
   private final MetadataDelta delta;
   private final AuditRecorder audit;
   private final DeletionRules deletions;
+  private final AccountKeys.MergeRules rules;
   private final Metadata ours;
   private final Metadata theirs;
   private final History.Fork fork;
@@ -55,7 +56,13 @@ final class HistoryMerge {
   private final List<MergeReport.Item> report = new ArrayList<>();
 
   /** The delta must be empty, and {@code theirs} {@linkplain History#findIfUnmerged unmerged}. */
-  HistoryMerge(MetadataDelta delta, AuditRecorder audit, DeletionRules deletions, Metadata theirs) {
+  HistoryMerge(
+      MetadataDelta delta,
+      AuditRecorder audit,
+      DeletionRules deletions,
+      AccountKeys.MergeRules rules,
+      Metadata theirs) {
+    this.rules = rules;
     this.delta = delta;
     this.audit = audit;
     this.deletions = deletions;
@@ -69,7 +76,7 @@ final class HistoryMerge {
   /**
    * The work, as short steps. The committed metadata must not change until all have run in order.
    */
-  Steps steps(String administrator) {
+  Steps steps() {
     var keys = new TreeSet<String>();
     var steps = new Steps();
     for (Metadata side : List.of(theirs, ours)) {
@@ -88,7 +95,7 @@ final class HistoryMerge {
         .forEach(theirs::topics, this::mergeTopic)
         .then(this::moveOvertakenRecords)
         .forEach(() -> keys, this::mergeValue)
-        .then(() -> keepAPasswordFor(administrator))
+        .then(() -> keepAPasswordFor(rules.administrator()))
         .forEach(ours::topics, this::listIfDeleted)
         .then(this::finish);
   }
@@ -326,15 +333,26 @@ final class HistoryMerge {
       case RIGHT -> {
         // A new password is two changes: the old one's revocation, and a new right.
         if (our != null && (their == null || haveTheyReplacedOurs)) {
-          noteValue(key, null, true);
+          ByteBuffer left = sharedPartOf(key, our, their);
+          if (!our.equals(left)) {
+            noteValue(key, left, true);
+          }
         }
-        if (their != null) {
+        if (their != null && !their.equals(delta.value(key))) {
           noteValue(key, their, false);
         }
       }
       case DENIAL -> noteValue(key, their, their != null);
       case LISTED -> noteValue(key, their, false);
     }
+  }
+
+  /** A fleet holds several rights in one value. */
+  private @Nullable ByteBuffer sharedPartOf(
+      String key, ByteBuffer our, @Nullable ByteBuffer their) {
+    return their != null && ValueFamily.FLEETS.owns(key)
+        ? rules.sharedFleet().apply(our.duplicate(), their.duplicate()).orElse(null)
+        : null;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.keelson.cluster.member;
 
 import dev.keelson.archive.BackupView;
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -97,7 +98,7 @@ public final class ClusterMember implements Cluster {
   private final AddressFinder addresses;
   private final CleanupBarrier cleanupBarrier;
   private @Nullable Controller controller;
-  private volatile String administrator = "";
+  private volatile AccountKeys.MergeRules mergeRules = AccountKeys.MergeRules.NONE;
   private List<Integer> down = List.of();
   private long historyId;
   private boolean caughtUp;
@@ -297,8 +298,8 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
-  public void setAdministrator(String user) {
-    administrator = user;
+  public void setMergeRules(AccountKeys.MergeRules rules) {
+    mergeRules = rules;
   }
 
   @Override
@@ -498,7 +499,7 @@ public final class ClusterMember implements Cluster {
               lastLeaders(),
               strayHistory::contribute,
               peers.absences(),
-              () -> administrator,
+              () -> mergeRules,
               settings);
     }
   }

@@ -1,20 +1,21 @@
 package dev.keelson.cluster.recovery;
 
-import dev.keelson.cluster.History;
-import java.util.Objects;
-import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Actor;
-import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.PausedCleanup;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
-import dev.keelson.cluster.Cluster;
-import dev.keelson.loop.Nanos;
-import dev.keelson.loop.Loop;
+import java.util.Objects;
+
 /**
  * Adds partitions again that a recovery of the controller has lost, and over which keys had been
- * spread. Until then the stream's other partitions refuse numbered messages. It waits for cleanup to
- * resume, which is the operator's word that no node will return with them.
+ * spread. Until then the stream's other partitions refuse numbered messages. It waits for cleanup
+ * to resume, which is the operator's word that no node will return with them.
  */
 public final class LostPartitions {
   private static final long RETRY_NANOS = Nanos.seconds(5);

@@ -497,6 +497,11 @@ public final class Inflow {
     }
 
     @Override
+    protected boolean mayRenumber() {
+      return ProducerProperties.isNumberedByNode(first.message);
+    }
+
+    @Override
     protected void onOutcome(Outcome outcome, int duplicates) {
       Topic stream = topic();
       lastPartitionId = stream == null ? -1 : stream.partitionId(partition());

@@ -12,6 +12,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.access.Fleet;
 import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Cluster;
@@ -270,13 +271,36 @@ class HistoryTest {
             cluster.submit(
                 cluster.node(4), new Command.PutValue(EVE, ByteBuffer.allocate(99), false)),
         true);
-    cluster.nodes().stream()
-        .filter(SimNode::isRunning)
-        .forEach(node -> node.core().cluster().setAdministrator("eve"));
+    secureWith("eve");
     startTheRest();
 
     assertThat(cluster.metadata().value(EVE)).isEqualTo(ByteBuffer.allocate(99));
     assertThat(reported()).contains("taken: PutValue " + EVE);
+  }
+
+  @Test
+  void aFleetKeepsTheAuthoritiesThatBothSidesTrust() {
+    beforeTheCut = () -> cluster.submit(trucksOf("kept", "revoked"));
+    recoverFromALogWith(
+        whileCutOff(() -> new Command.PutValue(EVE, ByteBuffer.allocate(77), false)),
+        () -> cluster.submit(cluster.node(4), trucksOf("kept", "added")),
+        true);
+    secureWith("admin");
+    startTheRest();
+
+    assertThat(cluster.metadata().value(trucksOf().key())).isEqualTo(trucksOf("kept").value());
+  }
+
+  private static Command.PutValue trucksOf(String... authorities) {
+    return (Command.PutValue)
+        new Fleet(List.of(authorities), Fleet.NameField.CN, null).put("trucks");
+  }
+
+  private void secureWith(String administrator) {
+    var rules = new AccountKeys.MergeRules(administrator, Fleet::sharedPartOf);
+    cluster.nodes().stream()
+        .filter(SimNode::isRunning)
+        .forEach(node -> node.core().cluster().setMergeRules(rules));
   }
 
   @Test

@@ -445,6 +445,24 @@ class LastCopyTest {
   /** No disk has the value that the recovery kept for that key, but one has its last value. */
   @Test
   void aDamagedValueThatOnlyALostMessageReplacedIsPassedOverAndThatMessageIsReturned() {
+    List<String> shared = damageTheOnlyCopyOfAValue();
+
+    assertThat(cluster.readAll("scans")).isEqualTo(shared);
+    assertThat(operator.returnedOf("scans")).containsExactly(keyed(3) + "lost");
+  }
+
+  @Test
+  @KnownBug(id = "J9", failsWith = "a value of that key")
+  void aKeyWhoseDamagedValueWasPassedOverStillHasAValue() {
+    damageTheOnlyCopyOfAValue();
+
+    assertThat(cluster.readAll("scans"))
+        .as("a value of that key")
+        .anyMatch(text -> text.startsWith(keyed(3)));
+  }
+
+  /** Returns the other values. */
+  private List<String> damageTheOnlyCopyOfAValue() {
     var shared = new ArrayList<>(keyedTexts(0, 20));
     loseTheOthersAfterTheyCompact(shared, List.of(keyed(3) + "lost"), false);
     String damaged = shared.remove(3);
@@ -454,19 +472,7 @@ class LastCopyTest {
 
     others.forEach(SimNode::start);
     operator.awaitWhole();
-
-    assertThat(cluster.readAll("scans")).isEqualTo(shared);
-    assertThat(operator.returnedOf("scans")).containsExactly(keyed(3) + "lost");
-  }
-
-  @Test
-  @KnownBug(id = "J9", failsWith = "a value of that key")
-  void aKeyWhoseDamagedValueWasPassedOverStillHasAValue() {
-    aDamagedValueThatOnlyALostMessageReplacedIsPassedOverAndThatMessageIsReturned();
-
-    assertThat(cluster.readAll("scans"))
-        .as("a value of that key")
-        .anyMatch(text -> text.startsWith(keyed(3)));
+    return shared;
   }
 
   @Test

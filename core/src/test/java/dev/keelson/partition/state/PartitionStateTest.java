@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.KnownBug;
 import dev.keelson.partition.Headers;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
@@ -50,6 +51,19 @@ class PartitionStateTest {
     state.commit(lastIndex);
     assertThat(state.checkSequence(batch(1, 0, Integer.MAX_VALUE, 3)))
         .isEqualTo(new SequenceCheck.Repeat(wrap - 1, true));
+  }
+
+  /** A recovery makes digests begin at different indexes. */
+  @Test
+  @KnownBug(id = "J19", failsWith = "the logs pass for the same")
+  void leaderWithOtherBatchesIsFoundOutThoughItsDigestBeganElsewhere() {
+    save(batch(1, 0, 0, 1));
+    save(batch(1, 0, 1, 1));
+    int checksumOfAnotherBatch = 12_345;
+
+    assertThat(state.reconcile(new LogDigest(1, LogDigest.of(2, checksumOfAnotherBatch))))
+        .as("the logs pass for the same")
+        .isFalse();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.keelson.kafka.dialect;
 
-import static dev.keelson.kafka.dialect.Quirk.MISREADS_EMPTY_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.CHANGES_METADATA_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FETCHES_OFFSETS_ONCE;
 import static dev.keelson.kafka.dialect.Quirk.FOLLOWS_HINT_AT_ONCE;
@@ -8,6 +7,7 @@ import static dev.keelson.kafka.dialect.Quirk.INSISTS_ON_OLDEST_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.KNOWS_UNKNOWN_OFFSET;
 import static dev.keelson.kafka.dialect.Quirk.LEAVES_BOOTSTRAP_CONNECTION;
 import static dev.keelson.kafka.dialect.Quirk.MERGES_GROUP_LISTS;
+import static dev.keelson.kafka.dialect.Quirk.MISREADS_EMPTY_BATCH;
 import static dev.keelson.kafka.dialect.Quirk.NAMES_MEMBER_WITHOUT_JOINING;
 import static dev.keelson.kafka.dialect.Quirk.RENUMBERS_AFTER_GAP;
 import static dev.keelson.kafka.dialect.Quirk.RESETS_OFFSETS_ONCE;
@@ -54,7 +54,7 @@ public final class Dialect {
               RESETS_OFFSETS_ONCE,
               CHANGES_METADATA_ONCE,
               TAKES_PARTIAL_FETCH,
- MISREADS_EMPTY_BATCH,
+              MISREADS_EMPTY_BATCH,
               STAYS_WITH_DEAD_FOLLOWER,
               FETCHES_OFFSETS_ONCE),
           new Dialect(
@@ -65,7 +65,12 @@ public final class Dialect {
               CHANGES_METADATA_ONCE),
           // librdkafka goes by many more names. Allowing for these of its quirks harms no other
           // client.
-          new Dialect(".+", INSISTS_ON_OLDEST_BATCH, RETRIES_END_OF_TRANSACTION, MISREADS_EMPTY_BATCH, NAMES_MEMBER_WITHOUT_JOINING));
+          new Dialect(
+              ".+",
+              INSISTS_ON_OLDEST_BATCH,
+              RETRIES_END_OF_TRANSACTION,
+              MISREADS_EMPTY_BATCH,
+              NAMES_MEMBER_WITHOUT_JOINING));
 
   private final Pattern softwareNames;
   private final Set<Quirk> quirks = EnumSet.noneOf(Quirk.class);

@@ -43,11 +43,17 @@ class MqttMergeTest {
   void retainedMessageThatARecoveryGaveUpReturnsWithItsDisks() {
     Simulation three = Simulation.ofNodes(3).withStream("orders");
     var broker = new SimMqtt(three);
-    broker.connect(1).send(Packets.message("orders/limit", "80", 1, 1).retained(true).build()).next();
+    broker
+        .connect(1)
+        .send(Packets.message("orders/limit", "80", 1, 1).retained(true).build())
+        .next();
     three.runFor(seconds(2));
     three.node(3).crash();
     three.runFor(seconds(3));
-    broker.connect(1).send(Packets.message("orders/limit", "50", 1, 1).retained(true).build()).next();
+    broker
+        .connect(1)
+        .send(Packets.message("orders/limit", "50", 1, 1).retained(true).build())
+        .next();
     three.nodes().subList(0, 2).forEach(SimNode::crash);
     three.node(3).start();
     three.runFor(seconds(5));
