@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -150,12 +151,13 @@ class ExactlyOnceIT {
   @Test
   @KnownBug(id = "J1", failsWith = "what was sent before the commit")
   void javasCommitHasAMessageThatWasSentJustBeforeIt() throws Exception {
-    commitWhileTheSenderIsHeld(KafkaProducer::commitTransaction);
+    commitWhileTheSenderIsHeld("unflushed", KafkaProducer::commitTransaction);
   }
 
   @Test
   void javasCommitHasAMessageThatWasFlushedJustBeforeIt() throws Exception {
     commitWhileTheSenderIsHeld(
+        "flushed",
         producer -> {
           producer.flush();
           producer.commitTransaction();
@@ -166,10 +168,12 @@ class ExactlyOnceIT {
    * The client's own locks hold its sender after it has seen no unfinished batch, and before it
    * picks its next request. The commit goes as far as it can meanwhile, and is then called again.
    */
-  private void commitWhileTheSenderIsHeld(Consumer<KafkaProducer<String, String>> commit)
-      throws Exception {
-    topics.create("orders", 1, 3, Map.of());
-    try (var producer = write(transactor("hasty"), "first")) {
+  private void commitWhileTheSenderIsHeld(
+      String topic, Consumer<KafkaProducer<String, String>> commit) throws Exception {
+    topics.create(topic, 1, 3, Map.of());
+    try (var producer = transactor(topic)) {
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, "first")).get();
       var sender = (Thread) fieldOf(producer, "ioThread");
       Object batches =
           fieldOf(fieldOf(fieldOf(producer, "accumulator"), "incomplete"), "incomplete");
@@ -192,7 +196,7 @@ class ExactlyOnceIT {
         synchronized (transactions) {
           mayGoOn.complete(true);
           awaitBlockedIn(sender, "nextRequest");
-          var _ = producer.send(new ProducerRecord<>("orders", "last"));
+          var _ = producer.send(new ProducerRecord<>(topic, "last"));
           Thread.currentThread().interrupt();
           assertThatThrownBy(() -> commit.accept(producer)).isInstanceOf(InterruptException.class);
         }
@@ -201,8 +205,9 @@ class ExactlyOnceIT {
         mayGoOn.complete(true);
       }
       commit.accept(producer);
+      producer.close(Duration.ZERO); // It would wait for ever for a batch that was left out.
 
-      assertThat(committed("orders"))
+      assertThat(committed(topic))
           .as("what was sent before the commit")
           .containsExactly("first", "last");
     }
