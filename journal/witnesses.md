@@ -34,6 +34,7 @@ It can end in two ways, and A checks both. The controller records a return, and 
 | no witness, with any steps between a comparison's two reports | 2 | 12,598 | always |
 | stop marks, with a holder that has no replica | 2 | about 400,000 | always |
 | absences | 2 | about 1,000,000 | always |
+| absences, with a swap | 1 | 207,286 | always |
 | both | 2 | about 4,000,000 | with `-Dmodel.deep=true` |
 | absences, with [a clone and a rollback](clones.md) | 2 | 3,287,588 | with `-Dmodel.deep=true` |
 
@@ -46,7 +47,7 @@ Three rules came from reasoning first, and the model shows that each is needed.
 - A must have been trusted when it wrote the note.
 - A node joins only an absence that began after its own start, or one that has gone back could vouch for an absence whose end it had seen.
 
-**What it leaves out.** Its steps are atomic, and it has no terms, moves or five replicas. It also stops at two cases that it found in the older rule, with no witness involved, and that still lose a message:
+**What it leaves out.** Its steps are atomic, and it has no terms or five replicas, and of a move only the swap that replaces C. It also stops at two cases that it found in the older rule, with no witness involved, and that still lose a message:
 both disks that saved it have gone back; or two nodes are cloned, and both originals go on. A peer's memory of positions, which the model lacks, may expose those, but need not have been saved.
 Each needs two volumes to be restored or cloned. In each, the majority that goes wrong sees just what it would in a run with no such fault, where it must serve:
 
@@ -54,6 +55,8 @@ Each needs two volumes to be restored or cloned. In each, the majority that goes
 |---|---|---|
 | A and B save it while C is cut off, and both go back to just before. | all three | A and B lost power just before. No copy of the message exists anywhere. |
 | A and B are cloned, and the clones save it with C, cut off from the originals. | the originals | C has died. And to the clones and C, A and B have rebooted. |
+
+No swap begins in the model once a clone takes part. Without that limit it finds a loss with no witness involved: A's clone compares logs with B and C, a newcomer D that has met only the original leads and saves on the original and B, and the clone serves with C. The model is coarser than the code here, and this has not been tried in the simulator.
 
 A third, a clone beside a peer that goes back, [has been ended](clones.md).
 

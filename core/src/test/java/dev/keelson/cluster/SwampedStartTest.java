@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -57,5 +58,20 @@ class SwampedStartTest {
 
     assertThat(cluster.runUntil(isTakenForDead, seconds(6))).isFalse();
     assertThat(cluster.runUntil(isTakenForDead, seconds(3))).as("if it stays away").isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "J54", failsWith = "taken for dead")
+  void nodeThatStartsBehindALongQueueIsNotTakenForDead() {
+    var cluster = Simulation.ofNodes(3);
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.node(3).host().setLagNanos(millis(700));
+
+    cluster.nodes().forEach(SimNode::start);
+
+    assertThat(cluster.runUntil(() -> !cluster.node(1).core().cluster().isUp(3), seconds(10)))
+        .as("taken for dead")
+        .isFalse();
   }
 }

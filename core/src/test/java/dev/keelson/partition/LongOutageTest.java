@@ -4,10 +4,13 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that stay frozen for minutes or hours. */
@@ -32,6 +35,42 @@ class LongOutageTest {
     cluster.runFor(seconds(5));
 
     assertThat(cluster.leaderOf("scans")).isNotEqualTo(second);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pause, 1", "pause, 3", "cut, 1", "crash, 2", "freeze, 2"})
+  void faultOfThreeHoursLeavesNoTrace(String fault, int nodes) {
+    Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+    List<SimNode> victims = cluster.nodes().subList(0, nodes);
+    for (SimNode victim : victims) {
+      switch (fault) {
+        case "pause" -> victim.pause();
+        case "cut" -> victim.host().isolate();
+        case "crash" -> victim.crash();
+        default -> victim.disk().freeze();
+      }
+    }
+    cluster.publish(cluster.node(3), "scans", "during the fault");
+    cluster.runFor(seconds(3 * 3_600));
+    for (SimNode victim : victims) {
+      switch (fault) {
+        case "pause" -> victim.resume();
+        case "cut" -> victim.host().rejoin();
+        case "crash" -> victim.start();
+        default -> victim.disk().thaw();
+      }
+    }
+    cluster.runFor(seconds(120));
+    assertThat(cluster.nodes())
+        .allMatch(node -> node.core().replicaManager().disk().fitness() == Fitness.FIT);
+
+    SimNode leader = cluster.leaderOf("scans");
+    leader.disk().freeze();
+    var publish = cluster.publish("scans", "parcel");
+    cluster.runFor(seconds(5));
+
+    assertThat(publish.isSaved()).isTrue();
+    assertThat(cluster.leaderOf("scans")).isNotEqualTo(leader);
   }
 
   @ParameterizedTest

@@ -3,13 +3,16 @@ package dev.keelson.partition;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.partition.ReplicaManager.CONTROLLER_PARTITION;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Recoveries.Vouched;
 import dev.keelson.cluster.controller.OutRecords;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.disk.SimDisk;
@@ -137,6 +140,31 @@ class WitnessTest extends OnePartition {
     suspect.start();
 
     assertThat(cluster.runUntil(() -> !suspect.replicas().isAnyInDoubt(), seconds(3))).isTrue();
+  }
+
+  /** Node 7 shares the vote of node 6, which is out, when the power fails. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 7})
+  void powerCutInTheMiddleOfARebuildStopsNothing(int victim) {
+    formAwayFromTheController();
+    cluster.addNode();
+    cluster.runFor(seconds(5));
+    saveParcelVia(leader);
+    var move =
+        new Command.Reassign(List.of(new Command.Reassignment(partitionId(), List.of(4, 5, 7))));
+    List.of(4, 5, 7).forEach(id -> cluster.node(id).disk().setSyncNanos(millis(30)));
+    cluster.submit(move);
+    cluster.await("the swap", () -> isSwapping(leader));
+    long swapIndex = requireNonNull(leader.log(partitionId())).lastIndex();
+    cluster.await(
+        "the swap's entry",
+        () -> requireNonNull(leader.log(partitionId())).durableIndex() >= swapIndex);
+
+    cluster.node(victim).cutPower();
+    cluster.node(victim).start();
+
+    assertWritesWithin(seconds(5));
+    cluster.await("the rebuild", () -> cluster.metadata().partitionsOn(stale.id()) == 0);
   }
 
   @Test
@@ -403,5 +431,10 @@ class WitnessTest extends OnePartition {
     assertThat(leaderNow()).isNull();
     knowsBetter.start();
     assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  private boolean isSwapping(SimNode node) {
+    var replicas = (ReplicaHost) node.core().replicaManager();
+    return requireNonNull(replicas.replica(partitionId())).raft().membership().swapping();
   }
 }

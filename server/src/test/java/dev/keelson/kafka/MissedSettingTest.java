@@ -7,6 +7,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.SimHttp;
@@ -45,6 +46,18 @@ class MissedSettingTest {
     operator.call("PATCH /v1/streams/scans", "{\"maxMessageBytes\":100000}");
 
     assertThat(device.call(PUBLISH, LARGE).status()).isEqualTo(503);
+  }
+
+  /** A producer that is told to try again sends nothing that is behind that message. */
+  @Test
+  @KnownBug(id = "J37", failsWith = "but was: 503")
+  void messageThatIsTooLargeIsRefusedForGoodThoughTheControllerIsDown() {
+    Simulation cluster = withStreamOnNodes4And5();
+    cluster.cutOff(List.of(cluster.node(4), cluster.node(5)));
+    cluster.runFor(seconds(10));
+
+    assertThat(new SimHttp(cluster).connect(cluster.node(4)).call(PUBLISH, LARGE).status())
+        .isEqualTo(413);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static dev.keelson.kafka.KafkaRequests.metadata;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.TestKafkaListener.Wire;
@@ -215,6 +216,33 @@ class UnconfirmedAnswersTest {
     node.memoryPartitions.sick = false;
     node.cluster.full.clear();
     assertThat(leaderOfScans()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(id = "J41", failsWith = "where the client is sent")
+  void clientWithNoProducerIdIsNotSentToALeaderThatRefusesClients() {
+    var scans = node.lead("scans");
+    scans.end();
+    node.cluster.announce(scans.partitionId(), new LeaderAndEpoch(2, 5));
+    node.cluster.full.add(2);
+
+    assertThat(leaderOfScans()).as("where the client is sent").isNotEqualTo(2);
+  }
+
+  /** A client that is given no leader goes on asking on its open connection. */
+  @Test
+  @KnownBug(id = "J42", failsWith = "where the client is sent")
+  void librdkafkaOnTheSmallerSideOfASplitIsSentToTheOther() {
+    node.lead("scans").end();
+    node.cluster.down.addAll(List.of(2, 3));
+    ask(
+        3,
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("librdkafka")
+            .setClientSoftwareVersion("2"),
+        ApiVersionsResponseData.class);
+
+    assertThat(leaderOfScans()).as("where the client is sent").isIn(2, 3);
   }
 
   private int leaderOfScans() {

@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.access.Claim;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Rights;
@@ -90,6 +91,19 @@ class MissedGrantTest {
 
     assertThat(get(READ, "bob")).isEqualTo(403);
     assertThat(get(READ, "eve")).isEqualTo(401);
+  }
+
+  @Test
+  @KnownBug(id = "J38", failsWith = "after the restart")
+  void nodeWhoseProcessRestartsLetsUsersInThoughTheControllerIsDown() {
+    cluster.nodes().stream().filter(other -> !other.equals(node)).forEach(SimNode::crash);
+    cluster.runFor(seconds(10));
+    assertThat(signIn.accounts().areConfirmed()).isTrue();
+
+    node.restart();
+    cluster.runFor(seconds(30));
+
+    assertThat(SimSignIn.on(node).accounts().areConfirmed()).as("after the restart").isTrue();
   }
 
   @Test

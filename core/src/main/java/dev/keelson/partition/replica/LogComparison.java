@@ -391,7 +391,20 @@ public final class LogComparison {
         && best.membership().isMajority(voter -> !silent.contains(voter))
         && others.stream()
             .filter(voter -> !silent.contains(voter))
+            .filter(voter -> !isTrustedSuccessor(voter, best.membership(), silent))
             .allMatch(witness -> silent.stream().allMatch(absent -> standsInFor(witness, absent)));
+  }
+
+  /**
+   * A replica that shares a silent voter's vote need be no witness. The voters that answer are a
+   * majority without it, and whatever the shared vote has saved is in the log that it reports.
+   */
+  private boolean isTrustedSuccessor(long voter, Membership membership, List<Long> silent) {
+    return membership.swapping()
+        && membership.successor() == voter
+        && silent.contains(membership.predecessor())
+        && hasReportedWithoutDoubt(voter)
+        && onPresentLink.contains(nodeOf(voter));
   }
 
   private boolean standsInFor(long witness, long absent) {

@@ -7,11 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rules by which a replica takes part after a start, for one partition on three nodes, and one
- * message. The third node is the one that the controller may record as out.
+ * message. The third node is the one that the controller may record as out. A fourth may begin to
+ * take its place.
  *
  * <p>A fault starts a new process, with no memory, on a copy of another's disk. In a reboot the old
  * process ends at once, in a rollback it ends at any later time, and in a clone it goes on.
@@ -46,7 +48,8 @@ final class RestartModel {
     REPORTER_THAT_SHUTS_OUT_HAS_SEEN_THE_START(Scope.CLONE_AND_ROLLBACK, "AB"),
     WITNESS_IS_THE_ONE_THAT_THE_DISK_NAMES(Scope.CLONE_AND_ROLLBACK, "AB"),
     RETURN_IS_SAVED_BEFORE_THE_REPORT(Scope.CLONE_AND_ROLLBACK, "AC"),
-    WORD_OF_A_RETURN_COUNTS_ONCE_THE_START_IS_SEEN(Scope.CLONE_AND_ROLLBACK, "AB");
+    WORD_OF_A_RETURN_COUNTS_ONCE_THE_START_IS_SEEN(Scope.CLONE_AND_ROLLBACK, "AB"),
+    SUCCESSOR_REPORTS_TOO(Scope.MOVES, "A");
 
     final Scope scope;
     final String victims;
@@ -66,6 +69,11 @@ final class RestartModel {
     ABSENCES,
     /** Absences, with one of each. It has the most states. */
     CLONE_AND_ROLLBACK,
+    /**
+     * Absences, with a fourth node that shares the third's vote for a time, and never shuts it out.
+     * Once that swap is complete the third is no voter, which is the case of no witness.
+     */
+    MOVES,
     BOTH;
 
     boolean hasStopMarks() {
@@ -145,6 +153,10 @@ final class RestartModel {
   private static final int RETURNED = 2;
   private static final int ENDED = 3;
 
+  // The stages of the swap, after NONE.
+  private static final int SWAPPING = 1;
+  private static final int CALLED_OFF = 2;
+
   private static int[] shifts() {
     int[] shifts = new int[Field.values().length + 1];
     for (Field field : Field.values()) {
@@ -156,8 +168,9 @@ final class RestartModel {
   private static final class State {
     long[] processes = {};
     int record;
+    int swap;
 
-    /** A bit for each of the two nodes that saved the message. */
+    /** A bit for each of the nodes that saved the message. */
     int savers;
 
     /** A bit for the node that has a clone, and {@link #ROLLBACK}. */
@@ -192,6 +205,7 @@ final class RestartModel {
       var next = new State();
       next.processes = Arrays.copyOf(processes, count);
       next.record = record;
+      next.swap = swap;
       next.savers = savers;
       next.cloned = cloned;
       next.starts = starts;
@@ -223,6 +237,7 @@ final class RestartModel {
     public boolean equals(@Nullable Object other) {
       return other instanceof State that
           && record == that.record
+          && swap == that.swap
           && savers == that.savers
           && cloned == that.cloned
           && starts == that.starts
@@ -232,7 +247,8 @@ final class RestartModel {
 
     @Override
     public int hashCode() {
-      long hash = starts * 8192L + recorded * 1024L + cloned * 32L + record * 8L + savers;
+      long hash =
+          (starts * 4L + swap) * 8192L + recorded * 1024L + cloned * 32L + record * 8L + savers;
       for (long process : processes) {
         hash = (Long.rotateLeft(hash, 29) + process) * 0x9E3779B97F4A7C15L;
       }
@@ -258,7 +274,7 @@ final class RestartModel {
   RestartModel(Scope scope, String victims, @Nullable Rule leftOut) {
     this.scope = scope;
     isMixed = scope == Scope.CLONE_AND_ROLLBACK;
-    nodes = scope == Scope.STOP_MARKS ? 4 : 3;
+    nodes = scope == Scope.STOP_MARKS || scope == Scope.MOVES ? 4 : 3;
     this.victims = victims;
     faults = victims.length();
     this.leftOut = leftOut;
@@ -334,15 +350,35 @@ final class RestartModel {
   private boolean hasLostTheMessage(State s) {
     for (int p = 0; p < s.processes.length && s.savers != 0; p++) {
       for (int q = 0; q < p; q++) {
-        if (serveTogether(s, p, q) && !s.is(p, Field.HAS_MESSAGE) && !s.is(q, Field.HAS_MESSAGE)) {
-          return true;
+        if (!s.is(p, Field.HAS_MESSAGE) && !s.is(q, Field.HAS_MESSAGE)) {
+          int successor = successorBeside(s, p, q);
+          if (serveTogether(s, p, q) || (successor >= 0 && !s.is(successor, Field.HAS_MESSAGE))) {
+            return true;
+          }
         }
       }
     }
     return false;
   }
 
+  /** The process of the fourth node that can lead these two, or -1. */
+  private int successorBeside(State s, int p, int q) {
+    if (s.swap == SWAPPING && s.node(p) != s.node(q)) {
+      for (int d = 0; d < s.processes.length; d++) {
+        if (s.node(d) == FOURTH && hearEachOther(s, d, p) && hearEachOther(s, d, q)) {
+          return d;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** During a swap the third cannot vote by itself, but the swap can be called off at any time. */
   private boolean serveTogether(State s, int p, int q) {
+    return s.node(p) != FOURTH && s.node(q) != FOURTH && hearEachOther(s, p, q);
+  }
+
+  private boolean hearEachOther(State s, int p, int q) {
     return s.areLinked(p, q) && listensTo(s, p, q) && listensTo(s, q, p);
   }
 
@@ -400,7 +436,7 @@ final class RestartModel {
       if (s.is(p, Field.STOPPED) && leftOut == Rule.STOPPED_NODE_KEEPS_NO_MARK) {
         out.accept(new Step("%s starts clean", p, p), s.with(p, Field.STOPPED, 0));
       }
-      if (s.runs(p) && s.node(p) != THIRD && scope.hasAbsences()) {
+      if (s.runs(p) && s.node(p) < THIRD && scope.hasAbsences()) {
         withController(s, p, out);
       }
       for (int q = 0; q < s.processes.length && s.runs(p); q++) {
@@ -533,6 +569,15 @@ final class RestartModel {
                   Field.MAY_SHUT_OUT,
                   s.get(p, Field.MAY_SHUT_OUT) | s.get(p, Field.COULD_SHUT_OUT)));
     }
+    int successor = successorBeside(s, p, q);
+    if (s.savers == 0 && successor >= 0) {
+      State next = save(s, p, q);
+      // The third's vote counts only together with its successor's.
+      boolean isShared = s.node(p) == THIRD || s.node(q) == THIRD;
+      out.accept(
+          new Step("D saves the message with %s and %s", p, q),
+          isShared ? next.with(successor, Field.HAS_MESSAGE) : next);
+    }
     if (!linked) {
       out.accept(new Step("%s meets %s", p, q), meet(s, p, q));
       return;
@@ -549,7 +594,10 @@ final class RestartModel {
         out.accept(new Step("%s leaves its mark with %s", p, q), stopped);
       }
     }
-    if (s.node(p) != THIRD && s.node(q) != THIRD) {
+    if (scope == Scope.MOVES && serveTogether(s, p, q)) {
+      withSwap(s, p, q, out);
+    }
+    if (s.node(p) < THIRD && s.node(q) < THIRD) {
       withOtherReplica(s, p, q, out);
     }
     if (s.savers == 0 && serveTogether(s, p, q)) {
@@ -561,6 +609,41 @@ final class RestartModel {
     for (int r = 0; r < q; r++) {
       if (s.areLinked(p, r) && Math.max(s.node(p), Math.max(s.node(q), s.node(r))) < FOURTH) {
         withBothPeers(s, p, q, r, out);
+      }
+    }
+  }
+
+  private void withSwap(State s, int p, int q, BiConsumer<Step, State> out) {
+    State level = catchUp(catchUp(s, p, q), q, p);
+    if (s.swap == SWAPPING) {
+      level.swap = CALLED_OFF;
+      out.accept(new Step("%s and %s call the swap off", p, q), level);
+    }
+    boolean mayBegin = s.swap == NONE && !hasCloneThatTakesPart(s);
+    for (int d = 0; d < s.processes.length && mayBegin; d++) {
+      if (s.node(d) == FOURTH && s.areLinked(p, d)) {
+        State next = catchUp(level, d, p);
+        next.swap = SWAPPING;
+        out.accept(new Step("%s lets %s share the vote of C", p, d), next);
+      }
+    }
+  }
+
+  /** A newcomer could serve with its original, witness or not. See journal/witnesses.md. */
+  private boolean hasCloneThatTakesPart(State s) {
+    return IntStream.range(nodes, s.processes.length)
+        .anyMatch(p -> (s.cloned >> s.node(p) & 1) != 0 && s.is(p, Field.TRUSTED));
+  }
+
+  /** During a swap a comparison also takes the successor's report, though that is no witness. */
+  private void compare(State s, int p, Step step, State compared, BiConsumer<Step, State> out) {
+    if (holds(Rule.SUCCESSOR_REPORTS_TOO, s.swap != SWAPPING)) {
+      out.accept(step, compared);
+      return;
+    }
+    for (int d = 0; d < s.processes.length; d++) {
+      if (s.node(d) == FOURTH && s.areLinked(p, d) && s.is(d, Field.TRUSTED)) {
+        out.accept(step, catchUp(compared, p, d));
       }
     }
   }
@@ -656,7 +739,8 @@ final class RestartModel {
         && holds(Rule.WITNESS_IS_NOT_IN_DOUBT, s.is(q, Field.TRUSTED))
         && holds(Rule.WITNESS_KNOWS_OF_NO_RETURN, theirs == OUT)
         && reportCounts(s, q, p)) {
-      out.accept(new Step("%s compares its log with that of %s alone", p, q), catchUp(s, p, q));
+      compare(
+          s, p, new Step("%s compares its log with that of %s alone", p, q), catchUp(s, p, q), out);
     }
   }
 
@@ -668,9 +752,12 @@ final class RestartModel {
         && s.descendsFrom(q, s.get(r, MET.get(s.node(q))))
         && s.descendsFrom(r, s.get(q, MET.get(s.node(r))))) {
       State next = catchUp(catchUp(s, p, q), p, r);
-      out.accept(
+      compare(
+          s,
+          p,
           new Step("%s compares its log with both others", p, p),
-          s.get(p, Field.STAGE) == OUT ? next.with(p, Field.STAGE, RETURNED) : next);
+          s.get(p, Field.STAGE) == OUT ? next.with(p, Field.STAGE, RETURNED) : next,
+          out);
     } else if (s.is(p, Field.TRUSTED) && leftOut == Rule.MARK_HAS_ONE_HOLDER) {
       out.accept(
           new Step("%s stops, and leaves its mark with both", p, p),

@@ -14,14 +14,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("long")
 class RestartModelTest {
   @ParameterizedTest
-  @CsvSource({"NO_WITNESS, ??", "STOP_MARKS, ??", "ABSENCES, ??", "BOTH, ?"})
+  @CsvSource({"NO_WITNESS, ??", "STOP_MARKS, ??", "ABSENCES, ??", "BOTH, ?", "MOVES, ?"})
   void noRebootsRollbacksOrClonesLoseASavedMessage(Scope scope, String victims) {
     assertThat(new RestartModel(scope, victims, null).search().loss()).isEmpty();
   }
 
-  // These cover the largest scopes. They are off since they take some minutes and 4 GB. Turn them
-  // on
-  // after any change to the rules. See journal/witnesses.md.
+  // These cover the largest scopes. They are off since they take some minutes and 4 GB. Run
+  // bin/search-restart-model after any change to the rules. See journal/witnesses.md.
   @ParameterizedTest
   @EnumSource(names = {"BOTH", "CLONE_AND_ROLLBACK"})
   @EnabledIfSystemProperty(named = "model.deep", matches = "true")

@@ -1,0 +1,21 @@
+# J35 to J54: Stalls that are still open
+
+**Found by** models, in the project's own tests and checks of releases. None loses data, and none is fixed.
+
+| bug | cause | test |
+|---|---|---|
+| J35 | A node that lost power beside a dead one sees just what it would if it had saved a message with that node, and had then been rolled back. To serve would risk a loss. | `StallsTest` |
+| J36 | Only the controller can tell a power cut from the rollback of a clone's witness. Without that check `RestartModel` loses a message. | `StallsTest` |
+| J39 | Two nodes that are off look the same as two on which the controller was recovered. | `StallsTest` |
+| J37 | A final refusal needs the controller's word that no limit was raised. To ask the partition instead has not been tried. | `MissedSettingTest` |
+| J38, expiry | A dead controller looks the same as one that has lifted the retention out of reach. | `StallsTest` |
+| J38, sign-in | A process lets users in only once the controller has answered it. To trust a clean start has not been tried. | `MissedGrantTest` |
+| J40 | librdkafka before 2.1 leaves a dead follower only after [five minutes](../follower-reads.md). | none |
+| J41, J42 | Only some clients are [kept from a full node](f12-full-successor.md), or [sent across a split](n61-client-stays-on-the-wrong-side.md). | `UnconfirmedAnswersTest` |
+| J44 | Each leader [reads the log](../producers-in-the-log.md) to learn which devices have left memory. | `ForgottenProducerTest` |
+| J45 | A starved consumer [connects again](w4-stuck-thread-says-nothing-new.md) to a node whose control loop is stuck. | none |
+| J46 | A node that has left its mark with a peer keeps no copy, or a clone could use one and the original the other. | `StallsTest` |
+| J48 | Every replica compares logs and holds an election, which takes CPU. | `StallsTest` |
+| J49 | A node with no link tries [eight others every 5 s](n76-lone-start-finds-no-relay.md). | `StallsTest` |
+| J50 | Stalls count only if they are at most 5 s apart. The test has only that kind of [fault that is not found](../../docs/incidents.md#what-is-found-late-or-never). | `StallsTest` |
+| J54 | A link behind a long queue is given up before its first heartbeat. | `SwampedStartTest` |
