@@ -406,6 +406,7 @@ Models found these, as testers.
 - [TC4: A restore loses a fresh append](tc4-restore-loses-fresh-append.md)
 - [TC3: A full disk keeps archived segments](tc3-full-disk-keeps-single-segments.md)
 - [TC6: A deletion says "0 B" of an archived stream](tc6-deletion-says-zero-bytes.md)
+- [TG7: Hasty connections are granted in any order](tg7-hasty-connections-out-of-order.md)
 - [TH2: A restore erases the backup of a compacted stream whose uploads are off](th2-restore-erases-backup-with-uploads-off.md)
 - [TH3: During an upgrade, changes to users are pending](th3-pending-during-upgrade.md)
 - [TH1: `stream restore` tears a transaction](th1-restore-tears-transaction.md)

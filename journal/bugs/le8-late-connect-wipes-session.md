@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, on 0.4.0.
 
-**How it showed.** Six CONNECTs waited in a paused node, while their devices made sessions elsewhere. All six sessions lost their subscriptions.
+**How it showed.** Six CONNECTs waited in a paused node, while their devices made sessions elsewhere. All six sessions lost their subscriptions. Where the session had ended, the late will replaced a newer value (TG8).
 
 **Cause.** A node claimed a session whatever the age of the CONNECT.
 

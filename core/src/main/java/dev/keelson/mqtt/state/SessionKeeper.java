@@ -58,6 +58,9 @@ final class SessionKeeper {
   /** Two devices with one client id would otherwise displace each other as fast as they can. */
   private static final long TAKEOVER_GAP_NANOS = Nanos.seconds(1);
 
+  /** A claim keeps its place in line by being repeated. */
+  private static final long MAX_CLAIM_WAIT_NANOS = Nanos.millis(50);
+
   /** How long a displaced connection's run has to show that it is alive. */
   private static final long SIGN_OF_LIFE_NANOS = Nanos.millis(250);
 
@@ -98,6 +101,7 @@ final class SessionKeeper {
   /** The last connections that left with no session. Their claims may still be on the way. */
   private final SequencedSet<Long> withdrawn = new LinkedHashSet<>();
 
+  private final ClaimLines claimants = new ClaimLines();
   private final ChangeLog log;
   private final StateRoom room;
   private final Map<SessionName, StoredSession> sessions = new HashMap<>();
@@ -136,16 +140,19 @@ final class SessionKeeper {
     StoredSession old = sessions.get(name);
     if (withdrawn.contains(claim.connection())) {
       return StateReply.Plain.LOST;
-    } else if (old == null) {
-      return grant(claim, null);
-    } else if (old.connection() == claim.connection()) {
+    } else if (old != null && old.connection() == claim.connection()) {
       return old.isHeld()
           ? new StateReply.Granted(old.isResumed(), old.contents(), standingOf(name), EMPTY)
           : StateReply.Plain.LOST;
+    } else if (!claimants.join(name, claim.connection(), clock.awakeNanos())) {
+      return new StateReply.ClaimAgain(old == null ? 0 : old.connection(), FAREWELL_NANOS);
+    } else if (old == null) {
+      return grant(claim, null);
     } else if (old.connection() != claim.predecessor()) {
       return new StateReply.ClaimAgain(old.connection(), old.isHeld() ? FAREWELL_NANOS : 0);
     } else if (old.isHeld()) {
-      return new StateReply.ClaimAgain(old.connection(), displace(name, old));
+      return new StateReply.ClaimAgain(
+          old.connection(), Math.min(displace(name, old), MAX_CLAIM_WAIT_NANOS));
     } else if (mustPublishWillFirst(name, old, claim.terms())) {
       return new StateReply.ClaimAgain(old.connection(), FAREWELL_NANOS);
     }
@@ -206,6 +213,7 @@ final class SessionKeeper {
   }
 
   private StateReply grant(StateRequest.Claim claim, @Nullable StoredSession resumed) {
+    claimants.leave(claim.name(), claim.connection());
     ByteBuffer contents = resumed == null ? EMPTY : resumed.contents();
     var session =
         new StoredSession(
@@ -268,6 +276,7 @@ final class SessionKeeper {
 
   /** A connection that was dismissed may still say its last word, until another has the session. */
   StateReply leave(StateRequest.Leave leave) {
+    claimants.leave(leave.name(), leave.connection());
     StoredSession old = sessions.get(leave.name());
     if (old != null && old.connection() == leave.connection()) {
       if (leave.isInDoubt() && old.isHeld()) {
@@ -335,6 +344,7 @@ final class SessionKeeper {
     }
     doWhatIsDue();
     dueWills.tick();
+    claimants.tick(nowNanos);
     if (!agenda.isEmpty()) { // A new leader then loses a second of any wait, or a hundredth.
       fences.saveTimeEvery(
           Math.clamp((agenda.first().millis() - nowMillis()) / 100, 1_000, 60_000));

@@ -112,6 +112,22 @@ class MqttAdmissionTest {
   }
 
   @Test
+  void hastyConnectionsGetTheirSessionInTurnAndDisplaceNoLaterOne() {
+    MqttConnectMessage connect = Packets.connect(MQTT_5, "door").build();
+    mqtt.connect(1, connect);
+    for (int i = 0; i < 8; i++) {
+      mqtt.attempt(1, connect).send(retained("scans/7", "" + i), MqttMessage.DISCONNECT).hangUp();
+      cluster.runFor(Nanos.millis(5));
+    }
+
+    SimMqttClient last = mqtt.connect(1, connect).send(retained("scans/7", "9"));
+    cluster.runFor(Nanos.seconds(5));
+
+    assertThat(mqtt.values("scans")).isSorted().hasSize(9);
+    assertThat(last.isOpen()).isTrue();
+  }
+
+  @Test
   void aBridgesNotificationsAreStoredLikeAnyOtherMessages() {
     String topic = "$SYS/broker/connection/depot/state";
     SimMqttClient bridge =

@@ -80,6 +80,22 @@ class MqttMergeTest {
         .containsExactly("PUBLISH orders/7 return");
   }
 
+  @Test
+  void aDisplacedStreamsRetainedMessagesAreNotServedAsItsNamesakes() {
+    mergeAfter(
+        () -> {
+          cluster.withStream("orders", 2);
+          assertThat(
+                  mqtt.connect(4)
+                      .send(Packets.message("orders/new", "m", 1, 1).retained(true).build())
+                      .next())
+              .isEqualTo("PUBACK 1");
+        });
+
+    assertThat(cluster.metadata().topic("orders.displaced")).isNotNull();
+    assertThat(mqtt.connect(4).subscribe(1, "orders/#").soon()).hasSize(1);
+  }
+
   /** A recovery lacks all of MQTT's state, until its nodes return. */
   private void mergeAfter(Runnable meanwhile) {
     cluster.runFor(seconds(3));
