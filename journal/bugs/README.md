@@ -417,8 +417,10 @@ Models found these, as testers.
 - [TG4: Connections from before the raise have no fence](tg4-raise-leaves-connections-unfenced.md)
 - [TG6: A steady reader of large messages is evicted](tg6-steady-reader-evicted.md)
 - [J3 and others: What stays open after recoveries and retries](j3-left-open-after-recoveries.md)
+- [OP7c: A device whose batch was lost in part is told to try again for good](op7c-half-lost-batch-stalls-device.md)
 - [TE5: A merge brings back the administrator's first password](te5-merge-revives-first-password.md)
 - [TE8: A merge deletes a fleet to which a key had been added](te8-merge-deletes-fleet.md)
 - [TF1: While cleanup is paused, a deletion holds a transaction and the backup](tf1-marker-owed-to-deleted-stream.md)
 - [TF3: A merge revives ended sessions, and publishes their wills](tf3-merge-revives-ended-sessions.md)
 - [TF4: Nothing can end an open transaction of a displaced coordinator](tf4-displaced-transaction-stays-open.md)
+- [TH4: An append that waits for a transaction holds up other streams](th4-waiting-append-holds-others.md)

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class Survey {
   private static final ByteBuffer WHERE_IS_IT = question(SpreadNumbers.SIDE_BY_SIDE);
   private static final ByteBuffer WHERE_IS_IT_IF_NONE_IS_MISSING = question((short) 0);
+  private static final Outcome FENCED = new Outcome.Refused(Outcome.Reason.FENCED);
   private static final List<Integer> ONLY_THE_FIRST = List.of(1);
 
   private final FrontDoor door;
@@ -51,6 +53,7 @@ final class Survey {
   private final @Nullable ProducerProgress progress;
   private final Map<Home, Integer> nextByHome = new HashMap<>();
   private final Set<Home> unasked = new LinkedHashSet<>();
+  private final Set<Home> doubtedHomes = new HashSet<>();
   private int savedBelow;
   private int highestNext;
   private Home highest;
@@ -198,7 +201,23 @@ final class Survey {
         allHomes().stream()
             .filter(home -> home.equals(highest) || (isUsed(home, 0) && wasCut(home)))
             .toList();
-    new Round(homes, WHERE_IS_IT_IF_NONE_IS_MISSING, () -> false, done).askMore();
+    Consumer<@Nullable Outcome> judge =
+        failure -> {
+          // The rest of a batch is either still on its way, or was acknowledged and then lost.
+          boolean isRestLost = FENCED.equals(failure) && isUnheardSinceALoss();
+          if (isRestLost) {
+            doubt(highest);
+          }
+          done.accept(isRestLost ? null : failure);
+        };
+    new Round(homes, WHERE_IS_IT_IF_NONE_IS_MISSING, () -> false, judge).askMore();
+  }
+
+  private boolean isUnheardSinceALoss() {
+    return mayHaveLostAny()
+        && allHomes().stream()
+            .filter(home -> wasCut(home) && isUsed(home, 0))
+            .allMatch(doubtedHomes::contains);
   }
 
   private boolean wasCut(Home home) {
@@ -229,6 +248,7 @@ final class Survey {
    * next messages. If no other has a later one, any home may have lost even the first.
    */
   private void doubt(Home home) {
+    doubtedHomes.add(home);
     List<Home> doubted =
         home.equals(highest)
             ? allHomes().stream().filter(each -> each.spread() == spread()).toList()
@@ -297,9 +317,7 @@ final class Survey {
         } else {
           note(home, next);
         }
-      } else if (!isMakingSure
-          || home.equals(highest)
-          || !answer.equals(new Outcome.Refused(Outcome.Reason.FENCED))) {
+      } else if (!isMakingSure || home.equals(highest) || !answer.equals(FENCED)) {
         failure = answer;
       }
       if (--open == 0 && asked < homes.size() && !isEnough.getAsBoolean()) {

@@ -13,8 +13,11 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two partitions are on nodes 3, 4 and 5, and a recovery gives up what only the last two had. */
 class PublishAfterLossTest {
@@ -72,6 +75,38 @@ class PublishAfterLossTest {
     appendWhatReturns();
 
     assertThat(stream.readAll()).as("each message once").containsExactlyInAnyOrder(keyed(0, 20));
+  }
+
+  /** The gap is true, and with the append each acknowledged message is in the stream once. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void randomKeyedBatchesAreAllStoredOnceAfterALossSomeRetriesAndAnAppend(int seed) {
+    var random = new SplittableRandom(seed);
+    cluster.runFor(seconds(2)); // Until both partitions have a leader.
+    int kept = random.nextInt(30);
+    publishInRandomBatches(0, kept, random);
+    if (random.nextBoolean()) {
+      stream.growTo(3);
+    }
+    lose(() -> publishInRandomBatches(kept, 60, random));
+
+    Object answer = device.publish(61, keyed(61, 1));
+    assertThat(answer).isInstanceOf(Outcome.OutOfSequence.class);
+    var gap = (Outcome.OutOfSequence) answer;
+    assertThat(List.of(keyed(0, gap.expected()))).isSubsetOf(stream.readAll());
+    publishInRandomBatches(gap.expected(), random.nextInt(gap.expected(), 61), random);
+    appendWhatReturns();
+
+    assertThat(stream.readAll()).containsExactlyInAnyOrder(keyed(0, 60));
+  }
+
+  private void publishInRandomBatches(int first, int end, SplittableRandom random) {
+    for (int next = first; next < end; ) {
+      int count = Math.min(end - next, 1 + random.nextInt(8));
+      assertThat(device.publish(next, keyed(next, count)))
+          .isInstanceOfAny(Outcome.Saved.class, Outcome.Duplicate.class);
+      next += count;
+    }
   }
 
   @Test

@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
  * One attempt to append a returned partition to its origin's, on that one's leader. It works in
  * <i>windows</i>, each as long as an {@link AppendFilter} can remember: it reads the window, then
  * reads the origin for what that has of it already, and then appends the rest.
+ *
+ * @param onWait runs again and again while an open transaction holds the attempt up
  */
 record ReturnedAppender(
     Attempt attempt,
@@ -25,6 +27,7 @@ record ReturnedAppender(
     LeaderHandle origin,
     long returnedPartitionId,
     Ledger ledger,
+    Runnable onWait,
     Runnable done) {
 
   private static final Logger LOG = LoggerFactory.getLogger(ReturnedAppender.class);
@@ -130,12 +133,17 @@ record ReturnedAppender(
         page ->
             onWorker(
                 () -> page.batches().forEach(batch -> filter.see(batch, unrecordedOffset)),
-                () ->
-                    attempt
-                        .loop()
-                        .schedule(
-                            page.nextOffset() > offset ? 0 : AWAIT_TRANSACTION_NANOS,
-                            () -> readOrigin(filter, page.nextOffset(), endOffset, then))));
+                () -> {
+                  boolean waits = page.nextOffset() <= offset;
+                  attempt
+                      .loop()
+                      .schedule(
+                          waits ? AWAIT_TRANSACTION_NANOS : 0,
+                          () -> readOrigin(filter, page.nextOffset(), endOffset, then));
+                  if (waits) {
+                    onWait.run();
+                  }
+                }));
   }
 
   private void appendUpTo(AppendFilter filter, long windowEndOffset) {

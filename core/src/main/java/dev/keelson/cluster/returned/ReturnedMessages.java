@@ -16,9 +16,11 @@ import dev.keelson.schema.Encoder;
 import dev.keelson.store.SetAsideFiles;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -32,12 +34,18 @@ public final class ReturnedMessages {
   /** Thousands of replicas may set files aside together. */
   private static final long LISTING_GAP_NANOS = Nanos.millis(200);
 
+  /** Each holds the memory of its filter. */
+  private static final int MAX_APPENDS_OUT_OF_TURN = 4;
+
   private final Loop loop;
   private final Cluster cluster;
   private final Partitions partitions;
   private final Executor worker;
   private final Attempt.Factory attempts;
   private final SetAsideSender sender;
+
+  /** The streams whose attempts have let others go first, since they wait for a transaction. */
+  private final Set<UUID> outOfTurn = new HashSet<>();
 
   /** For each returned stream that has been appended, where its origin's partitions ended then. */
   private final Map<UUID, Map<Long, Long>> appendedEnds = new HashMap<>();
@@ -168,17 +176,30 @@ public final class ReturnedMessages {
 
   private void append(Topic origin, Topic returned, int partition, Runnable next) {
     LeaderHandle leader = partitions.leadership(origin.partitionId(partition));
-    if (leader == null) {
+    if (leader == null || outOfTurn.contains(origin.id())) {
       next.run();
       return;
     }
+    Runnable giveWay =
+        () -> {
+          if (outOfTurn.size() < MAX_APPENDS_OUT_OF_TURN && outOfTurn.add(origin.id())) {
+            next.run();
+          }
+        };
+    Runnable end =
+        () -> {
+          if (!outOfTurn.remove(origin.id())) {
+            next.run();
+          }
+        };
     new ReturnedAppender(
-            attempts.begin(_ -> next.run()),
+            attempts.begin(_ -> end.run()),
             worker,
             leader,
             returned.partitionId(partition),
             ledgerOf(origin, returned, partition),
-            next)
+            giveWay,
+            end)
         .begin();
   }
 

@@ -406,6 +406,32 @@ class ReturnedMessagesTest {
   }
 
   @Test
+  void appendThatWaitsForATransactionHoldsUpNoOtherStreams() {
+    for (String name : List.of("a", "b")) {
+      cluster.withTopics(
+          List.of(new NewTopic(name, 1, 3, TopicSettings.DEFAULT, List.of(List.of(1, 4, 5)))));
+    }
+    cluster.runFor(seconds(3));
+    giveUp(
+        () -> {
+          stream = "b";
+          saveAsProducer(7, 0, "lost");
+          stream = "a";
+          saveAsProducer(7, 0, "lost");
+        });
+    bringBack();
+    saveInTransaction(0, SimBatches.transactional(16, (short) 0, 0, 0, "open"));
+    cluster.submit(ReturnedStreams.append(returned()));
+    cluster.runFor(seconds(5));
+    assertThat(cluster.leaderOf("b")).isEqualTo(cluster.leaderOf("a"));
+
+    stream = "b";
+    append();
+
+    assertThat(cluster.readAll("b")).containsExactly("lost");
+  }
+
+  @Test
   void appendFindsRetriesAmongMoreMessagesThanItRemembersAtOnce() {
     create(TopicSettings.DEFAULT);
     String[] thousand = IntStream.range(0, 1_000).mapToObj(String::valueOf).toArray(String[]::new);
