@@ -424,3 +424,4 @@ Models found these, as testers.
 - [TF3: A merge revives ended sessions, and publishes their wills](tf3-merge-revives-ended-sessions.md)
 - [TF4: Nothing can end an open transaction of a displaced coordinator](tf4-displaced-transaction-stays-open.md)
 - [TH4: An append that waits for a transaction holds up other streams](th4-waiting-append-holds-others.md)
+- [BU12: The bucket brings back a deleted key](bu12-bucket-serves-deleted-key.md)

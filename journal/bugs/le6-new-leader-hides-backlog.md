@@ -10,4 +10,6 @@
 
 **Cost.** None that was seen.
 
+**What is left.** A bucket that hangs tells a new leader nothing. `HealthyBackupRunTest` found that, so a check that hangs for 15 s now degrades the status. Until then it can be healthy.
+
 **Test.** `SoundBackupTest.aNewLeaderDoesNotHideAStaleBackup`.

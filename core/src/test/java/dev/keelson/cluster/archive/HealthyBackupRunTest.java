@@ -91,9 +91,15 @@ class HealthyBackupRunTest {
     }
 
     private void keepAway(SimNode node, int forSeconds) {
-      node.crash();
-      cluster.runFor(seconds(forSeconds));
-      node.start();
+      if (dice.chance(0.5)) {
+        node.crash();
+        cluster.runFor(seconds(forSeconds));
+        node.start();
+      } else {
+        cluster.cutOff(List.of(node));
+        cluster.runFor(seconds(forSeconds));
+        cluster.network().heal();
+      }
       cluster.awaitReady();
     }
 

@@ -11,10 +11,13 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -120,14 +123,15 @@ class DeletedStreamTest {
 
   @Test
   void jumpsOfTheClocksDoNotEndItsGrace() {
-    var stream = atProductionPace().withHistory(10);
+    var stream =
+        new TieredStream(Simulation.setup(1).archive(bucket -> bucket.graceNanos = seconds(100)))
+            .withHistory(10);
     delete(stream);
     for (int jump = 0; jump < 3; jump++) {
       stream.cluster.runFor(seconds(10));
-      for (SimNode node : stream.cluster.nodes()) {
-        node.loop().jumpWallClock(4_000_000);
-        node.loop().jumpMonotonicClock(seconds(4_000));
-      }
+      stream.cluster.node(1).pause(); // Its timers cannot tell this from a jump.
+      stream.cluster.runFor(seconds(110));
+      stream.cluster.node(1).resume();
     }
     stream.cluster.runFor(seconds(10));
 
@@ -153,5 +157,32 @@ class DeletedStreamTest {
     assertThat(undelete(stream, NAME)).isInstanceOf(RestoreResult.Done.class);
     stream.cluster.runFor(seconds(10));
     stream.assertWhole();
+  }
+
+  @Test
+  @KnownBug(id = "TH5", failsWith = "the last")
+  void itsFollowersSaveEvenTheMessageWhoseCommitTheyHadNotHeardOf() {
+    var stream = atProductionPace();
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.cluster.runFor(seconds(20));
+    SimNode leader = stream.leader();
+    SimProducer producer = stream.cluster.producer(NAME).sendSteadily(5_000, 10);
+    stream.cluster.runFor(millis(100));
+    stream.bucket.stall();
+    leader.disk().freeze(); // So that it acts on the deletion last.
+    delete(stream);
+    stream.cluster.runFor(millis(500));
+    producer.stop();
+    long savedOffset = stream.cluster.history.of(stream.partitionId).answers.endOffset();
+    leader.disk().thaw();
+    leader.restart();
+    stream.bucket.heal();
+    stream.cluster.runFor(seconds(10));
+
+    var done = (RestoreResult.Done) undelete(stream, NAME);
+
+    assertThat(done.ends().getFirst().endOffset())
+        .as("the last")
+        .isGreaterThanOrEqualTo(savedOffset);
   }
 }

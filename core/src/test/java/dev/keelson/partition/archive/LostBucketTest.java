@@ -8,7 +8,9 @@ import static dev.keelson.partition.archive.TieredStream.healthOf;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
@@ -84,15 +86,27 @@ class LostBucketTest {
   void aNewReplicaOfARestoredStreamDoesNotMissItsSeed() {
     Simulation next = restored(stream.withHistory(10).cluster);
     next.runFor(seconds(10));
-    SimNode wiped = next.followersOf(NAME).getFirst();
-    wiped.wipe();
-    wiped.start();
-    next.await("its new replica", () -> wiped.log(stream.partitionId) != null);
-    next.cutOff(List.of(wiped));
-    next.runFor(seconds(10));
-    next.network().heal();
+    SimNode added = next.addNode();
+    next.runFor(seconds(5));
+    next.submit(
+        new Command.Reassign(
+            List.of(new Command.Reassignment(stream.partitionId, List.of(1, 2, 3)))));
+    next.runFor(seconds(5));
+    List<SimNode> founders = List.copyOf(next.replicasOf(NAME));
+    var move =
+        new Command.Reassign(
+            List.of(new Command.Reassignment(stream.partitionId, List.of(1, 2, 4))));
+    added.<CommandResult>request(
+        (core, reply) -> core.cluster().submit(Actor.KEELSON, move, reply),
+        new CommandResult.Unknown(),
+        _ -> {});
+    next.await("its new replica", () -> added.log(stream.partitionId) != null);
+    founders.forEach(SimNode::pause);
+    next.runFor(seconds(3));
+    founders.forEach(SimNode::resume);
     next.runFor(seconds(20));
 
+    assertThat(requireNonNull(added.core().archive()).client().badReads()).isPositive();
     assertThat(isHealthy(next)).isTrue();
   }
 

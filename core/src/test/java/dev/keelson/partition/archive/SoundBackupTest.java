@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.KnownBug;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -24,12 +25,14 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionReader.Isolation;
+import dev.keelson.partition.ReadResult;
 import dev.keelson.schema.Range;
 import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.transactions.TransactionWorkload;
+import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -407,5 +410,25 @@ class SoundBackupTest {
     cluster.submit(cluster.node(2), new Command.PutValue("u/ann/1", UTF_8.encode("secret"), false));
 
     assertThat(areAccountsBackedUp(cluster)).isTrue();
+  }
+
+  @Test
+  void aDamagedSegmentIsNotReplacedByObjectsFromBeforeItsCompaction() {
+    var stream = new TieredStream(1);
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    put(stream, "leaver", "secret");
+    put(stream, "depot", "stays open");
+    stream.cluster.runFor(seconds(3));
+    stream.set(TopicSetting.CLEANUP_POLICY, "compact");
+    stream.set(TopicSetting.SEGMENT_MS, 100);
+    put(stream, "leaver", "");
+    while (stream.cluster.readAll(NAME).toString().contains("secret")) {
+      put(stream, "busy", "value");
+      stream.cluster.runFor(millis(200));
+    }
+    stream.cluster.runFor(seconds(70));
+    stream.leader().rot(disk -> Operator.damage(disk, SimDisk.Kind.SEGMENT, "stays open"));
+
+    assertThat(stream.read(0)).isNotInstanceOf(ReadResult.Batches.class);
   }
 }
