@@ -35,6 +35,7 @@ It can end in two ways, and A checks both. The controller records a return, and 
 | stop marks, with a holder that has no replica | 2 | about 400,000 | always |
 | absences | 2 | about 1,000,000 | always |
 | absences, with a swap | 1 | 207,286 | always |
+| absences, with a swap | 2 | about 30,000,000 | with `-Dmodel.deep=true` |
 | both | 2 | about 4,000,000 | with `-Dmodel.deep=true` |
 | absences, with [a clone and a rollback](clones.md) | 2 | 3,287,588 | with `-Dmodel.deep=true` |
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `WitnessTest.powerCutInTheMiddleOfARebuildStopsNothing`. `RestartModel` has the swap in its scope `MOVES`, and loses a message if the successor need not report. That scope has been searched whole only with one fault.
+**Test.** `WitnessTest.powerCutInTheMiddleOfARebuildStopsNothing`. `RestartModel` has the swap in its scope `MOVES`, and loses a message if the successor need not report. `bin/search-restart-model` searches it with two faults.

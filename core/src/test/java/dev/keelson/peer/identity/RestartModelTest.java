@@ -22,7 +22,7 @@ class RestartModelTest {
   // These cover the largest scopes. They are off since they take some minutes and 4 GB. Run
   // bin/search-restart-model after any change to the rules. See journal/witnesses.md.
   @ParameterizedTest
-  @EnumSource(names = {"BOTH", "CLONE_AND_ROLLBACK"})
+  @EnumSource(names = {"BOTH", "CLONE_AND_ROLLBACK", "MOVES"})
   @EnabledIfSystemProperty(named = "model.deep", matches = "true")
   void noTwoFaultsLoseASavedMessageInTheLargestScopes(Scope scope) {
     assertThat(new RestartModel(scope, "??", null).search().loss()).isEmpty();
