@@ -141,7 +141,7 @@ Seen on real processes:
 By reading only:
 
 - If a fast clock has put the audit log's ids ahead before a recovery, both sides use the same ids, and a merge drops the returning side's records that have them.
-- A fetch whose partition has lost its leader sends what it had read ahead without a look at the start offset.
+- A fetch whose partition has lost its leader sends what it had read ahead without a look at the start offset (J57). By reading, it cannot: `FetchCursor.unwatch` drops all that was read ahead together with the reader.
 - The console's "Show older" may read a whole partition again at each step after a jump of offsets.
 
 ## A wait that the check of progress did not know

@@ -425,3 +425,7 @@ Models found these, as testers.
 - [TF4: Nothing can end an open transaction of a displaced coordinator](tf4-displaced-transaction-stays-open.md)
 - [TH4: An append that waits for a transaction holds up other streams](th4-waiting-append-holds-others.md)
 - [BU12: The bucket brings back a deleted key](bu12-bucket-serves-deleted-key.md)
+- [TI2: `stream restore` repeated messages at QoS 2](ti2-restore-repeats-qos2.md)
+- [TI3: A grant goes by producers' timestamps](ti3-grant-goes-by-timestamps.md)
+- [TI4: A wrong clock can still expire MQTT messages](ti4-wrong-clock-still-expires.md)
+- [TI5: A revoked token worked again five minutes before its date](ti5-revoked-token-returns.md)

@@ -8,6 +8,6 @@
 
 **Fix.** Such a date counts as none, which every revocation by time covers. Refusing the token would shut out fleets that work today.
 
-**What is left.** Once its date has come, nothing tells the token from one that was issued then.
+That was not enough: see [TI5](ti5-revoked-token-returns.md).
 
 **Test.** `TokenSignInTest.revocationByTimeCoversATokenWhoseDateCannotBeTrue`.

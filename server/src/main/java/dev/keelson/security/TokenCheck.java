@@ -86,6 +86,14 @@ final class TokenCheck {
     } else if (isAhead(claims.getNotBeforeTime())) {
       return new SignIn.Refused("The token is not valid yet (nbf).");
     }
+    // A date after the token's end, such as one in milliseconds, is no date.
+    Date issued =
+        millisOf(claims.getIssueTime()) > millisOf(claims.getExpirationTime())
+            ? null
+            : claims.getIssueTime();
+    if (isAhead(issued)) {
+      return new SignIn.Refused("The token is dated over five minutes ahead (iat).");
+    }
     if (!(claims.getClaim(trusted.nameClaim()) instanceof String name)
         || !Fleet.isDeviceName(name)) {
       return new SignIn.Refused(
@@ -98,7 +106,7 @@ final class TokenCheck {
             trusted.anchorOf(source),
             PublishedKeys.idOf(source, key),
             Claim.TOKEN_ID + requireNonNullElse(claims.getJWTID(), ""),
-            isAhead(claims.getIssueTime()) ? 0 : millisOf(claims.getIssueTime()),
+            millisOf(issued),
             millisOf(claims.getExpirationTime()));
     return SignIn.judge(accounts.identify(claim), "token");
   }

@@ -354,4 +354,15 @@ class TokenSignInTest {
 
     assertThat(device.isRevoked()).isTrue();
   }
+
+  @Test
+  void tokenDatedFurtherAheadThanARevocationReachesIsRefused() {
+    String token =
+        ISSUER.sign(
+            claims("truck-7")
+                .claim("iat", nowMillis() / 1_000 + 320)
+                .claim("exp", nowMillis() / 1_000 + 3_600));
+
+    assertThat(findingFor(token)).isInstanceOf(SignIn.Refused.class);
+  }
 }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Finds where partitions end, as their leaders confirm after it has begun. That is the end of what
@@ -24,6 +25,7 @@ final class OffsetSearch {
   /** In place of a time: the ends are sought. */
   static final long ENDS = Long.MAX_VALUE;
 
+  private static final long AHEAD_MILLIS = 60_000;
   private static final int AT_ONCE = 64;
   private static final long RETRY_NANOS = Nanos.millis(25);
 
@@ -95,11 +97,6 @@ final class OffsetSearch {
   }
 
   private void ask(long partitionId) {
-    Consumer<OptionalLong> take = offset -> loop.execute(() -> take(partitionId, offset));
-    if (timeMillis != ENDS) {
-      sources.partitions().findByTime(partitionId, timeMillis, take);
-      return;
-    }
     sources
         .partitions()
         .read(
@@ -108,11 +105,41 @@ final class OffsetSearch {
             1,
             0,
             Isolation.STORED,
-            result ->
-                take.accept(
-                    result instanceof ReadResult.OutOfRange beyond
-                        ? OptionalLong.of(beyond.endOffset())
-                        : OptionalLong.empty()));
+            result -> loop.execute(() -> onEnd(partitionId, result)));
+  }
+
+  /** A batch that is dated ahead answers every search, so its partition is read from the end. */
+  private void onEnd(long partitionId, ReadResult result) {
+    if (!(result instanceof ReadResult.OutOfRange beyond)) {
+      take(partitionId, OptionalLong.empty());
+    } else if (timeMillis == ENDS) {
+      take(partitionId, OptionalLong.of(beyond.endOffset()));
+    } else {
+      long soonMillis = sources.partitions().timeMillis() + AHEAD_MILLIS;
+      find(
+          partitionId,
+          timeMillis,
+          since ->
+              find(
+                  partitionId,
+                  soonMillis,
+                  ahead ->
+                      take(
+                          partitionId,
+                          OptionalLong.of(
+                              Math.min(
+                                  beyond.endOffset(), since < ahead ? since : Long.MAX_VALUE)))));
+    }
+  }
+
+  private void find(long partitionId, long millis, LongConsumer then) {
+    sources
+        .partitions()
+        .findByTime(
+            partitionId,
+            millis,
+            found ->
+                loop.execute(() -> found.ifPresentOrElse(then, () -> take(partitionId, found))));
   }
 
   private void take(long partitionId, OptionalLong offset) {

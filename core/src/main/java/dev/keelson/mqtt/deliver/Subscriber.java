@@ -370,7 +370,10 @@ public final class Subscriber {
     own.catchUp();
     for (Reading.Cursor cursor : own.cursorsWithOffsets()) {
       if (sources.settled().isGone(cursor.partitionId)) {
-        bookmarks.put(cursor.partitionId, outflow.unacknowledged.doneBelow(cursor));
+        // What is under way at QoS 2 must never come again as a new message.
+        Unacknowledged sent = outflow.unacknowledged;
+        bookmarks.put(
+            cursor.partitionId, sent.usesQos2 ? cursor.sentBelow : sent.doneBelow(cursor));
       }
     }
     missing.forEach(this::extend);

@@ -236,6 +236,22 @@ class MqttDeliveryTest {
     truck(2).subscribe(1, "orders/7").leave();
     cluster.node(node).loop().jumpWallClock(errorMillis);
     cluster.runFor(Nanos.seconds(1));
+
+    assertOnlyTheFreshMessageComes();
+  }
+
+  @Test
+  @KnownBug(id = "TI4", failsWith = "for 60")
+  void aWrongClockExpiresNothingThoughOnlyOneOtherNodeIsUp() {
+    truck(2).subscribe(1, "orders/7").leave();
+    cluster.node(3).crash();
+    cluster.runFor(Nanos.seconds(5));
+    cluster.node(1).loop().jumpWallClock(-3_600_000);
+
+    assertOnlyTheFreshMessageComes();
+  }
+
+  private void assertOnlyTheFreshMessageComes() {
     SimMqttClient publisher = mqtt.connect(1);
     for (int seconds : List.of(2, 60)) {
       MqttProperties expiry = Packets.number(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, seconds);

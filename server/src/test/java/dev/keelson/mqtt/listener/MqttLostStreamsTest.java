@@ -102,6 +102,19 @@ class MqttLostStreamsTest {
   }
 
   @Test
+  void aRestoreDoesNotRepeatAMessageAtQos2ThatWasUnderWayAtTheDeletion() {
+    SimMqtt mqtt = withBackup();
+    SimMqttClient truck = truck(mqtt, 1).subscribe(2, "orders");
+    mqtt.cluster.publish("orders", "once");
+    assertThat(truck.next()).contains("once");
+
+    deleteOrders(mqtt.cluster);
+    restoreOrders(mqtt.cluster, "orders");
+
+    assertThat(truck.soon()).noneMatch(packet -> packet.contains("once"));
+  }
+
+  @Test
   void aStreamThatComesBackUnderAnotherNameHasTheTopicsOfThatName() {
     SimMqtt mqtt = withBackup();
     mqtt.publish("orders/7", "first");

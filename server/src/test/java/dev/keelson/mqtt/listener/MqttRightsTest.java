@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.keelson.KnownBug;
 import dev.keelson.access.Credential;
 import dev.keelson.access.Fleet;
 import dev.keelson.access.StoredAccounts;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -376,5 +378,35 @@ class MqttRightsTest {
     cluster.runFor(Nanos.seconds(1));
 
     assertThat(client.takeAll()).containsExactly("PUBLISH payroll/7 after");
+  }
+
+  private void producePayroll(String text, long aheadMillis) {
+    long millis = cluster.node(1).loop().wallMillis() + aheadMillis;
+    mqtt.produce("payroll", new SimpleRecord(millis, "7".getBytes(UTF_8), text.getBytes(UTF_8)));
+  }
+
+  @Test
+  void aGrantReplaysNoOldCommandsThoughOneIsDatedAhead() {
+    producePayroll("ahead", 86_400_000);
+    producePayroll("old", 0);
+    cluster.runFor(Nanos.seconds(1));
+    SimMqttClient client = mqtt.connect(2, as("seven").build()).subscribe(1, "+/7");
+
+    change(StoredAccounts.put(readingPayroll()));
+    producePayroll("new", 0);
+
+    assertThat(client.takeAll()).containsExactly("PUBLISH payroll/7 new");
+  }
+
+  @Test
+  @KnownBug(id = "TI3", failsWith = "payroll/7 after")
+  void aSessionThatWasAwayGetsWhatASlowClockDatedAfterANewGrant() {
+    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
+
+    change(StoredAccounts.put(readingPayroll()));
+    producePayroll("after", -60_000);
+
+    assertThat(mqtt.connect(3, as("seven").build()).takeAll())
+        .containsExactly("PUBLISH payroll/7 after");
   }
 }
