@@ -50,6 +50,7 @@ And settings that keep as much are never in doubt. Otherwise a client that lower
 
 ## What failed
 
+- A narrower refusal for librdkafka and kafka-python, only after another connection had replaced the stream or made it keep more, was built and undone. One admin client uses several connections, so its own earlier call got its next one refused, and kafka-python raised nothing (`PythonClientsIT`). To exempt a client's own connections would exempt the late request too.
 - The first rule refused a forward commit that had merely waited for a new coordinator (`MovingCoordinatorTest.deposedCoordinatorTellsNoStaleOffset`), because the groups' clock stands still between coordinators.
   A request that was under 0.2 s old when its node took it may now always move an offset forward.
 - I deleted the rule that a forwarded commit must not lower another node's offset. `commitThatAPausedNodeHeldDoesNotUndoLaterOnes` failed, and a node of 0.3.0 sends no age. It stays for requests with no date. Only the `held` flag went.
@@ -76,7 +77,7 @@ A change with no `If-Match` is dated by its connection's previous answer, or its
 
 - a creation, and settings that keep as much as before;
 - requests about a group's members;
-- the admin calls of librdkafka and kafka-python, which would not ask again. The exception is a deletion, or settings that keep less, after another connection has deleted a stream of that name or made it keep more (`clientThatAsksOnceIsRefusedOnlyWhatCouldDeleteAnothersMessages`);
+- the admin calls of librdkafka and kafka-python, which would not ask again;
 - librdkafka's commits from outside a group, and deletions of groups or offsets by any client but Java's, for the same reason.
 
 A command names the version at which its client was last seen waiting and allowed (`Requester`). The controller sends it back if its target or its user's

@@ -20,8 +20,6 @@ import java.util.function.BooleanSupplier;
  *     opening
  * @param isConditional whether the client named {@code version}, and wants the change only if its
  *     target has had none since
- * @param asksAgain whether the client retries a request that is in doubt. If not, only what could
- *     undo a stream's replacement or a longer retention is refused.
  * @param isWaiting whether the client is still connected, as the operating system knows just now
  * @param isAllowed whether this node's present metadata would authorize the request
  */
@@ -31,7 +29,6 @@ public record Requester(
     long arrivedNanos,
     long earliestNanos,
     boolean isConditional,
-    boolean asksAgain,
     BooleanSupplier isWaiting,
     BooleanSupplier isAllowed) {
   /** For what no client waits for. Such a request is carried out whatever has changed. */
@@ -46,30 +43,17 @@ public record Requester(
       long arrivedNanos,
       BooleanSupplier isWaiting,
       BooleanSupplier isAllowed) {
-    this(id, version, arrivedNanos, arrivedNanos, false, true, isWaiting, isAllowed);
+    this(id, version, arrivedNanos, arrivedNanos, false, isWaiting, isAllowed);
   }
 
   public Requester sentSince(long nanos) {
     return new Requester(
-        id,
-        version,
-        arrivedNanos,
-        Math.min(nanos, arrivedNanos),
-        false,
-        asksAgain,
-        isWaiting,
-        isAllowed);
-  }
-
-  public Requester askingOnce() {
-    return new Requester(
-        id, version, arrivedNanos, earliestNanos, isConditional, false, isWaiting, isAllowed);
+        id, version, arrivedNanos, Math.min(nanos, arrivedNanos), false, isWaiting, isAllowed);
   }
 
   /** The request must have been authorized at {@code seenVersion} or later. */
   public Requester onlyIfUnchangedSince(long seenVersion) {
-    return new Requester(
-        id, seenVersion, arrivedNanos, earliestNanos, true, asksAgain, isWaiting, isAllowed);
+    return new Requester(id, seenVersion, arrivedNanos, earliestNanos, true, isWaiting, isAllowed);
   }
 
   /** Whether the request may have been on its way for long enough to be given up. */

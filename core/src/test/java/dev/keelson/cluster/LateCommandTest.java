@@ -245,39 +245,6 @@ class LateCommandTest {
   }
 
   @Test
-  void clientThatAsksOnceIsRefusedOnlyWhatCouldDeleteAnothersMessages() {
-    long sentNanos = cluster.node(4).loop().nanos();
-    answer(ask(1, retention(1_000), YES, YES));
-    answer(ask(1, Stories.createTopic("new"), YES, YES));
-    assertThat(deliverOnce(retention(500), sentNanos)).isEqualTo(DONE);
-    assertThat(deliverOnce(deletionOfNew(), sentNanos)).isEqualTo(DONE);
-
-    answer(ask(1, retention(-1), YES, YES));
-    answer(ask(1, Stories.createTopic("new"), YES, YES));
-    answer(ask(1, deletionOfNew(), YES, YES));
-    answer(ask(1, Stories.createTopic("new"), YES, YES));
-
-    assertThat(deliverOnce(retention(500), sentNanos)).isEqualTo(OVERTAKEN);
-    assertThat(deliverOnce(deletionOfNew(), sentNanos)).isEqualTo(OVERTAKEN);
-  }
-
-  private Command deletionOfNew() {
-    return new Command.DeleteTopics(List.of(requireNonNull(cluster.metadata().topic("new")).id()));
-  }
-
-  private CommandResult deliverOnce(Command command, long earliestNanos) {
-    cluster.runFor(seconds(2));
-    return answer(
-        ask(
-            4,
-            command,
-            node ->
-                new Requester(99, node.metadata().version(), node.loop().nanos(), YES, YES)
-                    .sentSince(earliestNanos)
-                    .askingOnce()));
-  }
-
-  @Test
   void requestInDoubtIsCarriedOutWhenItsClientAsksAgain() {
     assertThat(deliverAfter(retention(-1), retention(1_000))).isEqualTo(OVERTAKEN);
     long refusedNanos = cluster.node(4).loop().nanos();

@@ -5,7 +5,6 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.PausedCleanup;
-import dev.keelson.cluster.Requester;
 import dev.keelson.cluster.ReturnedStreams;
 import dev.keelson.cluster.controller.ControllerRequest.Basis;
 import dev.keelson.cluster.metadata.Change.Footprint;
@@ -39,9 +38,6 @@ record CommandOrder(MetadataDelta delta) {
   /** Among a receipt's targets if its command only made what did not exist. */
   private static final int ONLY_ADDED = hash("added/");
 
-  /** Among them if it deleted streams, whose names others can then take, or made one keep more. */
-  private static final int RAISED_STAKES = hash("stakes/");
-
   /** The receipt for a change that no client has asked for, and that may alter anyone's rights. */
   Receipt receiptForAllAccounts(long request) {
     var footprint = new Footprint(0, List.of(hash(ALL_ACCOUNTS)));
@@ -60,17 +56,9 @@ record CommandOrder(MetadataDelta delta) {
     boolean onlyAdds =
         command instanceof Command.CreateTopics
             || (command instanceof Command.PutValue put && !delta.hasValue(put.key()));
-    return (onlyAdds || raisesStakes(command)) && !targets.isEmpty()
-        ? Stream.concat(targets.stream(), Stream.of(onlyAdds ? ONLY_ADDED : RAISED_STAKES)).toList()
+    return onlyAdds && !targets.isEmpty()
+        ? Stream.concat(targets.stream(), Stream.of(ONLY_ADDED)).toList()
         : targets;
-  }
-
-  private boolean raisesStakes(Command command) {
-    if (command instanceof Command.AlterSettings(var id, var edits)) {
-      Topic topic = delta.topic(id);
-      return topic != null && !topic.settings().keepsAsMuchAs(topic.settings().with(edits));
-    }
-    return command instanceof Command.DeleteTopics;
   }
 
   /**
@@ -78,19 +66,13 @@ record CommandOrder(MetadataDelta delta) {
    * often make a stream or a user on one connection and set it up on another, and some do not
    * retry. So what only added counts only against a deletion.
    */
-  boolean mayUndoOthers(Command command, Requester requester, long version) {
+  boolean mayUndoOthers(Command command, long requester, long version) {
     if (isHarmless(command)) {
       return false;
     }
-    var basis = new Basis(requester.id(), version);
     boolean deletes = command instanceof Command.DeleteTopics;
-    if (!requester.asksAgain()) {
-      Changes grave = changesSince(basis, each -> each.targets().contains(RAISED_STAKES));
-      return (deletes || command instanceof Command.AlterSettings)
-          && namesIn(command).anyMatch(name -> isAimedAt(name, grave.targets()));
-    }
     Predicate<Footprint> counts = each -> deletes || !each.targets().contains(ONLY_ADDED);
-    return changesSince(basis, counts).affect(namesIn(command));
+    return changesSince(new Basis(requester, version), counts).affect(namesIn(command));
   }
 
   /** To refuse a longer retention could lose messages, and to carry it out late cannot. */
@@ -132,10 +114,7 @@ record CommandOrder(MetadataDelta delta) {
   }
 
   static @Nullable Footprint footprint(@Nullable Basis basis, List<Integer> targets) {
-    return targets.stream()
-                .filter(target -> target != ONLY_ADDED && target != RAISED_STAKES)
-                .count()
-            > MAX_RECORDED_TARGETS
+    return targets.stream().filter(target -> target != ONLY_ADDED).count() > MAX_RECORDED_TARGETS
         ? null
         : new Footprint(basis == null ? 0 : basis.requester(), targets);
   }

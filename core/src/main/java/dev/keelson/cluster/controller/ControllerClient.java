@@ -167,7 +167,8 @@ public final class ControllerClient {
         && !requester.isConditional()
         && requester.mayBeOld(loop.nanos())
         && new CommandOrder(new MetadataDelta(cache.metadata(), cache.version()))
-            .mayUndoOthers(command, requester, versionAt(requester.earliestNanos(), requester));
+            .mayUndoOthers(
+                command, requester.id(), versionAt(requester.earliestNanos(), requester));
   }
 
   private void release() {

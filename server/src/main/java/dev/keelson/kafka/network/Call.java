@@ -232,7 +232,9 @@ public final class Call extends Pipeline.Entry {
     Requester requester =
         requester(Objects.requireNonNull(audit, "this API is not audited").usedRights);
     // A refusal tells a living client from one that has gone only if the living one retries.
-    return client().has(Quirk.CHANGES_METADATA_ONCE, clientId) ? requester.askingOnce() : requester;
+    return client().has(Quirk.CHANGES_METADATA_ONCE, clientId)
+        ? requester.sentSince(requester.arrivedNanos())
+        : requester;
   }
 
   /** The client of a request on the control loop that needs these rights. */
