@@ -10,4 +10,4 @@
 
 **Cost.** None. The kernel takes them in bursts, so a very slow reader can still look stalled.
 
-**Test.** None of its own: the simulated client always reads at once.
+**Test.** `MqttAnswersTest.aSteadyReaderOfLargeMessagesKeepsItsRoomWhileOthersWait`.

@@ -193,4 +193,20 @@ class MqttAnswersTest {
     assertThat(truck.received()).hasSize(100).endsWith("PUBACK 101");
     assertThat(mqtt.values("scans").stream().skip(1).map(Integer::valueOf).toList()).isSorted();
   }
+
+  @Test
+  void aSteadyReaderOfLargeMessagesKeepsItsRoomWhileOthersWait() {
+    SimMqttClient office = mqtt.connect(1).subscribe(0, "scans/depot");
+    office.readSlowly();
+    IntStream.range(0, 60).forEach(_ -> mqtt.publish("scans/depot", "x".repeat(20_000)));
+    byte[] photo = office.encode(Packets.publish("scans/7", "x".repeat(900_000), 1, 1));
+    IntStream.range(0, 60).forEach(_ -> mqtt.connect(1).sendBytes(Arrays.copyOf(photo, 100)));
+
+    for (int second = 0; second < 25; second++) {
+      cluster.runFor(Nanos.seconds(1));
+      office.readOne();
+    }
+
+    assertThat(office.isOpen()).isTrue();
+  }
 }

@@ -1,5 +1,8 @@
 package dev.keelson.mqtt.listener;
 
+import java.util.stream.Stream;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +40,9 @@ final class SimMqttClient {
   private final EmbeddedChannel codec =
       new EmbeddedChannel(new MqttDecoder(16 << 20), MqttEncoder.INSTANCE);
   private @Nullable MqttConnAckVariableHeader connAck;
+
+  /** Null while the client reads everything at once. */
+  private @Nullable Queue<ChannelPromise> unread;
 
   SimMqttClient(Simulation cluster, SimLoop loop, MqttListener listener, MqttVersion version) {
     this.cluster = cluster;
@@ -176,6 +182,15 @@ final class SimMqttClient {
     return channel.config().isAutoRead();
   }
 
+  /** From now on, a write ends only with {@link #readOne}. */
+  void readSlowly() {
+    unread = new ArrayDeque<>();
+  }
+
+  void readOne() {
+    loop.execute(() -> Stream.ofNullable(requireNonNull(unread).poll()).forEach(ChannelPromise::trySuccess));
+  }
+
   void hangUp() {
     loop.execute(channel::close);
   }
@@ -186,7 +201,11 @@ final class SimMqttClient {
       var bytes = (ByteBuf) message;
       codec.writeInbound(Unpooled.copiedBuffer(bytes));
       bytes.release();
-      written.setSuccess();
+      if (unread == null) {
+        written.setSuccess();
+      } else {
+        unread.add(written);
+      }
     }
   }
 }
