@@ -9,9 +9,9 @@ import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,27 +50,26 @@ public final class LeaderCalls<R> {
 
   /** Asks until a leader answers. If none has in time, the reply is {@code notHere}. */
   public void call(ByteBuffer request, long timeoutNanos, long patienceNanos, Consumer<R> done) {
-    call(request, timeoutNanos, patienceNanos, () -> true, done);
+    call(() -> request, timeoutNanos, patienceNanos, done);
   }
 
-  /** The same, but it asks only while the request {@code isWanted}. */
+  /** The same, but each attempt gets the request anew, and null ends the call. */
   public void call(
-      ByteBuffer request,
+      Supplier<@Nullable ByteBuffer> request,
       long timeoutNanos,
       long patienceNanos,
-      BooleanSupplier isWanted,
       Consumer<R> done) {
-    attempt(request, timeoutNanos, loop.nanos() + patienceNanos, 0, isWanted, done);
+    attempt(request, timeoutNanos, loop.nanos() + patienceNanos, 0, done);
   }
 
   private void attempt(
-      ByteBuffer bytes,
+      Supplier<@Nullable ByteBuffer> request,
       long timeoutNanos,
       long deadlineNanos,
       int failures,
-      BooleanSupplier isWanted,
       Consumer<R> done) {
-    if (!isWanted.getAsBoolean()) {
+    ByteBuffer bytes = request.get();
+    if (bytes == null) {
       done.accept(notHere);
       return;
     }
@@ -86,7 +85,7 @@ public final class LeaderCalls<R> {
             lastAnsweredBy = lastAnsweredBy == node ? -1 : lastAnsweredBy;
             loop.schedule(
                 Math.min(Nanos.millis((long) failures * failures), MAX_PAUSE_NANOS),
-                () -> attempt(bytes, timeoutNanos, deadlineNanos, failures + 1, isWanted, done));
+                () -> attempt(request, timeoutNanos, deadlineNanos, failures + 1, done));
           }
         };
     if (node == cluster.self() || rpc.pathTo(node) != null) {

@@ -11,6 +11,14 @@ final class ClaimLines {
   /** A claim that is not repeated for this long loses its place, since its node may be dead. */
   private static final long SILENCE_NANOS = Nanos.millis(1_500);
 
+  /** No client gives a connection up sooner. */
+  private static final long RETRY_GAP_NANOS = Nanos.seconds(1);
+
+  private static final int MAX_GRANTS = 512;
+
+  /** For the sessions that were granted last, by their hashes, when those connections began. */
+  private final SequencedMap<Long, Long> granted = new LinkedHashMap<>();
+
   /** By session and connection, when each claim was last made. */
   private final Map<SessionName, SequencedMap<Long, Long>> lines = new HashMap<>();
 
@@ -26,6 +34,18 @@ final class ClaimLines {
     if (line != null) {
       line.remove(connection);
     }
+  }
+
+  void onGranted(SessionName name, long beganNanos) {
+    granted.putLast(name.hash(), beganNanos);
+    if (granted.size() > MAX_GRANTS) {
+      granted.pollFirstEntry();
+    }
+  }
+
+  /** Whether the client has got in with a later connection, while this one found no leader. */
+  boolean isOvertaken(SessionName name, long beganNanos) {
+    return granted.getOrDefault(name.hash(), beganNanos) - beganNanos > RETRY_GAP_NANOS;
   }
 
   void tick(long nowNanos) {

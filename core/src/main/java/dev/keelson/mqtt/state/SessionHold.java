@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class SessionHold {
   private final Executor home;
   private final SessionName name;
   private final long connection;
+  private final long beganNanos;
   private long revision;
   private volatile boolean hasLeft;
 
@@ -29,6 +31,7 @@ public final class SessionHold {
     this.home = home;
     this.name = name;
     this.connection = connection;
+    beganNanos = calls.loop.loops().nanos();
     calls.loop.execute(() -> calls.onClaiming(connection));
   }
 
@@ -47,9 +50,7 @@ public final class SessionHold {
       return;
     }
     Consumer<StateReply> atHome = reply -> home.execute(() -> done.accept(reply));
-    call(
-        new StateRequest.Claim(name, calls.run, connection, predecessor, terms),
-        CLAIM_PATIENCE_NANOS,
+    Consumer<StateReply> take =
         reply -> {
           if (reply instanceof StateReply.ClaimAgain(long last, long waitNanos)) {
             Runnable again =
@@ -69,7 +70,20 @@ public final class SessionHold {
               calls.onGranted(connection, () -> atHome.accept(StateReply.Plain.LOST));
             }
           }
-        });
+        };
+    // A claim that was granted after its connection had ended would leave a false will.
+    Supplier<StateRequest.@Nullable Claim> claim =
+        () ->
+            hasLeft
+                ? null
+                : new StateRequest.Claim(
+                    name,
+                    calls.run,
+                    connection,
+                    predecessor,
+                    terms,
+                    calls.loop.nanos() - beganNanos);
+    calls.loop.execute(() -> calls.claim(claim, CLAIM_PATIENCE_NANOS, take));
   }
 
   public void save(ByteBuffer contents, Consumer<StateReply> done) {
@@ -97,8 +111,6 @@ public final class SessionHold {
   }
 
   private void call(StateRequest request, long patienceNanos, Consumer<StateReply> done) {
-    // A claim that was granted after its connection had ended would leave a false will.
-    BooleanSupplier isWanted = () -> !(hasLeft && request instanceof StateRequest.Claim);
-    calls.loop.execute(() -> calls.call(request, patienceNanos, isWanted, done));
+    calls.loop.execute(() -> calls.call(request, patienceNanos, done));
   }
 }

@@ -144,6 +144,8 @@ final class SessionKeeper {
       return old.isHeld()
           ? new StateReply.Granted(old.isResumed(), old.contents(), standingOf(name), EMPTY)
           : StateReply.Plain.LOST;
+    } else if (claimants.isOvertaken(name, clock.awakeNanos() - claim.ageNanos())) {
+      return StateReply.Plain.LOST;
     } else if (!claimants.join(name, claim.connection(), clock.awakeNanos())) {
       return new StateReply.ClaimAgain(old == null ? 0 : old.connection(), FAREWELL_NANOS);
     } else if (old == null) {
@@ -232,6 +234,7 @@ final class SessionKeeper {
     }
     StoredSession ended = resumed == null ? sessions.get(claim.name()) : null;
     put(claim.name(), session);
+    claimants.onGranted(claim.name(), clock.awakeNanos() - claim.ageNanos());
     return new StateReply.Granted(
         resumed != null,
         contents,

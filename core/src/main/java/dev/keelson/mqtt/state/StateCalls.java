@@ -15,8 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries this node's requests to one partition's leader, wherever it is. While connections here
@@ -53,18 +54,24 @@ final class StateCalls {
 
   /** Asks until a leader answers. If none has in time, the reply is {@code NOT_HERE}. */
   void call(StateRequest request, long patienceNanos, Consumer<StateReply> done) {
-    call(request, patienceNanos, () -> true, done);
-  }
-
-  void call(
-      StateRequest request,
-      long patienceNanos,
-      BooleanSupplier isWanted,
-      Consumer<StateReply> done) {
-    ByteBuffer bytes = request.write(new Encoder().bits(partitionId)).end().written();
     long timeoutNanos =
         TIMEOUT_NANOS + (request instanceof StateRequest.Renew ? SessionKeeper.RENEWAL_NANOS : 0);
-    leader.call(bytes, timeoutNanos, patienceNanos, isWanted, done);
+    leader.call(encode(request), timeoutNanos, patienceNanos, done);
+  }
+
+  /** As {@link #call}, but each attempt gets the claim anew, and null ends the call. */
+  void claim(
+      Supplier<StateRequest.@Nullable Claim> claim, long patienceNanos, Consumer<StateReply> done) {
+    Supplier<@Nullable ByteBuffer> bytes =
+        () -> {
+          StateRequest present = claim.get();
+          return present == null ? null : encode(present);
+        };
+    leader.call(bytes, TIMEOUT_NANOS, patienceNanos, done);
+  }
+
+  private ByteBuffer encode(StateRequest request) {
+    return request.write(new Encoder().bits(partitionId)).end().written();
   }
 
   void onClaiming(long connection) {

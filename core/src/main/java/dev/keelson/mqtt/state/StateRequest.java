@@ -28,7 +28,12 @@ sealed interface StateRequest {
         switch (kind) {
           case 0 ->
               new Claim(
-                  SessionName.read(in), in.bits(), in.bits(), in.bits(), SessionTerms.read(in));
+                  SessionName.read(in),
+                  in.bits(),
+                  in.bits(),
+                  in.bits(),
+                  SessionTerms.read(in),
+                  in.tagged(1, in::number, 0L));
           case 1 -> new Save(SessionName.read(in), in.bits(), in.number(), in.bytes());
           case 2 ->
               new Leave(
@@ -64,11 +69,19 @@ sealed interface StateRequest {
    * @param predecessor the session's last connection, as the node had heard when it last saw that
    *     its client was waiting. So a claim that was given up cannot displace a later one.
    */
-  record Claim(SessionName name, long run, long connection, long predecessor, SessionTerms terms)
+  record Claim(
+      SessionName name,
+      long run,
+      long connection,
+      long predecessor,
+      SessionTerms terms,
+      long ageNanos)
       implements StateRequest {
     @Override
     public Encoder write(Encoder out) {
-      return terms.write(name.write(out.number(0)).bits(run).bits(connection).bits(predecessor));
+      return terms
+          .write(name.write(out.number(0)).bits(run).bits(connection).bits(predecessor))
+          .ignorable(1, ageNanos, 0L, out::number);
     }
   }
 

@@ -202,8 +202,8 @@ class MqttAnswersTest {
     byte[] photo = office.encode(Packets.publish("scans/7", "x".repeat(900_000), 1, 1));
     IntStream.range(0, 60).forEach(_ -> mqtt.connect(1).sendBytes(Arrays.copyOf(photo, 100)));
 
-    for (int second = 0; second < 25; second++) {
-      cluster.runFor(Nanos.seconds(1));
+    for (int read = 0; read < 50; read++) {
+      cluster.runFor(Nanos.millis(500));
       office.readOne();
     }
 

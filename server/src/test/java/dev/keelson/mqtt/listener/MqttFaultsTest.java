@@ -83,7 +83,7 @@ class MqttFaultsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  @ValueSource(longs = {9, 33}) // A CONNECT waits in a paused node, and in one that is cut off.
+  @ValueSource(longs = {9, 33, 112}) // A CONNECT waits for a pause, a cut, and an election.
   void everyDeviceIsRetainedAsItIsAndEachWillStandsBetweenItsConnections(long seed) {
     Simulation cluster = clusterFor(seed).withStream("status");
     var mqtt = new SimMqtt(cluster);

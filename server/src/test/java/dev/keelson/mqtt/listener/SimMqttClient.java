@@ -1,8 +1,5 @@
 package dev.keelson.mqtt.listener;
 
-import java.util.stream.Stream;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,10 +23,13 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttVersion;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a simulated node's MQTT listener. */
@@ -188,7 +188,8 @@ final class SimMqttClient {
   }
 
   void readOne() {
-    loop.execute(() -> Stream.ofNullable(requireNonNull(unread).poll()).forEach(ChannelPromise::trySuccess));
+    loop.execute(
+        () -> Stream.ofNullable(requireNonNull(unread).poll()).forEach(ChannelPromise::trySuccess));
   }
 
   void hangUp() {
