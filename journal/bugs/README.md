@@ -218,11 +218,11 @@ The check still raises that false alarm: it counts from when the log was opened,
 | N65 | [A static librdkafka member dies as fenced after an outage](n65-static-member-is-fenced.md) | **in part** |
 | N66 | [A merge hides the audit records that were made since the recovery](n66-merge-hides-audit-records.md) | fixed |
 | N67 | [A stream's recovery gives up nodes that its plan does not name](n67-recovery-gives-up-unnamed-nodes.md) | fixed |
-| N68 | [An HTTP reader skips messages of a stream that was made again](n68-reader-resumes-in-a-namesake.md) | undecidable in part |
+| N68 | [An HTTP reader skips messages of a stream that was made again](n68-reader-resumes-in-a-namesake.md) | fixed |
 | N69 | [A backup that was recovered keeps a hole](n69-recovered-backup-has-a-hole.md) | fixed by a step in the guides |
 | N70 | [A group that is reset backward stays ahead in the backup](n70-backup-misses-a-reset.md) | fixed by a step in the guides |
 | N71 | [After a restore, a device with several keys is not told of lost messages](n71-keyed-device-is-not-told.md) | **open** |
-| N72 | [A recovery that loses added partitions stalls numbered publishes](n72-lost-partitions-stall-numbers.md) | **open** |
+| N72 | [A recovery that loses added partitions stalls numbered publishes](n72-lost-partitions-stall-numbers.md) | **open** in part |
 | N73 | [Publishes wait for earlier ones that crawl to a former leader](n73-former-leader-holds-publishes.md) | fixed |
 | N74 | [A catch-up takes its own queue for a long round trip](n74-catch-up-learns-its-own-queue.md) | fixed |
 | N75 | [A starved node takes its own unread input for a stalled link](n75-unread-input-ends-a-link.md) | fixed |

@@ -327,8 +327,8 @@ class KeyedPublishTest {
     assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
   }
 
-  /** The survivor's partitions hear of a third one, but its metadata does not. */
-  private void loseAnAddedPartitionInARecoveryOfTheController() {
+  /** The survivor's partitions hear of each further one, but its metadata does not. */
+  private void loseAnAddedPartitionInARecoveryOfTheController(int total, boolean resumes) {
     var scans = new Command.NewTopic("scans", 2, 3, TopicSettings.DEFAULT);
     Simulation cluster = Simulation.setup(3).shards(4).start().withTopics(List.of(scans));
     stream = new KeyedStream(cluster);
@@ -337,35 +337,70 @@ class KeyedPublishTest {
     SimLoop loop = survivor.loop();
     loop.stall(loop, seconds(60));
     loop.stall(loop.loops().shardOf(Cluster.CONTROLLER_PARTITION), seconds(60));
-    cluster.submit(cluster.node(1), new Command.AddPartitions(stream.topic().id(), 3));
-    stream
-        .connect(1)
-        .send(Numbering.of("user", "truck", 0), List.of(SCANS).subList(0, 20), _ -> {});
-    cluster.runFor(millis(50));
+    for (int count = 3; count <= total; count++) {
+      cluster.submit(cluster.node(1), new Command.AddPartitions(stream.topic().id(), count));
+      List<String> texts =
+          count < total ? List.of(movedByTheSecondGrowth()) : List.of(SCANS).subList(0, 20);
+      String device = count < total ? "van" : "truck";
+      stream.connect(1).send(Numbering.of("user", device, 0), texts, _ -> {});
+      cluster.runFor(millis(count < total ? 20 : 50));
+    }
     cluster.nodes().forEach(SimNode::crash);
     cluster.node(1).wipe();
     cluster.node(2).wipe();
     cluster.nodes().forEach(SimNode::start);
     cluster.runFor(seconds(5));
-    new Operator(cluster).recoverWithoutResuming(survivor, Recoveries.Scope.ALL);
+    if (resumes) {
+      new Operator(cluster).recover(survivor);
+    } else {
+      new Operator(cluster).recoverWithoutResuming(survivor, Recoveries.Scope.ALL);
+    }
     cluster.runFor(seconds(10));
-    assertThat(stream.topic().partitions()).isEqualTo(2);
+    assertThat(stream.topic().partitions()).isEqualTo(resumes ? total : 2);
   }
 
   @Test
   void numberedPublishesGoOnAfterARecoveryHasLostAddedPartitions() {
-    loseAnAddedPartitionInARecoveryOfTheController();
-
-    new Operator(stream.cluster).resumeCleanup(stream.cluster.node(3));
-    stream.cluster.runFor(seconds(3));
+    loseAnAddedPartitionInARecoveryOfTheController(3, true);
 
     assertThat(stream.connect(3).publish(0, SCANS)).isInstanceOf(Saved.class);
     assertThat(stream.readAll()).containsExactlyInAnyOrder(SCANS);
   }
 
   @Test
+  @KnownBug(id = "N72", failsWith = "yet to hear of partitions")
+  void numberedPublishesGoOnWhileLostPartitionsMayYetReturn() {
+    loseAnAddedPartitionInARecoveryOfTheController(3, false);
+
+    assertThat(stream.connect(3).publish(0, SCANS[0])).isInstanceOf(Outcome.class);
+  }
+
+  @Test
+  @KnownBug(id = "N72", failsWith = "each message once")
+  void aRetryFromBetweenTwoLostGrowthsIsStoredOnce() {
+    loseAnAddedPartitionInARecoveryOfTheController(4, true);
+
+    stream
+        .connect(3)
+        .send(Numbering.of("user", "van", 0), List.of(movedByTheSecondGrowth()), _ -> {});
+    stream.cluster.runFor(seconds(2));
+
+    assertThat(stream.readAll()).as("each message once").doesNotHaveDuplicates();
+  }
+
+  private static String movedByTheSecondGrowth() {
+    return IntStream.range(0, 1_000)
+        .mapToObj(i -> "crate-" + i)
+        .filter(key -> Home.of(key.getBytes(UTF_8), 3).partition() == 0)
+        .filter(key -> Home.of(key.getBytes(UTF_8), 4).partition() == 3)
+        .map(key -> key + "=moved")
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
   void numberedPublishesGoOnOnceLostPartitionsAreAddedAgain() {
-    loseAnAddedPartitionInARecoveryOfTheController();
+    loseAnAddedPartitionInARecoveryOfTheController(3, false);
 
     stream.growTo(3);
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -50,9 +51,15 @@ class MoveInIT {
     commit(source, "done", 300);
 
     try (Program mirror = start(folder, moveSettings())) {
-      TopicsOf.await(() -> committed(target, "done") == 200, mirror::toString);
+      TopicsOf.await(() -> committed(target, "done") == startOfLedger() + 200, mirror::toString);
     }
-    assertThat(committed(target, "late")).isZero();
+    assertThat(committed(target, "late")).isIn(0L, startOfLedger());
+  }
+
+  /** The copy begins where the rehearsal's ended. */
+  private long startOfLedger() throws Exception {
+    var earliest = target.admin.listOffsets(Map.of(LEDGER, OffsetSpec.earliest()));
+    return earliest.partitionResult(LEDGER).get().offset();
   }
 
   private void rehearseAndForget(Path folder) throws Exception {

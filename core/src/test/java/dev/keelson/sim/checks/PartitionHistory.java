@@ -161,11 +161,20 @@ public final class PartitionHistory {
     return all;
   }
 
+  /** Whether a deletion, a restore or a recovery of the controller may have freed the name. */
+  private boolean isNamesakeOn(SimNode node) {
+    Topic topic = node.metadata().topicOf(partitionId);
+    return topic != null && node.metadata().mayHaveUsed(topic.name());
+  }
+
   /** A replica appends an entry after {@code previous}. The first to do so must be the leader. */
   WrittenEntry append(WrittenEntry previous, Entry entry, SimNode node) {
     WrittenEntry known = find(entry.index(), entry.term());
     if (known == null || sideOf(known.previous()) != sideOf(previous)) {
-      return originate(new WrittenEntry(entry, previous, node.processId()), entry, node);
+      return originate(
+          new WrittenEntry(entry, previous, node.processId(), () -> isNamesakeOn(node)),
+          entry,
+          node);
     }
     if (!(known.previous().equals(previous) || undone.contains(previous))
         || !known.hasContentOf(entry)) {
@@ -317,7 +326,8 @@ public final class PartitionHistory {
           new WrittenEntry(
               new Entry(seed.index(), point.term(), Entry.Kind.COMMAND, 0, 0, trim),
               lastCommitted(),
-              0);
+              0,
+              () -> false);
       remember(written);
       written.committedInTerm = written.term;
       committed.add(written);

@@ -9,6 +9,7 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.sim.clients.SimBatches;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +106,7 @@ public final class WrittenEntry {
     checksum = 0;
   }
 
-  WrittenEntry(Entry entry, WrittenEntry previous, long author) {
+  WrittenEntry(Entry entry, WrittenEntry previous, long author, BooleanSupplier isNamesake) {
     this.previous = previous;
     this.author = author;
     recoveryVersion = previous.recoveryVersion;
@@ -118,7 +119,9 @@ public final class WrittenEntry {
     timeMillis = entry.timeMillis();
     isGap =
         kind == Entry.Kind.DATA
-            && (recoveryVersion > 0 || isRestored || !previous.hasMessagesSoFar)
+            && (recoveryVersion > 0
+                || isRestored
+                || (!previous.hasMessagesSoFar && isNamesake.getAsBoolean()))
             && BatchFilter.INSTANCE.isPlaceholder(entry.payload());
     hasMessagesSoFar = previous.hasMessagesSoFar || (records > 0 && !isGap);
     endOffset = previous.endOffset + records;
