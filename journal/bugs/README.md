@@ -303,6 +303,8 @@ Models found these, as testers.
 - [J12: Two late commits end the next transaction](j12-late-commits-end-the-next.md)
 - [J15: A read after an acknowledged commit lacks it](j15-read-after-commit-lacks-it.md)
 - [KA6: kafkajs cannot commit after its coordinator has moved](ka6-moved-coordinator-refuses-commit.md)
+- [TI1: A commit is refused as fenced, and takes effect](ti1-fenced-commit-takes-effect.md)
+- [TI6: kafkajs's commit times out while a participant is down](ti6-kafkajs-commit-times-out.md)
 - [TD1: After an abort, a wide transaction is refused for ever](td1-wide-transaction-refused.md)
 - [TD2: A message that is sent again is lost to its aborted copy](td2-resent-message-lost-to-aborted-copy.md)
 - [TD3: A late retry joins the next transaction](td3-late-retry-joins-the-next.md)

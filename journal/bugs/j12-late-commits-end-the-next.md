@@ -10,6 +10,6 @@
 
 **Cost.** After a change of coordinator a client may have to connect again. The reply of a coordinator has another ignorable field.
 
-**What is left.** It takes both nodes to be newer than 0.4.0. A proxy that connects late defeats it if the client sends EndTxn twice on a connection that has never answered; Java and librdkafka wait for ApiVersions first.
+**What is left.** It takes both nodes to be newer than 0.4.0. A proxy that connects late defeats it if the client sends EndTxn twice on a connection that has never answered; Java and librdkafka wait for ApiVersions first. `TransactionApisTest.twoLateCommitsOnALateConnectionDoNotEndTheNextTransaction` shows that, and is expected to fail.
 
 **Test.** `TransactionApisTest.twoLateCommitsOnOneConnectionDoNotEndTheNextTransaction`, and `TransactionsTest.aLateRequestToJoinDoesNotLetTheLateCommitBehindItEndTheNextTransaction`.

@@ -5,6 +5,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.partition.Transaction;
 import dev.keelson.transaction.TransactionRequest.Holder;
 import dev.keelson.transaction.TransactionRequest.Origin;
+import dev.keelson.transaction.TransactionalId.Commit;
 import dev.keelson.transaction.TransactionalId.Decision;
 import dev.keelson.transaction.TransactionalId.Ending;
 import java.util.HashMap;
@@ -68,8 +69,10 @@ final class TransactionRules {
   TransactionReply apply(TransactionRequest request) {
     return switch (request) {
       case TransactionRequest.Init init -> init(init);
-      case TransactionRequest.Join join ->
-          ifHeld(join.holder(), id -> join(id, join.participants(), join.origin()));
+      case TransactionRequest.Join join -> {
+        forgetPartingCommitOf(join.holder());
+        yield ifHeld(join.holder(), id -> join(id, join.participants(), join.origin()));
+      }
       case TransactionRequest.Verify(Holder holder, Participants some) ->
           ifHeld(
               holder,
@@ -129,6 +132,9 @@ final class TransactionRules {
       return isOneBehind(holder, id) ? id.granted() : TransactionReply.of(Errors.PRODUCER_FENCED);
     }
     id.timeoutMillis = init.timeoutMillis();
+    if (isNewHolder && id.ending == Ending.COMMITTED && !id.isOpen()) {
+      id.partingCommit = new Commit(id.previous, id.current);
+    }
     conclude(id, isNewHolder ? Ending.FENCED : Ending.RESTARTED, inNextEpoch(id));
     return id.granted();
   }
@@ -173,6 +179,15 @@ final class TransactionRules {
     return id.granted();
   }
 
+  /** In the older protocol, the commit of the transaction that it begins would look the same. */
+  private void forgetPartingCommitOf(Holder holder) {
+    TransactionalId id = ids.named(holder.id());
+    if (id != null && id.partingCommit != null && holds(holder, id.partingCommit.next())) {
+      id.partingCommit = null;
+      ids.save(id);
+    }
+  }
+
   private static boolean isOvertaken(Origin origin, TransactionalId id) {
     return origin.connection() == id.origin.connection() && origin.number() < id.origin.number();
   }
@@ -180,7 +195,10 @@ final class TransactionRules {
   private TransactionReply end(TransactionRequest.End end) {
     Ending wanted = end.commits() ? Ending.COMMITTED : Ending.ABORTED;
     TransactionalId id = ids.named(end.holder().id());
-    if (id == null || !isOneBehind(end.holder(), id)) {
+    Commit parting = id == null ? null : id.partingCommit;
+    if (parting != null && end.commits() && holds(end.holder(), parting.transaction())) {
+      return parting.granted();
+    } else if (id == null || !isOneBehind(end.holder(), id)) {
       return ifHeld(
           end.holder(),
           held ->

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** All that is stored of one transactional ID. */
 final class TransactionalId {
@@ -41,6 +42,21 @@ final class TransactionalId {
     }
   }
 
+  /** A commit, and the transaction that its answer tells the producer to go on with. */
+  record Commit(Transaction transaction, Transaction next) {
+    TransactionReply granted() {
+      return new TransactionReply(Errors.NONE, next, List.of(), 0, -1);
+    }
+
+    void write(Encoder out) {
+      next.write(transaction.write(out));
+    }
+
+    static Commit read(Decoder in) {
+      return new Commit(Transaction.read(in), Transaction.read(in));
+    }
+  }
+
   final String name;
 
   /** Whose room it takes. */
@@ -56,6 +72,9 @@ final class TransactionalId {
   Transaction previous;
   Ending ending = Ending.FENCED;
   int timeoutMillis;
+
+  /** The last act of a producer that was replaced. It may still be asking for the answer. */
+  @Nullable Commit partingCommit;
 
   /** The last request of the older protocol that began or went on with a transaction. */
   Origin origin = Origin.NONE;
@@ -151,7 +170,8 @@ final class TransactionalId {
     origin.write(previous.write(participants.write(current.write(out))));
     out.constant(ending).number(timeoutMillis).number(recoveryEpoch);
     out.number(savedMillis).number(beganMillis).number(beganWallMillis);
-    return out.list(decisions, each -> each.write(out)).end().toArray();
+    out.list(decisions, each -> each.write(out));
+    return out.ignorable(1, partingCommit, null, commit -> commit.write(out)).end().toArray();
   }
 
   static TransactionalId decode(String name, ByteBuffer value) {
@@ -169,6 +189,7 @@ final class TransactionalId {
     id.beganMillis = in.number();
     id.beganWallMillis = in.number();
     id.decisions.addAll(in.list(() -> Decision.read(in)));
+    id.partingCommit = in.tagged(1, () -> Commit.read(in));
     return in.end(id);
   }
 }

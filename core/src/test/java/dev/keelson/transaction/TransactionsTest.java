@@ -160,6 +160,51 @@ class TransactionsTest {
     assertThat(end(holder, true).error()).isEqualTo(Errors.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDecidedCommitIsAcknowledgedThoughASuccessorHasTakenTheId(boolean raisesEpoch) {
+    Holder old = init("a", TIMEOUT_MILLIS);
+    write(old, 0, "payment");
+    SimNode down = joinPartitionThatGoesDown(old);
+    var commit = new TransactionRequest.End(old, true, raisesEpoch, via.nextOrigin());
+    var takeOver = new TransactionRequest.Init(new Holder("a", -1, (short) -1), "", TIMEOUT_MILLIS);
+    for (int tries = 0; tries < 2; tries++) {
+      assertThat(ask(commit).error()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      assertThat(ask(takeOver).error()).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+    }
+    down.start();
+    cluster.runFor(seconds(5));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+    via = nodes.connect(cluster.node(1));
+    after(ask(takeOver));
+
+    Holder acknowledged = after(ask(commit));
+
+    assertThat(tryWrite(acknowledged, raisesEpoch, 0, "zombie")).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(read()).containsExactly("payment");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFencedProducersNextCommitDoesNotPassForARepeatOfItsLast(boolean beginsBeforeTheFence) {
+    Holder old = init("a", TIMEOUT_MILLIS);
+    writeInOlderProtocol(old, 0, "one");
+    after(ask(new TransactionRequest.End(old, true, false, via.nextOrigin())));
+    if (beginsBeforeTheFence) {
+      writeInOlderProtocol(old, 1, "two");
+      init("a", TIMEOUT_MILLIS);
+    } else {
+      init("a", TIMEOUT_MILLIS);
+      ask(new TransactionRequest.Join(old, Participants.ofGroup("g"), via.nextOrigin()));
+    }
+
+    assertThat(ask(new TransactionRequest.End(old, true, false, via.nextOrigin())).error())
+        .isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(read()).containsExactly("one");
+  }
+
   @Test
   void aProducerCanBeReplacedWhileAPartitionOfItsAbortedTransactionIsDown() {
     Holder old = init("a", TIMEOUT_MILLIS);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.access.Rights;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
@@ -309,6 +311,19 @@ class TransactionApisTest {
     assertThat(committedValues()).contains("one").doesNotContain("two");
   }
 
+  @Test
+  @KnownBug(id = "J12", failsWith = "a late connection")
+  void twoLateCommitsOnALateConnectionDoNotEndTheNextTransaction() {
+    commitOneAndWriteTwo();
+    cluster.runFor(seconds(1));
+
+    var late = new Client(cluster.node(1));
+    late.ask(3, ending(true));
+    late.ask(3, ending(true));
+
+    assertThat(committedValues()).as("a late connection").doesNotContain("two");
+  }
+
   /** A proxy that connects late makes a late commit look just the same. */
   @Test
   @KnownBug(id = "KA6", failsWith = "CONCURRENT_TRANSACTIONS")
@@ -339,6 +354,23 @@ class TransactionApisTest {
     cluster.after(seconds(10), () -> cluster.nodes().forEach(node -> node.disk().thaw()));
 
     assertThat(end(1, true)).containsOnly(Errors.NONE);
+  }
+
+  /** kafkajs waits that long, and never asks again. */
+  @Test
+  @KnownBug(id = "TI6", failsWith = "an answer within 30 s")
+  void aCommitIsAnsweredWithinThirtySecondsThoughAParticipantIsDown() {
+    cluster.withTopics(List.of(new Command.NewTopic("side", 1, 1, TopicSettings.DEFAULT)));
+    assertThat(addPartition(3, "side")).containsOnly(Errors.NONE);
+    SimNode down = cluster.leaderOf("side");
+    down.crash();
+    cluster.runFor(seconds(3));
+    var other = new Client(cluster.node(down.id() % 3 + 1));
+
+    SimKafka.send(other.node, other.channel, (short) 1, ending(true));
+    cluster.runFor(seconds(30));
+
+    assertThat(other.channel.outboundMessages()).as("an answer within 30 s").isNotEmpty();
   }
 
   private void commitOneAndWriteTwo() {
@@ -538,6 +570,10 @@ class TransactionApisTest {
   }
 
   private Set<Errors> addPartition(int version) {
+    return addPartition(version, ORDERS);
+  }
+
+  private Set<Errors> addPartition(int version, String topic) {
     var request =
         new AddPartitionsToTxnRequestData()
             .setV3AndBelowTransactionalId("a")
@@ -545,7 +581,7 @@ class TransactionApisTest {
             .setV3AndBelowProducerEpoch(producer.producerEpoch());
     request
         .v3AndBelowTopics()
-        .add(new AddPartitionsToTxnTopic().setName(ORDERS).setPartitions(List.of(0)));
+        .add(new AddPartitionsToTxnTopic().setName(topic).setPartitions(List.of(0)));
     return client.errorsOf(version, request);
   }
 
