@@ -777,17 +777,8 @@ class TransactionsTest {
   }
 
   private List<String> readFrom(long offset) {
-    ReadResult result =
-        await(
-            done ->
-                cluster
-                    .leaderOf("orders")
-                    .<ReadResult>request(
-                        (core, reply) ->
-                            core.partitions()
-                                .read(
-                                    orders,
-                                    offset,
+    SimNode reader = cluster.node(1).isRunning() ? cluster.node(1) : cluster.leaderOf("orders");
+    ReadResult result = await(done -> reader.<ReadResult>request((core, reply) -> core.partitions().read(orders, offset,
                                     1 << 20,
                                     0,
                                     found -> reply.accept(SimBatches.copyOf(found))),
