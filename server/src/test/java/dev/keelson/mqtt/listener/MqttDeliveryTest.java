@@ -278,4 +278,17 @@ class MqttDeliveryTest {
           .next();
     }
   }
+
+  @Test
+  @KnownBug(id = "TA1", failsWith = "fresh")
+  void aJumpOfMostClocksExpiresNothing() {
+    truck(2).subscribe(1, "orders/7").leave();
+    MqttProperties expiry = Packets.number(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, 60);
+    mqtt.connect(1).send(Packets.message("orders/7", "fresh", 1, 1).properties(expiry).build()).next();
+
+    cluster.nodes().forEach(node -> node.loop().jumpWallClock(3_600_000));
+    cluster.runFor(Nanos.seconds(1));
+
+    assertThat(truck(2).takeAll()).containsExactly("PUBLISH orders/7 fresh");
+  }
 }
