@@ -778,12 +778,20 @@ class TransactionsTest {
 
   private List<String> readFrom(long offset) {
     SimNode reader = cluster.node(1).isRunning() ? cluster.node(1) : cluster.leaderOf("orders");
-    ReadResult result = await(done -> reader.<ReadResult>request((core, reply) -> core.partitions().read(orders, offset,
-                                    1 << 20,
-                                    0,
-                                    found -> reply.accept(SimBatches.copyOf(found))),
-                        new ReadResult.Unavailable(),
-                        done));
+    ReadResult result =
+        await(
+            done ->
+                reader.<ReadResult>request(
+                    (core, reply) ->
+                        core.partitions()
+                            .read(
+                                orders,
+                                offset,
+                                1 << 20,
+                                0,
+                                found -> reply.accept(SimBatches.copyOf(found))),
+                    new ReadResult.Unavailable(),
+                    done));
     List<ByteBuffer> page = ((ReadResult.Batches) result).batches();
     return page.isEmpty()
         ? List.of()

@@ -284,7 +284,9 @@ class MqttDeliveryTest {
   void aJumpOfMostClocksExpiresNothing() {
     truck(2).subscribe(1, "orders/7").leave();
     MqttProperties expiry = Packets.number(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, 60);
-    mqtt.connect(1).send(Packets.message("orders/7", "fresh", 1, 1).properties(expiry).build()).next();
+    mqtt.connect(1)
+        .send(Packets.message("orders/7", "fresh", 1, 1).properties(expiry).build())
+        .next();
 
     cluster.nodes().forEach(node -> node.loop().jumpWallClock(3_600_000));
     cluster.runFor(Nanos.seconds(1));
