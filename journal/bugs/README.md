@@ -431,3 +431,4 @@ Models found these, as testers.
 - [TI3: A grant goes by producers' timestamps](ti3-grant-goes-by-timestamps.md)
 - [TI4: A wrong clock can still expire MQTT messages](ti4-wrong-clock-still-expires.md)
 - [TI5: A revoked token worked again five minutes before its date](ti5-revoked-token-returns.md)
+- [TK1: Compaction wrote a mark at level 5 that 0.4.0 misreads](tk1-mark-written-at-level-5.md)

@@ -6,10 +6,10 @@
 
 **Cause.** The search took the last batch that it found for the producer's last.
 
-**Fix.** Compaction maps producers as it does keys, and marks every batch but a producer's newest as superseded, in the eight bytes before the batch. The search passes over those. So a producer whose last message has gone is forgotten, as after retention, and is told that the partition expects 0. To keep an empty batch instead would have given readers many empty batches, at which some clients fail.
+**Fix.** From level 6, compaction maps producers as it does keys, and marks every batch but a producer's newest as superseded, in the eight bytes before the batch. The search passes over those. So a producer whose last message has gone is forgotten, as after retention, and is told that the partition expects 0. To keep an empty batch instead would have given readers many empty batches, at which some clients fail.
 
-**Cost.** Each producer takes a slot in compaction's map, and a segment is rewritten when a batch in it is first superseded. A node of 0.4.0 takes a marked batch for another producer's, so a device's retry of it gets 409 there.
+**Cost.** Each producer takes a slot in compaction's map, and a segment is rewritten when a batch in it is first superseded. It needs level 6, since [0.4.0 misreads the mark](tk1-mark-written-at-level-5.md).
 
-**What is left.** Batches that 0.4.0 has compacted get their marks only when their producer writes again. A Kafka client that is told to start from 0 does so by itself, and sends what it still holds as new.
+**What is left.** Batches that were compacted below level 6 get their marks only when their producer writes again. A Kafka client that is told to start from 0 does so by itself, and sends what it still holds as new.
 
 **Test.** `ForgottenProducerTest.earlierBatchIsNotTakenForTheLastOnceCompactionHasRemovedThat`.

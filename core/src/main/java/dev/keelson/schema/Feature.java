@@ -28,7 +28,8 @@ public enum Feature {
   ARCHIVE_FLOORS(
       6, "a late deletion in the bucket takes nothing that `stream restore` brought back"),
   NAME_ENDS(6, "a stream that is made again begins beyond the offsets that its name has had"),
-  CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password");
+  CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password"),
+  SUPERSEDED_BATCHES(6, "compaction does not make an idle producer's retry pass for a new batch");
 
   /** The level of the oldest data folders. */
   public static final int FIRST_LEVEL = 1;

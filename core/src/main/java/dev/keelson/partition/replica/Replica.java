@@ -412,7 +412,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
             policy.segmentBytes()),
         BatchFilter.INSTANCE,
         this::replicatedIndex,
-        this::settleTransactions);
+        this::settleTransactions,
+        () -> isOn(Feature.SUPERSEDED_BATCHES));
   }
 
   private void settleTransactions(

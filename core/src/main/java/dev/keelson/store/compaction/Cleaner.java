@@ -140,8 +140,7 @@ public final class Cleaner {
         };
     busy.add(log.id());
     Bookmark bookmark = bookmarks.remove(log.id());
-    new CleaningPass(
-            context, log, compaction.format(), plan.inputs, plan.toOffset, bookmark, lane, done)
+    new CleaningPass(context, log, compaction, plan.inputs, plan.toOffset, bookmark, lane, done)
         .start(compaction.settler());
     return true;
   }

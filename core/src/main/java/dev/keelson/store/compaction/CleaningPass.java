@@ -33,8 +33,9 @@ import org.slf4j.LoggerFactory;
  * cleaned offset then stays, and with it the tombstones that hide the batch's replaced values. If
  * the map was full, the next pass goes on from the {@link Bookmark} instead.
  *
- * <p>Writers are mapped like keys, and each batch but a writer's newest is marked as superseded.
- * Segments are replaced oldest first, so a batch has its mark before any later batch goes.
+ * <p>If the feature level allows, writers are mapped like keys, and each batch but a writer's
+ * newest is marked as superseded. Segments are replaced oldest first, so a batch has its mark
+ * before any later batch goes.
  *
  * <p>In the main lane, a pass gives up once it has unpacked far more than it has read.
  *
@@ -81,6 +82,7 @@ final class CleaningPass {
   private final DiskLog log;
   private final LogState state;
   private final RecordFormat format;
+  private final boolean maySupersede;
   private final List<Segment> inputs;
   private final long startOffset;
   private final long cleanedOffset;
@@ -120,7 +122,7 @@ final class CleaningPass {
   CleaningPass(
       Replacement.Context context,
       DiskLog log,
-      RecordFormat format,
+      StoredLog.Compaction compaction,
       List<Segment> inputs,
       long toOffset,
       @Nullable Bookmark bookmark,
@@ -129,7 +131,8 @@ final class CleaningPass {
     this.context = context;
     this.log = log;
     this.state = log.state();
-    this.format = format;
+    this.format = compaction.format();
+    this.maySupersede = compaction.maySupersede().getAsBoolean();
     this.inputs = inputs;
     this.cleanedOffset = state.marks().cleanedOffset();
     if (bookmark != null
@@ -440,7 +443,7 @@ final class CleaningPass {
       if (payload == null) {
         return null;
       }
-      writer = format.writer(payload);
+      writer = maySupersede ? format.writer(payload) : RecordFormat.NO_WRITER;
       ByteBuffer filtered = format.filter(payload, this);
       return filtered == null ? null : markIfSuperseded(filtered);
     }
