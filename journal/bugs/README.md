@@ -410,6 +410,10 @@ Models found these, as testers.
 - [TC6: A deletion says "0 B" of an archived stream](tc6-deletion-says-zero-bytes.md)
 - [TG7: Hasty connections are granted in any order](tg7-hasty-connections-out-of-order.md)
 - [TH2: A restore erases the backup of a compacted stream whose uploads are off](th2-restore-erases-backup-with-uploads-off.md)
+- [TK2: A node that moves during an upgrade takes itself for a copy](tk2-moved-node-is-called-a-copy.md)
+- [TJ4: A new node lets a copy delete the original's history](tj4-grown-copy-deletes-history.md)
+- [TJ5: A bucket that is put back from a lagging replica has a hole](tj5-lagging-bucket-has-a-hole.md)
+- [TJ7: A point in a lost bucket leaves a compacted stream with no backup](tj7-point-outlives-its-copies.md)
 - [TH3: During an upgrade, changes to users are pending](th3-pending-during-upgrade.md)
 - [TH1: `stream restore` tears a transaction](th1-restore-tears-transaction.md)
 - [TE7: A displaced stream's retained messages are served as its namesake's](te7-displaced-retained-served.md)

@@ -237,7 +237,8 @@ public final class BucketWatch {
         hasAnyMoved = true;
       } else if (!hasAnyMoved) {
         break;
-      } else if (theirs == Match.SAME) {
+      } else if (theirs == Match.SAME || theirs == Match.OMITTED) {
+        // A peer of 0.4.0 uses the bucket wherever it is.
         return Site.SAME_BY_A_PEER;
       }
     }

@@ -15,11 +15,13 @@ import java.util.List;
 record Signatures(Bucket bucket, String clusterFolder) {
   private static final int FIELD_BYTES = 2 * Long.BYTES;
 
-  /** How a field compares with what is expected. A damaged one, or one of 0.4.0, is unknown. */
+  /** How a field compares with what is expected. A damaged one is unknown. */
   enum Match {
     SAME,
     OTHER,
     UNKNOWN,
+    /** The signature ends before the field: 0.4.0 writes no address. */
+    OMITTED,
     UNSIGNED
   }
 
@@ -45,7 +47,9 @@ record Signatures(Bucket bucket, String clusterFolder) {
     } catch (Bucket.BadObjectException _) {
       return Match.UNSIGNED;
     }
-    if (found.remaining() < position + FIELD_BYTES
+    if (position > 0 && found.remaining() == position) {
+      return Match.OMITTED;
+    } else if (found.remaining() < position + FIELD_BYTES
         || found.getLong(position) != ~found.getLong(position + Long.BYTES)) {
       return Match.UNKNOWN;
     }

@@ -59,6 +59,16 @@ public record Chain(
     }
   }
 
+  /** Blocks. Whether the bucket has every copy. */
+  public boolean isStored(Bucket bucket, String folder) throws IOException {
+    for (Copy copy : copies) {
+      if (!bucket.canRead(folder + copy.name)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public long bytes() {
     return copies.stream().mapToLong(Copy::bytes).sum();
   }

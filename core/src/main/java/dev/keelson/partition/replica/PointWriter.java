@@ -335,11 +335,19 @@ final class PointWriter implements CutMember {
     }
   }
 
-  /** Blocks. A damaged point must not keep the next from being written. */
+  /**
+   * Blocks. A damaged point must not keep the next from being written. One that was written as the
+   * bucket was lost can name copies that have gone.
+   */
   private Optional<RestorePoint.Stored> lastSoundPoint(Bucket bucket, String folder)
       throws IOException {
     try {
-      return RestorePoint.newestSince(recovery, bucket, folder);
+      Optional<RestorePoint.Stored> last = RestorePoint.newestSince(recovery, bucket, folder);
+      boolean lacksCopies =
+          last.isPresent()
+              && archive.client().losses() > 0
+              && !last.get().point().chain().isStored(bucket, folder);
+      return lacksCopies ? Optional.empty() : last;
     } catch (Bucket.BadObjectException _) {
       return Optional.empty();
     }

@@ -8,6 +8,7 @@ import static dev.keelson.partition.archive.TieredStream.healthOf;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
@@ -17,7 +18,9 @@ import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +32,13 @@ class LostBucketTest {
 
   private void loseTheBucket() {
     stream.bucket.objects.keySet().removeIf(key -> !key.contains("/marker-"));
+  }
+
+  private void moveAllNodes() {
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(node -> cluster.readdress(node, 1 + node.id() % 3));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
   }
 
   private void deleteTheStream() {
@@ -113,10 +123,7 @@ class LostBucketTest {
   @Test
   void aClusterWhoseNodesHaveAllMovedLeavesTheBucketAloneUntilTheOperatorAgrees() {
     List<String> keys = stream.withHistory(10).keys();
-    cluster.nodes().forEach(SimNode::crash);
-    cluster.nodes().forEach(node -> cluster.readdress(node, 1 + node.id() % 3));
-    cluster.nodes().forEach(SimNode::start);
-    cluster.runFor(seconds(10));
+    moveAllNodes();
     deleteTheStream();
     cluster.runFor(seconds(10));
     assertThat(stream.keys()).isEqualTo(keys);
@@ -137,6 +144,74 @@ class LostBucketTest {
     cluster.runFor(seconds(15));
 
     assertThat(isHealthy(cluster)).isTrue();
+  }
+
+  @Test
+  void oneNodeThatHasMovedGoesOnUsingTheBucketBesidePeersThatSignWithNoAddress() {
+    stream.withHistory(10);
+    cluster.readdress(cluster.node(3), 7);
+    cluster.node(3).start();
+    cluster.runUntil(
+        () -> {
+          for (int id = 1; id <= 2; id++) {
+            String key = stream.keys().getFirst().replaceFirst("partitions/.*", "nodes/" + id);
+            stream.bucket.objects.computeIfPresent(key, (_, bytes) -> Arrays.copyOf(bytes, 16));
+          }
+          return false;
+        },
+        seconds(15));
+
+    assertThat(healthOf(cluster.node(3)).problem()).isNull();
+    assertThat(requireNonNull(cluster.node(3).core().archive()).client().isTrusted()).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "TJ4", failsWith = "the original's objects")
+  void aCopyOfTheClusterLeavesTheBucketAloneThoughANodeJoinsIt() {
+    List<String> keys = stream.withHistory(10).keys();
+    List<SimNode> copies = List.copyOf(cluster.nodes());
+    moveAllNodes();
+    cluster.addNode();
+    cluster.runFor(seconds(10));
+    copies.forEach(SimNode::crash);
+    cluster.runFor(seconds(5));
+    copies.forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    deleteTheStream();
+    cluster.runFor(seconds(10));
+
+    assertThat(stream.keys()).as("the original's objects").isEqualTo(keys);
+  }
+
+  @Test
+  @KnownBug(id = "TJ5", failsWith = "the objects after the repair")
+  void aBucketThatIsPutBackFromALaggingReplicaGetsTheNewestObjectsAgain() {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(1);
+    cluster.runFor(seconds(3));
+    var replica = Map.copyOf(stream.bucket.objects);
+    stream.publish(1);
+    cluster.runFor(seconds(3));
+    List<String> keys = stream.keys();
+    stream.bucket.objects.clear();
+    cluster.runFor(seconds(3));
+    stream.bucket.objects.putAll(replica);
+    cluster.runFor(seconds(15));
+
+    assertThat(isHealthy(cluster)).isTrue();
+    assertThat(stream.keys()).as("the objects after the repair").containsAll(keys);
+  }
+
+  @Test
+  void aPointThatOutlivesItsCopiesInALostBucketIsNotBuiltOn() {
+    TieredStream state = RestoreTest.compacted();
+    RestoreTest.put(state, "depot", "open");
+    state.cluster.runFor(seconds(3));
+    state.leader().crash();
+    state.bucket.objects.keySet().removeIf(key -> !key.matches(".*/(marker|point)-.*"));
+    state.cluster.runFor(seconds(10));
+
+    assertThat(restored(state.cluster).readAll(NAME)).isEqualTo(state.texts);
   }
 
   @Test
