@@ -436,3 +436,7 @@ Models found these, as testers.
 - [TI4: A wrong clock can still expire MQTT messages](ti4-wrong-clock-still-expires.md)
 - [TI5: A revoked token worked again five minutes before its date](ti5-revoked-token-returns.md)
 - [TK1: Compaction wrote a mark at level 5 that 0.4.0 misreads](tk1-mark-written-at-level-5.md)
+- [TJ1: With an archive, a stream that was made again began at 0](tj1-archived-namesake-begins-at-zero.md)
+- [TJ2: After a recovery, a read from 0 was out of range in a namesake](tj2-recovered-namesake-out-of-range.md)
+- [TJ3: A stream whose only disk was lost leaves no end](tj3-lost-disk-leaves-no-end.md)
+- [TJ6: A merge frees a displaced stream's offsets for its former name](tj6-merge-frees-displaced-offsets.md)

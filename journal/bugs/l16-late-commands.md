@@ -35,3 +35,6 @@ Both refuse ordinary requests, such as the deletion of a stream that another cli
 
 The check of the promises later saw this rest with no proxy. A client stopped waiting for a commit, left that connection open, and committed a later offset on another. The node read the two in the other order, and the offset went back.
 With all nodes paused for 1.2 s that happened 6 times of 6, and never if the first connection was closed. Two open connections that both await an answer look just like two clients, for whom either order is right.
+
+A narrower refusal, for admin clients that never retry, let a late deletion through after 8,000 other changes, since it took forgotten receipts for no change (TJ8, found by a tester).
+That refusal was undone, because it also turned down such a client's own calls. So TJ8 is part of what is left of L16.

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  *     4.
  * @param cuts those of this recovery and all before it, oldest first. Empty if an earlier release
  *     has made the plan or dropped the list: see {@link #knownCuts}.
+ * @param inheritedFirstOffset the {@link #firstOffset} of the point before this one
  */
 public record RecoveryPoint(
     long version,
@@ -42,7 +43,8 @@ public record RecoveryPoint(
     long resumeOffset,
     List<Long> generations,
     long savedOffset,
-    List<Cut> cuts) {
+    List<Cut> cuts,
+    long inheritedFirstOffset) {
 
   /**
    * What a reader needs to know of one recovery, however long it has stayed away. The fields are
@@ -52,7 +54,7 @@ public record RecoveryPoint(
 
   /** Of a partition that has never been recovered. */
   public static final RecoveryPoint NONE =
-      new RecoveryPoint(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, List.of());
+      new RecoveryPoint(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, List.of(), 0);
 
   public static final long NOTHING = -1;
 
@@ -77,16 +79,16 @@ public record RecoveryPoint(
 
   /** Of a new partition whose name has been used. Each earlier epoch ends at its start. */
   public static RecoveryPoint beginningAt(int epoch, long offset) {
-    return new RecoveryPoint(0, 0, 0, 0, 0, 0, epoch, 0, offset, List.of(), 0, List.of());
+    return new RecoveryPoint(0, 0, 0, 0, 0, 0, epoch, 0, offset, List.of(), 0, List.of(), 0);
   }
 
   private boolean isBeginning() {
     return equals(beginningAt(epoch, resumeOffset));
   }
 
-  /** Lower offsets were those of earlier streams with this one's name. 0 after a recovery. */
+  /** Lower offsets were those of earlier streams with this one's name. */
   public long firstOffset() {
-    return isBeginning() ? resumeOffset : 0;
+    return isBeginning() ? resumeOffset : inheritedFirstOffset;
   }
 
   public static long termJump(RandomGenerator random) {
@@ -118,7 +120,8 @@ public record RecoveryPoint(
         cut.resumeOffset,
         List.of(),
         0,
-        all);
+        all,
+        firstOffset());
   }
 
   /** See {@link #restored}. No survivor has a last term without a last index. */
@@ -144,7 +147,8 @@ public record RecoveryPoint(
         resumeOffset,
         replaced,
         savedOffset,
-        cuts);
+        cuts,
+        inheritedFirstOffset);
   }
 
   /** Without the list, only the last recovery is known, and a saved offset of 0 says nothing. */

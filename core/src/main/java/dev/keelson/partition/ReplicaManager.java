@@ -146,10 +146,9 @@ public interface ReplicaManager {
 
   /**
    * Deletes those of some partitions' replicas whose slots had been taken away by {@code version}.
-   * Then {@code done} gets the partitions that are left with no such replica, each with the end
-   * offset of the deleted one, or 0. That metadata must be durable here first, or a restart could
-   * bring a slot back with an empty log. A replica stays until all that a recovery has given up of
-   * it is set aside.
+   * Then {@code done} gets what has become of each partition's. That metadata must be durable here
+   * first, or a restart could bring a slot back with an empty log. A replica stays until all that a
+   * recovery has given up of it is set aside.
    *
    * @param generations for each partition to look at, of the slot that this node has at that
    *     version, or -1
@@ -159,7 +158,15 @@ public interface ReplicaManager {
       long version,
       Map<Long, Long> generations,
       LongFunction<RecoveryPoint> recoveries,
-      Consumer<Map<Long, Long>> done);
+      Consumer<Map<Long, Deletion>> done);
+
+  /**
+   * What has become of a partition's replica without a slot.
+   *
+   * @param endOffset that of its log, or 0 if there was no such replica
+   * @param isDone false if it has to stay for now
+   */
+  record Deletion(long endOffset, boolean isDone) {}
 
   /**
    * Sets who is told of a partition whose replica could be neither assigned nor deleted while it

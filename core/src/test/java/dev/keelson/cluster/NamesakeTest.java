@@ -4,10 +4,13 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.KnownBug;
+import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
@@ -108,6 +111,99 @@ class NamesakeTest {
     operator.save("lost", "new");
 
     assertThat(operator.readByOffset("lost").firstKey()).isPositive();
+  }
+
+  @Test
+  void namesakeOfAnArchivedStreamBeginsWhereItsNameEnded() {
+    Simulation archived = Simulation.setup(3).archive(true).start().withStream("scans");
+    var itsOperator = new Operator(archived);
+    itsOperator.save("scans", "old");
+    archived.runFor(seconds(2)); // A follower that knows of no commit writes no final point.
+    var id = requireNonNull(archived.metadata().topic("scans")).id();
+    archived.bucket().stall();
+    archived.submit(new Command.DeleteTopics(List.of(id)));
+    archived.runFor(seconds(3));
+    archived.bucket().heal();
+    archived.runFor(seconds(3));
+
+    archived.withStream("scans");
+    itsOperator.save("scans", "new");
+
+    assertThat(itsOperator.readByOffset("scans")).containsOnlyKeys(1L);
+  }
+
+  @Test
+  void recoveredNamesakeStillLeadsOlderOffsetsToItsStart() {
+    operator.save("scans", "old");
+    makeAgain();
+    operator.save("scans", "new");
+    cluster.runFor(seconds(2));
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    cluster.runFor(seconds(5));
+
+    operator.recover(cluster.node(3));
+    cluster.node(1).start();
+    cluster.node(2).start();
+    operator.awaitWhole();
+
+    assertThat(readAt(0)).isInstanceOf(ReadResult.Batches.class);
+    assertThat(cluster.readAll("scans")).containsExactly("new");
+  }
+
+  @Test
+  void restoredPointKeepsTheFirstOffset() {
+    var cut = new RecoveryPoint.Cut(1_005, 250, 1_000_000_000);
+
+    assertThat(RecoveryPoint.beginningAt(5, 100).restored(9, 7, true, cut).firstOffset())
+        .isEqualTo(100);
+  }
+
+  @Test
+  @KnownBug(id = "TJ3", failsWith = "the first offset")
+  void namesakeBeginsBeyondAnEndThatOnlyALostDiskKnew() {
+    var alone = new Command.NewTopic("alone", 1, 1, TopicSettings.DEFAULT, List.of(List.of(3)));
+    cluster.withTopics(List.of(alone));
+    operator.save("alone", "old");
+    cluster.node(3).wipe();
+    cluster.node(3).start();
+    cluster.runFor(seconds(20));
+    delete("alone");
+
+    cluster.withTopics(List.of(alone));
+    operator.save("alone", "new");
+
+    assertThat(operator.readByOffset("alone").firstKey()).as("the first offset").isPositive();
+  }
+
+  @Test
+  @KnownBug(id = "TJ6", failsWith = "the first offset")
+  void displacedStreamLeavesNoOffsetToItsFormerName() {
+    cluster.node(3).crash();
+    cluster.runFor(seconds(10));
+    var lost = new Command.NewTopic("lost", 1, 1, TopicSettings.DEFAULT);
+    cluster.withTopics(List.of(lost));
+    operator.save("lost", "old");
+    cluster.runFor(seconds(2));
+    cluster.node(1).crash();
+    cluster.node(2).crash();
+    cluster.node(3).start();
+    cluster.runFor(seconds(5));
+    operator.recoverWithoutResuming(cluster.node(3), Scope.ALL);
+    cluster.withTopics(List.of(lost));
+    operator.save("lost", "displaced");
+    cluster.node(1).start();
+    cluster.node(2).start();
+    cluster.await("the merge", () -> cluster.metadata().topic("lost.displaced") != null);
+    operator.awaitWhole();
+    long used = operator.readByOffset("lost.displaced").lastKey();
+    delete("lost.displaced");
+    delete("lost");
+
+    cluster.withTopics(List.of(lost));
+    operator.save("lost", "new");
+
+    assertThat(operator.readByOffset("lost").firstKey()).as("the first offset").isGreaterThan(used);
   }
 
   private ReadResult readAt(long offset) {

@@ -2,6 +2,7 @@ package dev.keelson.cluster.member;
 
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.PendingDeletions;
+import dev.keelson.partition.ReplicaManager;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,10 +23,14 @@ final class DeletedEnds {
     nameHashesByPartition.put(partitionId, nameHash);
   }
 
-  void onDeleted(long partitionId, long endOffset) {
-    Long nameHash = nameHashesByPartition.remove(partitionId);
-    if (nameHash != null && endOffset > 0) {
-      endsByNameHash.merge(nameHash, endOffset, Math::max);
+  /** A replica that stays for now counts too, since the report does not wait for it. */
+  void onDeletion(long partitionId, ReplicaManager.Deletion deletion) {
+    Long nameHash =
+        deletion.isDone()
+            ? nameHashesByPartition.remove(partitionId)
+            : nameHashesByPartition.get(partitionId);
+    if (nameHash != null && deletion.endOffset() > 0) {
+      endsByNameHash.merge(nameHash, deletion.endOffset(), Math::max);
     }
   }
 

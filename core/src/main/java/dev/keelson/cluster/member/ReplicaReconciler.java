@@ -428,13 +428,17 @@ final class ReplicaReconciler {
         version,
         generations,
         this::recoveryOf,
-        cleared -> {
-          cleared.forEach(ends::onDeleted);
+        deletions -> {
+          deletions.forEach(ends::onDeletion);
           ends.retainFor(cache.metadata().pendingDeletions());
-          for (long partitionId : cleared.keySet()) {
-            leftovers.computeIfPresent(partitionId, (_, since) -> since <= version ? null : since);
-            takeNewSlot(partitionId);
-          }
+          deletions.forEach(
+              (partitionId, deletion) -> {
+                if (deletion.isDone()) {
+                  leftovers.computeIfPresent(
+                      partitionId, (_, since) -> since <= version ? null : since);
+                  takeNewSlot(partitionId);
+                }
+              });
           if (ids.size() < REPLICAS_PER_TURN) {
             appliedVersion = Math.max(appliedVersion, version);
             reporter.reportSoon();

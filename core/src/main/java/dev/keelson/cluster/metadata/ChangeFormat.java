@@ -126,8 +126,8 @@ public final class ChangeFormat {
     out.tagged(1, point.resumeOffset(), 0L, out::number);
     out.ignorable(2, point.generations(), List.<Long>of(), all -> out.list(all, out::number));
     out.ignorable(3, point.savedOffset(), 0L, out::number);
-    out.ignorable(4, point.cuts(), List.<RecoveryPoint.Cut>of(), cuts -> writeCuts(out, cuts))
-        .end();
+    out.ignorable(4, point.cuts(), List.<RecoveryPoint.Cut>of(), cuts -> writeCuts(out, cuts));
+    out.ignorable(5, point.inheritedFirstOffset(), 0L, out::number).end();
   }
 
   private static void writeCuts(Encoder out, List<RecoveryPoint.Cut> cuts) {
@@ -225,7 +225,8 @@ public final class ChangeFormat {
             in.tagged(1, in::number, 0L),
             in.tagged(2, () -> in.list(in::number), List.of()),
             in.tagged(3, in::number, 0L),
-            in.tagged(4, () -> readCuts(in), List.of())));
+            in.tagged(4, () -> readCuts(in), List.of()),
+            in.tagged(5, in::number, 0L)));
   }
 
   private static List<RecoveryPoint.Cut> readCuts(Decoder in) {

@@ -366,7 +366,8 @@ final class RecoveryPlanner {
                         .member(requireNonNull(answers.get(node)).incarnation()))
             .toList(),
         isController
-            ? new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, minVoters, 0, List.of(), 0, List.of())
+            ? new RecoveryPoint(
+                0, 0, 0, 0, 0, term, epoch, minVoters, 0, List.of(), 0, List.of(), 0)
             : new RecoveryPoint(
                 0,
                 0,
@@ -379,7 +380,8 @@ final class RecoveryPlanner {
                 resumeOffset,
                 List.of(),
                 survivor.savedOffset(),
-                List.copyOf(cuts)));
+                List.copyOf(cuts),
+                placement.recovery().firstOffset()));
   }
 
   /** Keelson's own topics have no readers that keep an offset through a recovery. */

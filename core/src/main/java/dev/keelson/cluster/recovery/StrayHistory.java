@@ -83,7 +83,7 @@ public final class StrayHistory implements LoneRuns.Listener {
             controller.allSlots(),
             List.of(peers.self()),
             List.of(new ReplicaSlot(peers.self(), 0).member(peers.incarnation())),
-            new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, 1, 0, List.of(), 0, List.of()));
+            new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, 1, 0, List.of(), 0, List.of(), 0));
     underWay = true;
     recovery.carryOut(
         Actor.KEELSON,

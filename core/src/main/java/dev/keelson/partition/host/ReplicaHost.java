@@ -383,11 +383,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       long version,
       Map<Long, Long> generations,
       LongFunction<RecoveryPoint> recoveries,
-      Consumer<Map<Long, Long>> done) {
-    this.<Map<Long, Long>>askShards(
+      Consumer<Map<Long, Deletion>> done) {
+    this.<Map<Long, Deletion>>askShards(
         (shard, reply) -> reply.accept(shard.deleteUnassigned(version, generations, recoveries)),
         deleted -> {
-          var all = new LinkedHashMap<Long, Long>();
+          var all = new LinkedHashMap<Long, Deletion>();
           deleted.forEach(all::putAll);
           done.accept(all);
         });

@@ -270,9 +270,9 @@ final class Shard {
   }
 
   /** See {@link ReplicaManager#deleteUnassigned}. */
-  Map<Long, Long> deleteUnassigned(
+  Map<Long, ReplicaManager.Deletion> deleteUnassigned(
       long version, Map<Long, Long> generations, LongFunction<RecoveryPoint> recoveries) {
-    var cleared = new LinkedHashMap<Long, Long>();
+    var deletions = new LinkedHashMap<Long, ReplicaManager.Deletion>();
     generations.forEach(
         (partitionId, assigned) -> {
           if (!loop.equals(loop.loops().shardOf(partitionId))) {
@@ -280,13 +280,16 @@ final class Shard {
           }
           Hosted hosted = byPartition.get(partitionId);
           if (hosted == null || hosted.replica.log().generation() == assigned) {
-            cleared.put(partitionId, 0L);
-          } else if (hosted.replica.log().generation() <= version
-              && hosted.mayBeDeleted(recoveries)) {
-            cleared.put(partitionId, hosted.replica.state().logEndOffset());
-            byPartition.remove(partitionId);
-            hosted.delete();
-            produce.onReplicaDeleted(partitionId);
+            deletions.put(partitionId, new ReplicaManager.Deletion(0, true));
+          } else if (hosted.replica.log().generation() <= version) {
+            boolean goes = hosted.mayBeDeleted(recoveries);
+            long endOffset = hosted.replica.state().logEndOffset();
+            deletions.put(partitionId, new ReplicaManager.Deletion(endOffset, goes));
+            if (goes) {
+              byPartition.remove(partitionId);
+              hosted.delete();
+              produce.onReplicaDeleted(partitionId);
+            }
           }
         });
     if (byPartition.size() < all.size()) {
@@ -294,7 +297,7 @@ final class Shard {
       replicas.removeIf(Replica::isDeleted);
       anyReceived = true;
     }
-    return cleared;
+    return deletions;
   }
 
   /** On a crowded node this takes several cycles, and holds up none. */

@@ -391,7 +391,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       ByteBuffer gap = BatchFilter.gap(from, resumeOffset);
       Payload.stamp(gap, from, state.logEpoch().number());
       raft.propose(Entry.Kind.DATA, Payload.records(gap), 0, gap);
-      if (state.logEndOffset() == assignment.recovery().firstOffset() && raft.isAccepting()) {
+      if (state.logEndOffset() == resumeOffset
+          && resumeOffset == assignment.recovery().firstOffset()
+          && raft.isAccepting()) {
         // The offsets of earlier streams must not count as this one's messages.
         raft.propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Trim(resumeOffset).encode());
       }

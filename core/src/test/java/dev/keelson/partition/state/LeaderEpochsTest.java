@@ -89,7 +89,7 @@ class LeaderEpochsTest {
       epochs.add(new Epoch(1_005 + i, i % 3, 60 + i));
     }
     var recovery =
-        new RecoveryPoint(9, 0, 0, 0, 0, 0, 1_005, 2, 0, List.of(), savedOffset, List.of());
+        new RecoveryPoint(9, 0, 0, 0, 0, 0, 1_005, 2, 0, List.of(), savedOffset, List.of(), 0);
 
     for (int replicas : List.of(3, 100_000)) {
       epochs.keepShareAmong(replicas, recovery.epoch());
