@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Response;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.Route.FulfillOptions;
 import dev.keelson.http.client.ApiClient;
@@ -136,13 +137,16 @@ class ConsoleIT {
     assertThat(page.locator("#disk-chart .band").first()).isAttached();
   }
 
-  /** Presses again after those answers, but only on a machine whose stalls have cut links. */
+  /**
+   * Presses again after those answers, but only on a machine whose stalls have cut links. So it
+   * does if the browser chose a connection that had been idle since before a group's last commit.
+   */
   private void persist(Runnable press, Integer... statuses) {
-    int status;
+    Response answer;
     do {
-      status =
-          page.waitForResponse(answer -> !answer.request().method().equals("GET"), press).status();
-    } while (List.of(statuses).contains(status) && hasLostALink());
+      answer = page.waitForResponse(each -> !each.request().method().equals("GET"), press);
+    } while (List.of(statuses).contains(answer.status())
+        && (hasLostALink() || answer.text().contains("may have moved since this was sent")));
   }
 
   private static boolean hasLostALink() {
