@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.RecordAccumulator;
 import org.apache.kafka.clients.producer.internals.Sender;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
@@ -175,8 +176,10 @@ class ExactlyOnceIT {
       producer.beginTransaction();
       producer.send(new ProducerRecord<>(topic, "first")).get();
       var sender = (Thread) fieldOf(producer, "ioThread");
-      Object batches =
-          fieldOf(fieldOf(fieldOf(producer, "accumulator"), "incomplete"), "incomplete");
+      var accumulator = (RecordAccumulator) fieldOf(producer, "accumulator");
+      // The sender answers a send before it lets go of the batch, which takes the same lock.
+      TopicsOf.await(() -> !accumulator.hasIncomplete(), () -> "the first batch is unfinished");
+      Object batches = fieldOf(fieldOf(accumulator, "incomplete"), "incomplete");
       Object transactions = fieldOf(producer, "transactionManager");
       var isHeld = new CompletableFuture<Boolean>();
       var mayGoOn = new CompletableFuture<Boolean>();
