@@ -2,17 +2,21 @@
 
 **Found by** reading.
 
-**How it shows.** A device's numbers 0 to 39 went to three partitions. A restore or a recovery ends one of them at number 19, and keeps 39 in another. Number 40 follows on, and is saved with no word of a gap.
+**How it showed.** A device's numbers 0 to 39 went to three partitions. A restore or a recovery ends one of them at number 19, and keeps 39 in another. Number 40 follows on, and is saved with no word of a gap.
 
 Likewise, a resend whose original has expired gets `sequence-used` with the highest number of any partition, which lies beyond the lost ones.
 
 **Cause.** [A partition sees only some of a device's numbers](../keyed-numbering.md), so none knows that one is missing.
 
-| option | why not |
-|---|---|
-| Refuse the first publish after a restore with a gap | Every such device would be refused, also those that lost nothing. A partition that never had the device would put the gap at 0. |
-| Each partition counts the device's messages, and the survey compares the sum with the next number | It is exact, but changes the producers' stored rows, and a partition that has forgotten the device spoils the sum. Not built. |
+**Fix.** A device's row counts its messages in the partition, in a column that such rows did not use, so no format changes. After a loss, a node adds up the counts before it first stores for a device (`LossAudit`).
+A sum below the next number proves a hole. The gap then names the lowest number that a cut partition can have lost, and `sequence-used` leads no further than that.
+A device is told until it has stored something in a cut partition, or has gone back as it was told. So a hole that nothing can fill does not stop it.
 
-**What an operator can do.** The restore says where each partition ends. Devices may send their recent messages again unasked, and each is then stored once.
+To refuse every device's first publish after a restore would need no count. But it would send each device with one key back to 0.
 
-**Tests.** `KeyedPublishTest.aDeviceWhoseLastMessageWasRestoredIsToldOfEarlierOnesThatWereNot` is expected to fail. `afterARestoreADeviceMaySendItsLastMessagesAgainUnasked` shows the remedy.
+**Cost.** In a stream that was ever recovered or restored, a node asks up to three more questions for a device that is new to it, and up to three of every partition until the device has written there again.
+
+**What is left.** A partition that has dropped idle devices from memory cannot tell a new device from one that returns, so a row made after that has only an upper bound. So has a row from 0.4.0. Such a bound can hide a hole.
+To count from 0 there would tell every device that has ever rested for a day of a loss.
+
+**Tests.** `KeyedPublishTest.aDeviceWhoseLastMessageWasRestoredIsToldOfEarlierOnesThatWereNot` and `aResendOfAnExpiredMessageDoesNotSendItsDevicePastLostOnes`. `aDeviceIsToldOfLostMessagesThoughOthersHadLeftMemory` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** The empty replica reports the end 0, which `DeletedEnds` takes for known. No node is declared dead, so the controller makes no guess.
 
-**Open.** No fix has been tried. A replica that never got its partition's log should report its end as unknown.
+**Fix.** A replica that joined its partition and never got a log reports its end as unknown. So does a new disk, for each deletion from before the cluster knew it. The controller then guesses.
 
-**Test.** `NamesakeTest.namesakeBeginsBeyondAnEndThatOnlyALostDiskKnew` is expected to fail.
+**Test.** `NamesakeTest.namesakeBeginsBeyondAnEndThatOnlyALostDiskKnew`.

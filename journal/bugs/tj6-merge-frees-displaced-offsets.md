@@ -6,6 +6,6 @@
 
 **Cause.** `HistoryMerge.displace` does not raise the former name's end in `NameEnds`. The later deletion counts only for `NAME.displaced`.
 
-**Open.** No fix has been tried. The merge could raise that end by a guess.
+**Fix.** A deletion and a displacement both go through `NameEnds.onLeaving`. A guess now counts from the stream's last recovery, and not from its beginning.
 
-**Test.** `NamesakeTest.displacedStreamLeavesNoOffsetToItsFormerName` is expected to fail.
+**Test.** `NamesakeTest.displacedStreamLeavesNoOffsetToItsFormerName`.

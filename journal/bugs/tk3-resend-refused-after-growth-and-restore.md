@@ -6,6 +6,8 @@
 
 **Cause.** `Survey.place` sends such a message to its present partition, which has higher numbers, and `SpreadComparison` does not find it there.
 
-**Fix.** None yet.
+**Fix.** After a loss, a message is sought in each of its homes that has passed its number. If none has it, and [the counts](n71-keyed-device-is-not-told.md) prove a hole, it is stored in the latest home that has not passed it. That is where it was before.
 
-**Test.** None yet.
+**Cost.** In such a stream, a numbered request keeps its body until it is answered, if there is room.
+
+**Test.** `PublishAfterLossTest.lostMessageWhoseKeyHasMovedCanBeSentAgainThoughALaterOneWasKept` and `deviceThatGoesOnIsToldOfItsHolesAndFillsEachOnce`.

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>If the stream would refuse a piece, that one goes first, so that nothing else is stored.
  *   <li>A {@link Survey} finds which numbers are used, and that none is left out.
  *   <li>Messages with used numbers are compared with their originals.
+ *   <li>After a recovery or a restore, a {@link LossAudit} finds whether earlier ones were lost.
  *   <li>The rest are stored, in each partition one piece at a time. The piece with the highest
  *       number goes last, so whoever finds that number knows that all before it are saved.
  * </ol>
@@ -66,6 +68,10 @@ public abstract class MessagePublication extends Publication {
   private int stored;
   private boolean isInOrder;
   private boolean isOver;
+  private boolean isAudited;
+
+  /** Some of the messages could not be compared, so they cannot be called saved. */
+  private boolean hasUncompared;
 
   // The first message that this request stored, or else that it found saved.
   private int shownIndex = Integer.MAX_VALUE;
@@ -230,6 +236,7 @@ public abstract class MessagePublication extends Publication {
 
   /** Takes the first of the steps that is due. */
   private void plan() {
+    boolean isAuditDue = !isAudited && !mayRenumber() && survey().isAuditDue();
     Piece unfit = null;
     for (Piece piece : unsent) {
       Refusal refusal = unsent.size() > 1 || survey().isSpread() ? piece.foreseenRefusal() : null;
@@ -238,7 +245,7 @@ public abstract class MessagePublication extends Publication {
         return;
       }
       unfit = unfit == null && refusal != null ? piece : unfit;
-      if (unsent.size() > 1 || !survey().followsOn()) {
+      if (unsent.size() > 1 || !survey().followsOn() || isAuditDue) {
         survey().want(piece.home());
       }
     }
@@ -246,6 +253,8 @@ public abstract class MessagePublication extends Publication {
       askHomes();
     } else if (!survey().followsOn()) {
       lookForGap();
+    } else if (isAuditDue && unsent.stream().noneMatch(Piece::isQuestion)) {
+      lookForHole();
     } else {
       send(unsent.size() == 1 ? unsent : nextWave(unfit));
     }
@@ -267,11 +276,53 @@ public abstract class MessagePublication extends Publication {
   /** The message before this request's first may have had any key. */
   private void lookForGap() {
     awaitSurvey();
-    Runnable refuse = () -> end(new Outcome.OutOfSequence(survey().expected()));
     Runnable makeSure =
-        () -> survey().askIfNoneIsMissing(ifAnswered(UNFINISHED, () -> ifGap(refuse)));
+        () -> survey().askIfNoneIsMissing(ifAnswered(UNFINISHED, () -> ifGap(this::tellOfGap)));
     survey()
         .ask(survey().allHomes(), survey()::followsOn, ifAnswered(STALE, () -> ifGap(makeSure)));
+  }
+
+  private void tellOfGap() {
+    int expected = survey().expected();
+    audit(
+        hasHole -> {
+          int hole = hasHole ? survey().lowestPossibleHole() : expected;
+          end(new Outcome.OutOfSequence(Math.min(expected, hole)));
+        });
+  }
+
+  /** The number before this request's first is saved, but a loss may have taken earlier ones. */
+  private void lookForHole() {
+    awaitSurvey();
+    isAudited = true;
+    var audit = new LossAudit(survey());
+    ProducerProgress progress = requireNonNull(survey().progress());
+    Runnable then =
+        () -> {
+          if (audit.hasUntoldHoleBelow(numbering.sequence(), saved.cardinality())) {
+            progress.noteToldToResendFrom(survey().lowestPossibleHole());
+            end(new Outcome.OutOfSequence(survey().lowestPossibleHole()));
+            return;
+          } else if (!audit.hasUntoldHoleBelow(Integer.MAX_VALUE, 0)) {
+            progress.noteAudited();
+          }
+          plan();
+        };
+    audit.runUnlessSettled(ifAnswered(STALE, then));
+  }
+
+  /** Tells {@code then} whether a loss is proven to have left a hole in the producer's numbers. */
+  private void audit(Consumer<Boolean> then) {
+    if (mayHaveHoles()) {
+      var audit = new LossAudit(survey());
+      audit.run(ifAnswered(STALE, () -> then.accept(audit.hasHole())));
+    } else {
+      then.accept(false);
+    }
+  }
+
+  private boolean mayHaveHoles() {
+    return survey != null && survey.mayHaveHoles() && !mayRenumber();
   }
 
   private void ifGap(Runnable step) {
@@ -339,7 +390,7 @@ public abstract class MessagePublication extends Publication {
     if (!unsent.isEmpty()) {
       await();
       onNeed(Need.BATCHES);
-    } else if (!numbering.isNone() && messages - saved.cardinality() > 1) {
+    } else if (!numbering.isNone() && (messages - saved.cardinality() > 1 || mayHaveHoles())) {
       await();
       // To lose the messages would fail the request as one that stored nothing.
       onNeed(stored == 0 && sent.size() == 1 ? Need.PERHAPS_MESSAGES : Need.BATCHES);
@@ -372,13 +423,16 @@ public abstract class MessagePublication extends Publication {
         show(piece, requireNonNull(piece.outcome()));
       }
     }
+    List<Piece> answered = sent;
     sent = List.of();
     if (failed != null) {
-      fail(failed);
+      fail(failed, answered);
     } else if (isCutWrongly) {
       build(); // Each time more messages are known to be saved, so this ends.
     } else if (!unsent.isEmpty()) {
       plan();
+    } else if (hasUncompared) {
+      end(new Outcome.Unknown());
     } else {
       survey().noteSavedBelow(numbering.sequence() + messages);
       end(shown);
@@ -397,7 +451,7 @@ public abstract class MessagePublication extends Publication {
     stored += isStored ? piece.count() : 0;
   }
 
-  private void fail(Piece piece) {
+  private void fail(Piece piece, List<Piece> answered) {
     Outcome outcome = piece.outcome();
     if (outcome == null) {
       refuse(requireNonNull(piece.refusal()));
@@ -408,7 +462,15 @@ public abstract class MessagePublication extends Publication {
       refuse(UNTOLD); // The partition has forgotten the producer since it was asked.
     } else if (survey().isSpread()
         && (outcome instanceof Outcome.Reused || outcome instanceof Outcome.Used)) {
-      endWithNextOfStream(outcome);
+      boolean differs = outcome instanceof Outcome.Reused reused && reused.missingInARow() == 0;
+      if (differs || mayRenumber() || !survey().mayHaveLostAny()) {
+        endWithNextOfStream(outcome);
+      } else if (mayHaveHoles()) {
+        awaitSurvey();
+        audit(hasHole -> goOnAfterLoss(answered, hasHole));
+      } else {
+        refuse(UNTOLD); // The loss came during this request, which has not kept its messages.
+      }
     } else {
       end(outcome);
     }
@@ -422,10 +484,42 @@ public abstract class MessagePublication extends Publication {
         () ->
             end(
                 outcome instanceof Outcome.Reused reused
-                        && !(reused.isOnlyMissing() && survey().mayHaveLostAny() && !mayRenumber())
                     ? new Outcome.Reused(reused.sequence(), survey().highestNext())
                     : new Outcome.Used(survey().highestNext()));
     survey().ask(survey().allHomes(), () -> false, ifAnswered(STALE, then));
+  }
+
+  /** Some originals were not found. That must not send the producer past messages that are lost. */
+  private void goOnAfterLoss(List<Piece> answered, boolean hasHole) {
+    boolean isNews = false;
+    for (Piece piece : answered) {
+      for (int number : piece.absentNumbers().toArray()) {
+        isNews |= survey().noteAbsent(piece.home(), number);
+      }
+    }
+    if (isNews) {
+      survey().setMayFillHoles(hasHole);
+      build();
+      return;
+    }
+    int next = survey().highestNext();
+    if (hasHole) {
+      next = Math.min(next, Math.max(survey().lowestPossibleHole(), firstUnused(answered)));
+    }
+    unsent = unsent.stream().filter(piece -> !piece.isQuestion()).toList();
+    if (next > numbering.sequence() || unsent.isEmpty()) {
+      end(new Outcome.Used(next));
+    } else {
+      hasUncompared = true; // The first message is a lost one, so only storing it leads on.
+      plan();
+    }
+  }
+
+  private int firstUnused(List<Piece> answered) {
+    return Stream.concat(answered.stream(), unsent.stream())
+        .flatMapToInt(piece -> piece.numbers().filter(n -> !survey().isUsed(piece.home(), n)))
+        .min()
+        .orElse(numbering.sequence() + messages);
   }
 
   private void refuse(Refusal refusal) {

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -135,6 +136,17 @@ final class Piece extends OfferedBatch {
       saved.set(indexes[count]);
     }
     return count;
+  }
+
+  IntStream numbers() {
+    return IntStream.range(0, indexes.length).map(this::numberOf);
+  }
+
+  /** The numbers that the piece's home says it has passed, and has no message for. */
+  IntStream absentNumbers() {
+    return outcome instanceof Outcome.Reused reused
+        ? numbers().filter(number -> number >= reused.sequence()).limit(reused.missingInARow())
+        : IntStream.empty();
   }
 
   Home home() {

@@ -3,6 +3,7 @@ package dev.keelson.door;
 import dev.keelson.loop.Nanos;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,12 @@ final class ProducerProgress {
   /** The spread, partition and next number of homes that have been closed. */
   private volatile int[] closedHomes = NO_HOMES;
 
+  /** From which number a {@link LossAudit} has had the producer send again, or -1. */
+  private volatile int toldToResendFrom = -1;
+
+  private volatile boolean isAudited;
+  private volatile @Nullable Boolean isAfterLoss;
+
   private ProducerProgress(Subject subject) {
     this.subject = subject;
   }
@@ -59,6 +66,35 @@ final class ProducerProgress {
   void forget() {
     saved = null;
     closedHomes = NO_HOMES;
+  }
+
+  /**
+   * Whether a request that begins with this number needs no {@link LossAudit}. A producer that has
+   * gone back as it was told is not told again, since its hole may be one that nothing can fill.
+   */
+  boolean passesAuditAt(int sequence) {
+    if (sequence <= toldToResendFrom) {
+      noteAudited();
+    }
+    return isAudited;
+  }
+
+  /** Whether any of the stream's partitions was recovered or restored. */
+  boolean isAfterLoss(BooleanSupplier lookUp) {
+    Boolean known = isAfterLoss;
+    if (known == null) {
+      known = lookUp.getAsBoolean();
+      isAfterLoss = known;
+    }
+    return known;
+  }
+
+  void noteAudited() {
+    isAudited = true;
+  }
+
+  void noteToldToResendFrom(int number) {
+    toldToResendFrom = number;
   }
 
   /** Every lower number is saved. */

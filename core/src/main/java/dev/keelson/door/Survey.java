@@ -1,5 +1,7 @@
 package dev.keelson.door;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cluster.metadata.PartitionFate;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.partition.BatchSender;
@@ -15,7 +17,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
@@ -34,10 +39,14 @@ import org.jspecify.annotations.Nullable;
  * equal number of that producer.</i> So before a message is stored, its earlier homes are asked. To
  * be asked closes a home for good, or else a late attempt, or a node that has yet to hear of the
  * new partitions, could still store the message there.
+ *
+ * <p>After a loss, a home can have passed a number whose message is in another home, or in none. So
+ * each home that has passed it is searched, and a lost message goes to the latest that has not.
  */
 final class Survey {
   private static final ByteBuffer WHERE_IS_IT = question(SpreadNumbers.SIDE_BY_SIDE);
   private static final ByteBuffer WHERE_IS_IT_IF_NONE_IS_MISSING = question((short) 0);
+  private static final ByteBuffer HOW_MANY = question(SpreadNumbers.HOW_MANY);
   private static final Outcome FENCED = new Outcome.Refused(Outcome.Reason.FENCED);
   private static final List<Integer> ONLY_THE_FIRST = List.of(1);
 
@@ -51,6 +60,7 @@ final class Survey {
   private final List<Integer> spreads;
 
   private final @Nullable ProducerProgress progress;
+  private final boolean mayHaveHoles;
   private final Map<Home, Integer> nextByHome = new HashMap<>();
   private final Set<Home> unasked = new LinkedHashSet<>();
   private final Set<Home> doubtedHomes = new HashSet<>();
@@ -59,7 +69,12 @@ final class Survey {
   private Home highest;
 
   private int lostFrom = Integer.MAX_VALUE;
-  private boolean isMakingSure;
+
+  /** A home has passed the number, and has no message with it. */
+  private record Absence(Home home, int number) {}
+
+  private final Set<Absence> absences = new HashSet<>();
+  private boolean mayFillHoles;
 
   Survey(
       ClientSession session,
@@ -96,6 +111,7 @@ final class Survey {
     } else {
       progress = null;
     }
+    mayHaveHoles = progress != null && progress.isAfterLoss(this::mayHaveLostAny);
   }
 
   /** A batch without records, and beyond all numbers. The answer is the number that is expected. */
@@ -127,11 +143,37 @@ final class Survey {
       Integer next = nextByHome.computeIfAbsent(earlier, progress::nextIn);
       if (next == null) {
         unasked.add(earlier);
-      } else if (next > number) {
+      } else if (next > number && !isAbsent(earlier, number)) {
         return earlier;
       }
     }
-    return homeOf(key, spread());
+    return absences.isEmpty() ? homeOf(key, spread()) : placeAfterLoss(key, number);
+  }
+
+  /** A message that may be stored nowhere goes back to a home that lacks it, to be refused. */
+  private Home placeAfterLoss(byte @Nullable [] key, int number) {
+    List<Home> latestFirst = spreads.reversed().stream().map(each -> homeOf(key, each)).toList();
+    Home present = latestFirst.getFirst();
+    Optional<Home> lacking = latestFirst.stream().filter(home -> isAbsent(home, number)).findAny();
+    if (lacking.isEmpty() || (isUsed(present, number) && !isAbsent(present, number))) {
+      return present;
+    }
+    List<Home> open = latestFirst.stream().filter(home -> !isUsed(home, number)).toList();
+    return mayFillHoles && open.stream().anyMatch(this::wasCut) ? open.getFirst() : lacking.get();
+  }
+
+  private boolean isAbsent(Home home, int number) {
+    return !absences.isEmpty() && absences.contains(new Absence(home, number));
+  }
+
+  /** Returns whether that is news. */
+  boolean noteAbsent(Home home, int number) {
+    return absences.add(new Absence(home, number));
+  }
+
+  /** Only where a hole is proven, or else a number that is used twice would be stored. */
+  void setMayFillHoles(boolean value) {
+    mayFillHoles = value;
   }
 
   Home homeOf(byte @Nullable [] key, int spread) {
@@ -172,9 +214,36 @@ final class Survey {
     return highestNext;
   }
 
+  /** The home that has given {@link #highestNext}. */
+  Home highest() {
+    return highest;
+  }
+
+  /** As {@link #highestNext}, or what this node has seen saved if that is more. */
+  int highestKnown() {
+    return Math.max(savedBelow, highestNext);
+  }
+
+  /** Null unless the numbers are spread. */
+  @Nullable ProducerProgress progress() {
+    return progress;
+  }
+
+  /** Whether this node has yet to make sure that the producer knows of what it has lost. */
+  boolean isAuditDue() {
+    return mayHaveHoles
+        && !requireNonNull(progress).passesAuditAt(numbering.sequence())
+        && numbering.sequence() > 0;
+  }
+
+  /** Whether the numbers are spread, and the request began after a loss in one of their homes. */
+  boolean mayHaveHoles() {
+    return mayHaveHoles;
+  }
+
   /** Whether the request leaves out no number, or its partition will say so if it does. */
   boolean followsOn() {
-    return progress == null || Math.max(savedBelow, highestNext) >= numbering.sequence();
+    return progress == null || highestKnown() >= numbering.sequence();
   }
 
   void noteSavedBelow(int next) {
@@ -190,13 +259,41 @@ final class Survey {
   void ask(Collection<Home> homes, BooleanSupplier isEnough, Consumer<@Nullable Outcome> done) {
     // Where numbers are not spread, a higher epoch would stand for a producer that begins again.
     ByteBuffer question = isSpread() ? WHERE_IS_IT : WHERE_IS_IT_IF_NONE_IS_MISSING;
-    isMakingSure = false;
-    new Round(List.copyOf(homes), question, isEnough, done).askMore();
+    new Round(List.copyOf(homes), question, numbersTo(this::note), isEnough, done).askMore();
+  }
+
+  /** Asks how many of the producer's messages each home has at most. */
+  void askCounts(
+      List<Home> homes, BiConsumer<Home, Integer> counts, Consumer<@Nullable Outcome> done) {
+    new Round(homes, HOW_MANY, numbersTo(counts), () -> false, done).askMore();
+  }
+
+  /** Runs {@code ifSo} for each of the homes that was cut, and has stored a message since. */
+  void askIfWrittenSinceTheLoss(List<Home> homes, Runnable ifSo, Consumer<@Nullable Outcome> done) {
+    List<Home> cut = homes.stream().filter(home -> isUsed(home, 0) && wasCut(home)).toList();
+    BiPredicate<Home, Outcome> take =
+        (_, answer) -> {
+          boolean vouches = answer instanceof Outcome.OutOfSequence(int next) && next > 0;
+          if (vouches || answer.equals(FENCED)) {
+            ifSo.run();
+          }
+          return answer instanceof Outcome.OutOfSequence || answer.equals(FENCED);
+        };
+    new Round(cut, WHERE_IS_IT_IF_NONE_IS_MISSING, take, () -> false, done).askMore();
+  }
+
+  private static BiPredicate<Home, Outcome> numbersTo(BiConsumer<Home, Integer> taker) {
+    return (home, answer) -> {
+      if (answer instanceof Outcome.OutOfSequence(int number)) {
+        taker.accept(home, number);
+        return true;
+      }
+      return false;
+    };
   }
 
   /** As {@link #ask}, but {@code done} gets null only if all before {@link #expected} is saved. */
   void askIfNoneIsMissing(Consumer<@Nullable Outcome> done) {
-    isMakingSure = true;
     List<Home> homes =
         allHomes().stream()
             .filter(home -> home.equals(highest) || (isUsed(home, 0) && wasCut(home)))
@@ -210,7 +307,19 @@ final class Survey {
           }
           done.accept(isRestLost ? null : failure);
         };
-    new Round(homes, WHERE_IS_IT_IF_NONE_IS_MISSING, () -> false, judge).askMore();
+    new Round(homes, WHERE_IS_IT_IF_NONE_IS_MISSING, this::takeVouched, () -> false, judge)
+        .askMore();
+  }
+
+  private boolean takeVouched(Home home, Outcome answer) {
+    if (!(answer instanceof Outcome.OutOfSequence(int next))) {
+      return answer.equals(FENCED) && !home.equals(highest);
+    } else if (isUsed(home, next)) {
+      doubt(home);
+    } else {
+      note(home, next);
+    }
+    return true;
   }
 
   private boolean isUnheardSinceALoss() {
@@ -229,6 +338,21 @@ final class Survey {
   /** Whether a recovery or a restore may have taken messages from any of the producer's homes. */
   boolean mayHaveLostAny() {
     return allHomes().stream().anyMatch(this::wasCut);
+  }
+
+  /**
+   * No hole that can be filled lies below this, once all homes have answered. A partition loses
+   * only the end of its log, and so only numbers beyond all that it has.
+   */
+  int lowestPossibleHole() {
+    var nextByPartition = new HashMap<Integer, Integer>();
+    nextByHome.forEach(
+        (home, next) -> {
+          if (wasCut(home)) {
+            nextByPartition.merge(home.partition(), next, Math::max);
+          }
+        });
+    return nextByPartition.values().stream().reduce(highestNext, Math::min);
   }
 
   /** A partition has contradicted what this node remembers, so the next request asks again. */
@@ -274,6 +398,10 @@ final class Survey {
 
     private final List<Home> homes;
     private final ByteBuffer question;
+
+    /** Takes what a home has said, and returns false if that is no answer. */
+    private final BiPredicate<Home, Outcome> taker;
+
     private final BooleanSupplier isEnough;
     private @Nullable Consumer<@Nullable Outcome> done;
     private @Nullable Outcome failure;
@@ -283,15 +411,21 @@ final class Survey {
     Round(
         List<Home> homes,
         ByteBuffer question,
+        BiPredicate<Home, Outcome> taker,
         BooleanSupplier isEnough,
         Consumer<@Nullable Outcome> done) {
       this.homes = homes;
       this.question = question;
+      this.taker = taker;
       this.isEnough = isEnough;
       this.done = done;
     }
 
     void askMore() {
+      if (homes.isEmpty()) {
+        requireNonNull(done).accept(null);
+        return;
+      }
       List<Home> wave = homes.subList(asked, Math.min(homes.size(), 2 * asked + FIRST_WAVE));
       asked += wave.size();
       open = wave.size();
@@ -311,13 +445,7 @@ final class Survey {
       if (waiting == null) {
         return;
       }
-      if (answer instanceof Outcome.OutOfSequence(int next)) {
-        if (isMakingSure && isUsed(home, next)) {
-          doubt(home);
-        } else {
-          note(home, next);
-        }
-      } else if (!isMakingSure || home.equals(highest) || !answer.equals(FENCED)) {
+      if (!taker.test(home, answer)) {
         failure = answer;
       }
       if (--open == 0 && asked < homes.size() && !isEnough.getAsBoolean()) {

@@ -42,13 +42,16 @@ public sealed interface Outcome {
     /**
      * From one of several partitions: the producer has passed the number here, and no message here
      * has it. So one with another key has, unless the message was lost.
+     *
+     * @param inARow of how many of the batch's messages that is true, from this one on
      */
-    public static Reused missing(int sequence) {
-      return new Reused(sequence, 0);
+    public static Reused missing(int sequence, int inARow) {
+      return new Reused(sequence, 1 - inARow);
     }
 
-    public boolean isOnlyMissing() {
-      return next == 0;
+    /** 0 unless this is a case of {@link #missing}. */
+    public int missingInARow() {
+      return Math.max(0, 1 - next);
     }
   }
 

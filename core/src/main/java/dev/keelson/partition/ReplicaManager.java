@@ -163,10 +163,12 @@ public interface ReplicaManager {
   /**
    * What has become of a partition's replica without a slot.
    *
-   * @param endOffset that of its log, or 0 if there was no such replica
+   * @param endOffset that of its log, 0 if there was no such replica, or {@link #UNKNOWN_END}
    * @param isDone false if it has to stay for now
    */
-  record Deletion(long endOffset, boolean isDone) {}
+  record Deletion(long endOffset, boolean isDone) {
+    public static final long UNKNOWN_END = -1;
+  }
 
   /**
    * Sets who is told of a partition whose replica could be neither assigned nor deleted while it

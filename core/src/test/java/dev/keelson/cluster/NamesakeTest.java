@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.TopicSettings;
@@ -17,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream is deleted and made again, under readers that know only its name. */
 class NamesakeTest {
@@ -159,16 +160,20 @@ class NamesakeTest {
         .isEqualTo(100);
   }
 
-  @Test
-  @KnownBug(id = "TJ3", failsWith = "the first offset")
-  void namesakeBeginsBeyondAnEndThatOnlyALostDiskKnew() {
+  @ParameterizedTest(name = "back before the deletion: {0}")
+  @ValueSource(booleans = {true, false})
+  void namesakeBeginsBeyondAnEndThatOnlyALostDiskKnew(boolean isBackFirst) {
     var alone = new Command.NewTopic("alone", 1, 1, TopicSettings.DEFAULT, List.of(List.of(3)));
     cluster.withTopics(List.of(alone));
     operator.save("alone", "old");
     cluster.node(3).wipe();
-    cluster.node(3).start();
+    if (isBackFirst) {
+      cluster.node(3).start();
+    }
     cluster.runFor(seconds(20));
     delete("alone");
+    cluster.node(3).start();
+    cluster.runFor(seconds(10));
 
     cluster.withTopics(List.of(alone));
     operator.save("alone", "new");
@@ -177,7 +182,6 @@ class NamesakeTest {
   }
 
   @Test
-  @KnownBug(id = "TJ6", failsWith = "the first offset")
   void displacedStreamLeavesNoOffsetToItsFormerName() {
     cluster.node(3).crash();
     cluster.runFor(seconds(10));

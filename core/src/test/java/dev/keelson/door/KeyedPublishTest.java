@@ -19,6 +19,11 @@ import dev.keelson.partition.Outcome.Duplicate;
 import dev.keelson.partition.Outcome.OutOfSequence;
 import dev.keelson.partition.Outcome.Reused;
 import dev.keelson.partition.Outcome.Saved;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.ForgottenBelow;
+import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.raft.Entry;
 import dev.keelson.record.RecordBatches;
 import dev.keelson.record.Refusal;
 import dev.keelson.sim.SimLoop;
@@ -204,6 +209,10 @@ class KeyedPublishTest {
 
   /** Of the 40 scans, the partition loses those from number 20 on. */
   private void restoreWithOnePartitionBehind(int partition) {
+    restoreWithOnePartitionBehind(partition, () -> {});
+  }
+
+  private void restoreWithOnePartitionBehind(int partition, Runnable beforeTheScans) {
     var scans = new Command.NewTopic("scans", 3, 3, TopicSettings.DEFAULT);
     stream =
         new KeyedStream(
@@ -211,6 +220,7 @@ class KeyedPublishTest {
                 .archive(bucket -> bucket.graceNanos = seconds(60))
                 .start()
                 .withTopics(List.of(scans)));
+    beforeTheScans.run();
     Client client = stream.connect(1);
     IntStream.range(0, 20).forEach(i -> client.publish(i, SCANS[i]));
     stream.cluster.runFor(seconds(2));
@@ -230,7 +240,6 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "N71", failsWith = "the answer to the next number")
   void aDeviceWhoseLastMessageWasRestoredIsToldOfEarlierOnesThatWereNot() {
     int homeOfLast = Home.of("parcel-19".getBytes(UTF_8), 3).partition();
     restoreWithOnePartitionBehind((homeOfLast + 1) % 3);
@@ -242,7 +251,6 @@ class KeyedPublishTest {
   }
 
   @Test
-  @KnownBug(id = "N71", failsWith = "where the device is to go on")
   void aResendOfAnExpiredMessageDoesNotSendItsDevicePastLostOnes() {
     int homeOfFirst = Home.of("parcel-0".getBytes(UTF_8), 3).partition();
     restoreWithOnePartitionBehind((homeOfFirst + 1) % 3);
@@ -254,6 +262,67 @@ class KeyedPublishTest {
     var used = (Outcome.Used) stream.connect(2).publish(0, SCANS[0]);
 
     assertThat(used.next()).as("where the device is to go on").isLessThanOrEqualTo(firstLost);
+  }
+
+  @Test
+  void aResentBatchThatBeginsWithALostMessageGetsPastAnExpiredOne() {
+    int homeOfLast = Home.of("parcel-19".getBytes(UTF_8), 3).partition();
+    restoreWithOnePartitionBehind((homeOfLast + 1) % 3);
+    var lost = new ArrayList<>(List.of(SCANS));
+    lost.removeAll(stream.readAll());
+    stream.cluster.trimBefore(
+        stream.topic().partitionId(homeOfLast), stream.read(homeOfLast).size());
+    int first = List.of(SCANS).indexOf(lost.getFirst());
+    String[] batch = List.of(SCANS).subList(first, 40).toArray(String[]::new);
+
+    assertThat(stream.connect(2).publish(first, batch)).isEqualTo(new Outcome.Unknown());
+    assertThat(stream.connect(2).publish(first, batch)).isEqualTo(new Outcome.Used(40));
+    assertThat(stream.read((homeOfLast + 1) % 3)).containsAll(lost).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownBug(id = "N71", failsWith = "the answer to the next number")
+  void aDeviceIsToldOfLostMessagesThoughOthersHadLeftMemory() {
+    int homeOfLast = Home.of("parcel-19".getBytes(UTF_8), 3).partition();
+    restoreWithOnePartitionBehind((homeOfLast + 1) % 3, this::dropADeviceFromMemory);
+
+    assertThat(stream.connect(2).publish(40, "parcel-7=next"))
+        .as("the answer to the next number")
+        .isInstanceOf(OutOfSequence.class);
+  }
+
+  private void dropADeviceFromMemory() {
+    stream.connect(1).send(Numbering.of("user", "van", 0), List.of(SCANS), _ -> {});
+    stream.cluster.runFor(seconds(1));
+    for (long id : stream.topic().partitionIds()) {
+      SimNode leader = stream.cluster.leaderOf(id);
+      Replica replica = requireNonNull(((ReplicaHost) leader.core().replicaManager()).replica(id));
+      var drop = new PartitionCommand.ForgetIdle(ForgottenBelow.both(replica.log().endOffset()));
+      leader
+          .loop()
+          .loops()
+          .shardOf(id)
+          .execute(() -> replica.raft().propose(Entry.Kind.COMMAND, 0, 0, drop.encode()));
+    }
+    stream.cluster.runFor(seconds(1));
+  }
+
+  @Test
+  void aDeviceThatLostNothingInARestoreGoesOn() {
+    restoreWithOnePartitionBehind(-1);
+
+    assertThat(stream.connect(2).publish(40, "parcel-7=next")).isInstanceOf(Saved.class);
+  }
+
+  @Test
+  void aDeviceThatNoLongerHasItsLostMessagesGetsOnByFollowingTheAnswers() {
+    restoreWithOnePartitionBehind((Home.of("parcel-19".getBytes(UTF_8), 3).partition() + 1) % 3);
+    Client client = stream.connect(2);
+
+    var gap = (OutOfSequence) client.publish(40, "parcel-19=next");
+    var reused = (Reused) client.publish(gap.expected(), "parcel-19=next");
+
+    assertThat(client.publish(reused.next(), "parcel-19=next")).isInstanceOf(Saved.class);
   }
 
   @Test

@@ -110,7 +110,7 @@ class PublishAfterLossTest {
   }
 
   @Test
-  void lostNumberIsNotCalledReusedThoughALaterOneWasKept() {
+  void lostMessageWhoseKeyHasMovedCanBeSentAgainThoughALaterOneWasKept() {
     device.publish(0, "truck=0");
     lose(
         () -> {
@@ -119,11 +119,40 @@ class PublishAfterLossTest {
           device.publish(2, "truck=2");
         });
 
-    assertThat(stream.connect(2).publish(1, "truck=1")).isEqualTo(new Outcome.Used(3));
     assertThat(stream.connect(2).publish(2, "truck=other")).isEqualTo(new Outcome.Reused(2, 3));
 
     device.mayRenumber = true; // As at QoS 2, where a used number counts as stored.
     assertThat(device.publish(1, "truck=1")).isEqualTo(new Outcome.Reused(1, 3));
+    device.mayRenumber = false;
+
+    assertThat(stream.connect(2).publish(1, "truck=1")).isInstanceOf(Outcome.Saved.class);
+    assertThat(device.publish(1, "truck=1")).isInstanceOf(Outcome.Duplicate.class);
+    assertThat(stream.readAll()).containsExactly("truck=0", "truck=1", "truck=2");
+  }
+
+  /** The stream grows during the loss, and its new partitions keep what they got. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void deviceThatGoesOnIsToldOfItsHolesAndFillsEachOnce(int seed) {
+    var random = new SplittableRandom(seed);
+    cluster.runFor(seconds(2));
+    int kept = random.nextInt(20);
+    publishInRandomBatches(0, kept, random);
+    lose(
+        () -> {
+          publishInRandomBatches(kept, 40, random);
+          moveTheKeyToANewPartition();
+          publishInRandomBatches(40, 60, random);
+          device.publish(60, "truck=60");
+        });
+
+    var gap = (Outcome.OutOfSequence) device.publish(61, keyed(61, 1));
+    assertThat(List.of(keyed(0, gap.expected()))).isSubsetOf(stream.readAll());
+    publishInRandomBatches(gap.expected(), 60, random);
+
+    assertThat(stream.connect(2).publish(0, keyed(0, 60))).isInstanceOf(Outcome.Duplicate.class);
+    assertThat(stream.connect(3).publish(61, "truck=61")).isInstanceOf(Outcome.Saved.class);
+    assertThat(stream.readAll()).contains(keyed(0, 60)).hasSize(62);
   }
 
   private static String[] keyed(int first, int count) {

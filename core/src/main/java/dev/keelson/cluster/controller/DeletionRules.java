@@ -54,11 +54,7 @@ final class DeletionRules {
   void delete(Topic topic) {
     var nodes = formerProcesses();
     addHolders(topic, nodes);
-    if (nodes.stream().anyMatch(this::isDeclaredDead)) {
-      var ends = new NameEnds(delta);
-      ends.raiseByAGuess(Hash.of(topic.name()));
-      ends.store();
-    }
+    new NameEnds(delta).onLeaving(topic, nodes.stream().anyMatch(this::isDeclaredDead));
     Topic groups = delta.topic(Topic.GROUPS);
     if (groups != null) {
       addHolders(groups, nodes);

@@ -19,6 +19,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.ValueFamily;
+import dev.keelson.cluster.placement.NameEnds;
 import dev.keelson.loop.Steps;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
@@ -197,6 +198,7 @@ final class HistoryMerge {
     put(topic.withName(name));
     if (!topic.settings().internal()) {
       note(MergeReport.RENAME, topic.name(), subject + " now " + name, true);
+      new NameEnds(delta).onLeaving(topic, true);
     }
     for (Metadata side : List.of(ours, theirs)) {
       AccountKeys.denialsOn(topic.name(), side, name)

@@ -15,8 +15,14 @@ final class DeletedEnds {
   /** Replicas that were deleted up to this version may have gone before this process began. */
   private long unknownUpTo;
 
-  void onStart(long metadataVersion) {
-    unknownUpTo = metadataVersion;
+  private boolean isRegistered;
+
+  /** A disk that the metadata does not name yet may replace one that had replicas. */
+  void onMetadata(long version, boolean namesThisDisk) {
+    if (!isRegistered) {
+      unknownUpTo = version;
+      isRegistered = namesThisDisk;
+    }
   }
 
   void onUnassigned(long partitionId, long nameHash) {
@@ -24,13 +30,15 @@ final class DeletedEnds {
   }
 
   /** A replica that stays for now counts too, since the report does not wait for it. */
-  void onDeletion(long partitionId, ReplicaManager.Deletion deletion) {
+  void onDeletion(long partitionId, ReplicaManager.Deletion deletion, long version) {
     Long nameHash =
         deletion.isDone()
             ? nameHashesByPartition.remove(partitionId)
             : nameHashesByPartition.get(partitionId);
     if (nameHash != null && deletion.endOffset() > 0) {
       endsByNameHash.merge(nameHash, deletion.endOffset(), Math::max);
+    } else if (deletion.endOffset() == ReplicaManager.Deletion.UNKNOWN_END) {
+      unknownUpTo = Math.max(unknownUpTo, version);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.keelson.cluster.controller.ControllerRequest.ForgottenSlot;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -210,7 +211,6 @@ final class ReplicaReconciler {
   /** Starts from the checkpoint, or from the cluster's first metadata if there is none. */
   void recover(Metadata first) {
     cache.replace(checkpoint.recover(first));
-    ends.onStart(cache.version());
     for (WantedReplica replica : wanted.values()) {
       if (unknownLogs.remove(replica.assignment().partitionId(), replica.generation())) {
         leftovers.remove(replica.assignment().partitionId());
@@ -298,6 +298,7 @@ final class ReplicaReconciler {
       leftovers.put(partitionId, cache.version());
       ends.onUnassigned(partitionId, before.nameHash());
     }
+    noteRegistration();
     countSlots(before, -1);
     countSlots(replica, 1);
     if (replica == null) {
@@ -365,11 +366,18 @@ final class ReplicaReconciler {
         assignment, slot.generation(), topic == null ? 0 : Hash.of(topic.name()));
   }
 
+  private void noteRegistration() {
+    Node known = cache.metadata().node(self);
+    ends.onMetadata(
+        cache.version(), known != null && known.incarnation() == incarnation.getAsInt());
+  }
+
   /**
    * Returns a task that deletes the replicas which the current version does not assign to this
    * node. It is run once that version is durable, and ignores any later changes.
    */
   private Runnable deletionAsOfNow() {
+    noteRegistration();
     var generations = new TreeMap<Long, Long>();
     leftovers
         .keySet()
@@ -429,7 +437,7 @@ final class ReplicaReconciler {
         generations,
         this::recoveryOf,
         deletions -> {
-          deletions.forEach(ends::onDeletion);
+          deletions.forEach((id, deletion) -> ends.onDeletion(id, deletion, version));
           ends.retainFor(cache.metadata().pendingDeletions());
           deletions.forEach(
               (partitionId, deletion) -> {

@@ -1,9 +1,12 @@
 package dev.keelson.cluster.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.ValueFamily;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
@@ -81,6 +84,21 @@ public final class NameEnds {
 
   public void raiseByAGuess(long nameHash) {
     raise(nameHash, endOf(nameHash) + UNKNOWN_OFFSETS);
+  }
+
+  /**
+   * A stream leaves its name. A recovery may have taken it far beyond the name's end, so a guess,
+   * now or later, counts from there.
+   */
+  public void onLeaving(Topic stream, boolean isEndUnknown) {
+    long nameHash = Hash.of(stream.name());
+    for (long partitionId : stream.partitionIds()) {
+      raise(nameHash, requireNonNull(delta.placement(partitionId)).recovery().resumeOffset());
+    }
+    if (isEndUnknown) {
+      raiseByAGuess(nameHash);
+    }
+    store();
   }
 
   /** Adds what was raised to the delta. */

@@ -269,6 +269,15 @@ final class Shard {
     }
   }
 
+  /** A replica that has joined, and got nothing yet, may stand in the place of the only copy. */
+  private static long knownEndOf(Replica replica) {
+    Assignment assignment = replica.assignment();
+    boolean isFounder = assignment != null && assignment.initialVoters().contains(replica.member());
+    return isFounder || replica.log().lastIndex() > 0
+        ? replica.state().logEndOffset()
+        : ReplicaManager.Deletion.UNKNOWN_END;
+  }
+
   /** See {@link ReplicaManager#deleteUnassigned}. */
   Map<Long, ReplicaManager.Deletion> deleteUnassigned(
       long version, Map<Long, Long> generations, LongFunction<RecoveryPoint> recoveries) {
@@ -283,8 +292,8 @@ final class Shard {
             deletions.put(partitionId, new ReplicaManager.Deletion(0, true));
           } else if (hosted.replica.log().generation() <= version) {
             boolean goes = hosted.mayBeDeleted(recoveries);
-            long endOffset = hosted.replica.state().logEndOffset();
-            deletions.put(partitionId, new ReplicaManager.Deletion(endOffset, goes));
+            deletions.put(
+                partitionId, new ReplicaManager.Deletion(knownEndOf(hosted.replica), goes));
             if (goes) {
               byPartition.remove(partitionId);
               hosted.delete();

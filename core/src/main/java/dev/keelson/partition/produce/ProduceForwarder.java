@@ -210,7 +210,8 @@ final class ProduceForwarder {
       case Saved saved -> encode(SAVED, saved.offset());
       case Duplicate duplicate -> encode(DUPLICATE, duplicate.offset());
       case OutOfSequence gap -> encode(OUT_OF_SEQUENCE, gap.expected());
-      case Reused(int sequence, int next) -> encode(REUSED, (long) sequence << 32 | next);
+      case Reused(int sequence, int next) ->
+          encode(REUSED, (long) sequence << 32 | Integer.toUnsignedLong(next));
       case Used(int next) -> encode(USED, next);
       case Refused refused -> encode(REFUSED, REASONS.indexOf(refused.reason()));
       case Unknown _ -> encode(UNKNOWN, -1);

@@ -1,5 +1,6 @@
 package dev.keelson.partition.produce;
 
+import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.agrona.collections.IntArrayList;
 
 /**
  * As {@link RetryComparison}, for a producer whose numbers in this partition have gaps. A number
@@ -20,6 +22,7 @@ final class SpreadComparison extends Comparison {
   /** The digests of the sent messages whose originals have yet to be found, by number. */
   private final NavigableMap<Integer, Long> sought = new TreeMap<>();
 
+  private final IntArrayList sentNumbers = new IntArrayList();
   private final int first;
   private boolean isDigested;
   private int lowestSeen = Integer.MAX_VALUE;
@@ -79,9 +82,13 @@ final class SpreadComparison extends Comparison {
   private void concludeWithSomeMissing() {
     boolean isWhole =
         replica.state().cleanup().compactBelow() == 0 && from >= tiered().startOffset();
-    Integer neverHere = sought.ceilingKey(from == 0 ? 0 : lowestSeen);
+    Assignment assignment = replica.assignment();
+    long beginning = assignment == null ? 0 : assignment.recovery().firstOffset();
+    Integer neverHere = sought.ceilingKey(from <= beginning ? 0 : lowestSeen);
     if (isWhole && neverHere != null) {
-      answer(Outcome.Reused.missing(neverHere));
+      long inARow =
+          sentNumbers.stream().filter(n -> n >= neverHere).takeWhile(sought::containsKey).count();
+      answer(Outcome.Reused.missing(neverHere, (int) inARow));
     } else {
       conclude(false, -1);
     }
@@ -114,6 +121,7 @@ final class SpreadComparison extends Comparison {
       while (records.next()) {
         long digest = records.contentDigest();
         sought.put(records.sequence(), digest);
+        sentNumbers.addInt(records.sequence());
       }
     }
     sought.tailMap(trail.next()).clear();

@@ -798,6 +798,9 @@ public final class PartitionState {
     } else if (Payload.spread(payload) > 0 && Payload.spread(payload) < logSpread) {
       return new SequenceCheck.Fenced();
     } else if (Payload.spread(payload) > 1) {
+      if (Payload.producerEpoch(payload) == SpreadNumbers.HOW_MANY) {
+        return new SequenceCheck.Overlap(producers().mostMessagesOf(key));
+      }
       indexUncommitted();
       Producer found = recalled == null ? null : Producer.endingWith(recalled);
       return found == null

@@ -190,6 +190,23 @@ final class ProducerStates {
     return row < 0 ? null : producerAt(row);
   }
 
+  /**
+   * A self-named producer has stored no more messages here than this. It is exact, unless such
+   * producers had left memory before its row was made, or the row is from release 0.4.0.
+   */
+  int mostMessagesOf(long key) {
+    int row = rowOf(key);
+    return row < 0 ? mostMessagesOfStranger() : mostMessagesAt(row);
+  }
+
+  private int mostMessagesAt(int row) {
+    return cell(row, KNOWN) < OLDEST_RECOGNIZED ? cell(row, KNOWN) : cell(row, NEXT);
+  }
+
+  private int mostMessagesOfStranger() {
+    return forgottenBelow.selfNamed() == 0 ? 0 : Integer.MAX_VALUE;
+  }
+
   /** The key's row, or if it has none, what {@link #placeOf} says. */
   private int rowOf(long key) {
     int slot = (int) key & (lastFound.length - 1);
@@ -240,8 +257,12 @@ final class ProducerStates {
       known = cell(row, KNOWN);
     } else {
       setEarlier(row, NONE);
-      // These always began at 0, though they may have been dropped from memory since.
-      known = isSelfNamed || user == UNDECLARED ? sequence : 0;
+      if (isSelfNamed) {
+        known = Math.min(sequence, found >= 0 ? mostMessagesAt(row) : mostMessagesOfStranger());
+      } else {
+        // These always began at 0, though they may have been dropped from memory since.
+        known = user == UNDECLARED ? sequence : 0;
+      }
     }
     set(
         row,

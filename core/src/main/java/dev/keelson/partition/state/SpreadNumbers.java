@@ -17,6 +17,12 @@ public final class SpreadNumbers {
    */
   public static final short SIDE_BY_SIDE = 1;
 
+  /**
+   * The epoch of a question for how many messages of the producer have committed here, at most.
+   * Release 0.4.0 answers with the next number, which is such a bound too.
+   */
+  public static final short HOW_MANY = 2;
+
   private SpreadNumbers() {}
 
   /**

@@ -1,0 +1,87 @@
+package dev.keelson.door;
+
+import dev.keelson.partition.Outcome;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds whether a recovery or a restore took messages from below a producer's highest number. No
+ * partition sees such a hole, since each has only some of the numbers. But each knows how many it
+ * has at most, so a sum that falls short proves one.
+ */
+final class LossAudit {
+  private final Survey survey;
+  private final Map<Home, Integer> countByHome = new HashMap<>();
+  private int countedBelow;
+  private boolean hasWrittenSince;
+
+  LossAudit(Survey survey) {
+    this.survey = survey;
+  }
+
+  /** Asks every home. {@code done} gets null, or what one of them said in place of an answer. */
+  void run(Consumer<@Nullable Outcome> done) {
+    survey.ask(survey.allHomes(), () -> false, ifAnswered(() -> count(done), done));
+  }
+
+  /**
+   * As {@link #run}, unless the home with the highest number has all the numbers, or has heard from
+   * the producer since its loss. That spares most connections of a stream that was once restored.
+   */
+  void runUnlessSettled(Consumer<@Nullable Outcome> done) {
+    List<Home> highest = List.of(survey.highest());
+    Runnable decide =
+        () -> {
+          if (hasWrittenSince || (survey.followsOn() && total() >= survey.highestKnown())) {
+            done.accept(null);
+          } else {
+            run(done);
+          }
+        };
+    Runnable askSince = () -> askIfWrittenSince(highest, ifAnswered(decide, done));
+    survey.askCounts(highest, countByHome::put, ifAnswered(askSince, done));
+  }
+
+  /** The counts are younger than the highest number, so writes in between cannot fake a hole. */
+  private void count(Consumer<@Nullable Outcome> done) {
+    countedBelow = survey.highestNext();
+    Runnable then = () -> askIfWrittenSince(hasHole() ? survey.allHomes() : List.of(), done);
+    survey.askCounts(survey.allHomes(), countByHome::put, ifAnswered(then, done));
+  }
+
+  private void askIfWrittenSince(List<Home> homes, Consumer<@Nullable Outcome> done) {
+    survey.askIfWrittenSinceTheLoss(homes, () -> hasWrittenSince = true, done);
+  }
+
+  private static Consumer<@Nullable Outcome> ifAnswered(
+      Runnable then, Consumer<@Nullable Outcome> done) {
+    return failure -> {
+      if (failure == null) {
+        then.run();
+      } else {
+        done.accept(failure);
+      }
+    };
+  }
+
+  boolean hasHole() {
+    return total() < countedBelow;
+  }
+
+  /**
+   * Whether a lower number is lost, and the producer has yet to hear of that. Once it has written
+   * to a partition that was cut, a hole there can no longer be filled.
+   *
+   * @param savedFromThere how many messages are known to be saved from that number on
+   */
+  boolean hasUntoldHoleBelow(int number, int savedFromThere) {
+    return hasHole() && !hasWrittenSince && total() - savedFromThere < number;
+  }
+
+  private long total() {
+    return countByHome.values().stream().mapToLong(Integer::longValue).sum();
+  }
+}
