@@ -6,10 +6,9 @@
 
 **Cause.** The metadata's backup, the chains and the index trusted what they had once stored.
 
-**Fix.** A node whose signature has gone stores its points and chains again. Each leader checks its oldest object, and writes missing roots again from its log, under their old names (`Reupload`). What only the bucket had stays in the status until it is given up.
+**Fix.** A node that [notices a loss](tj5-lagging-bucket-has-a-hole.md) stores its points and chains again. The leader writes missing objects again from its log, under their old names (`Reupload`), and a follower does so with what the leader leaves.
+A replica that has an object only in part keeps its log, until the operator has put the older messages back or given them up.
 
-**Cost.** One or two listings for each partition at each election.
+**Cost.** Such a replica's disk fills meanwhile, under a degraded status.
 
-**What is left.** Only the leader's log is used, and not for an object that it has in part. A single object that goes missing amid others is found only by a reader.
-
-**Test.** `LostBucketTest.whatTheNodesStillHaveIsUploadedAgain` and `whatOnlyTheBucketHadIsReportedUntilItIsGivenUp`.
+**Test.** `LostBucketTest.whatTheNodesStillHaveIsUploadedAgain`, `aFollowerUploadsWhatItsLeaderNoLongerHas` and `whatOnlyTheBucketHadIsReportedUntilItIsGivenUp`.

@@ -4,8 +4,10 @@
 
 **How it showed.** A fourth node joined a copy, whose first three then restarted. After a deletion there, the original read none of its 100 messages.
 
-**Cause.** From reading: `BucketWatch.checkSite` compares no peers while the node has no controller. The new node has no signature, so it counts as at home, signs, and vouches for the others.
+**Cause.** The rule looked for signs of a move, and a new node with no controller saw none. So it signed, and then vouched for the others.
 
-**Fix.** Open, and not yet tried. An unsigned node should compare all members' signatures, up or not, and a new peer should not vouch.
+**Fix.** The rule asks for proof instead (`Signatures.siteOf`). Once any signature has an address, a node uses the bucket only if it, or a peer that is up, is at the address with which it signed.
 
-**Test.** `LostBucketTest.aCopyOfTheClusterLeavesTheBucketAloneThoughANodeJoinsIt`, a known bug.
+**Cost.** A new node first uses the bucket when it has heard from the controller.
+
+**Test.** `LostBucketTest.aCopyOfTheClusterLeavesTheBucketAloneThoughANodeJoinsIt`.

@@ -4,8 +4,11 @@
 
 **How it showed.** The replica was one upload old. The status became healthy, and after a restore the stream could not be read past offset 1.
 
-**Cause.** From reading: the old signature has the same process id, so no loss is noted. And `Reupload.firstMissing` checks only the oldest object.
+**Cause.** Only a missing signature counted as a loss, and only a partition's oldest object was then checked. The controller also went on confirming a snapshot that had gone.
 
-**Fix.** Open, and not yet tried. It needs a counter in the signature, and a check of the newest objects.
+**Fix.** A node keeps looking for the last object that it stored (`LossWatch`), and a missing marker counts as a loss too. Its replicas then compare their folders with their indexes (`Inventory`), as leaders also do in each term and each day.
+They drop nothing meanwhile, and mend every hole that their logs cover. The status names the others.
 
-**Test.** `LostBucketTest.aBucketThatIsPutBackFromALaggingReplicaGetsTheNewestObjectsAgain`, a known bug.
+**Cost.** Up to one GET a second for each node. For each partition, a LIST and two GETs for each 1,000 objects, at each election and each day.
+
+**Test.** `LostBucketTest.aBucketThatIsPutBackFromALaggingReplicaGetsTheNewestObjectsAgain`, `aBucketThatGoesBackWithNoFailureIsMended`, `aNewLeaderMendsHolesAmidOtherObjects` and `aHoleThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt`.

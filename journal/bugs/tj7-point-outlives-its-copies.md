@@ -6,10 +6,8 @@
 
 **Cause.** The new leader's point landed in the empty bucket, and a later leader took over its chain of missing copies.
 
-**Fix.** A node that has noted a loss checks the copies of each chain that it takes over, and begins a new chain if one is missing.
+**Fix.** Whoever takes over a chain checks its copies, and begins a new chain if one is missing. That includes a deleted stream's final point.
 
-**Cost.** On such a node, one small read for each copy at each election.
+**Cost.** One listing for each compacted partition at each election.
 
-**What is left.** A leader whose process began after the loss has noted none, and does not check. No test shows that yet.
-
-**Test.** `LostBucketTest.aPointThatOutlivesItsCopiesInALostBucketIsNotBuiltOn`.
+**Test.** `LostBucketTest.aPointThatOutlivesItsCopiesInALostBucketIsNotBuiltOn` and `aLeaderThatMissedTheLossDoesNotBuildOnMissingCopies`.

@@ -54,6 +54,11 @@ public record ArchiveIndex(
   private static final ArchivedObject NO_OBJECT =
       new ArchivedObject(new ObjectName(0, 0, 0, 0), 0, 0, 0, 0, Long.MIN_VALUE, Long.MIN_VALUE);
 
+  /** Only for describing the objects that follow these. */
+  public static ArchiveIndex of(List<ArchivedObject> roots) {
+    return new ArchiveIndex(roots, null, Map.of(), 0, 0, 0, Inherited.NOTHING);
+  }
+
   /** With no object yet, one that ends at offset 0. */
   public ArchivedObject last() {
     return roots.isEmpty() ? NO_OBJECT : roots.getLast();
@@ -192,8 +197,12 @@ public record ArchiveIndex(
    * be the last copy of what a recovery gave up, or belong to a rival that lives on.
    */
   public boolean isOwn(ObjectName name, long history) {
-    return name.history() == history
-        || name.endOffset() <= endByHistory.getOrDefault(name.history(), 0L);
+    return name.history() == history || hasReached(name);
+  }
+
+  /** Whether the object's history has named objects up to its end, and so has the same messages. */
+  public boolean hasReached(ObjectName name) {
+    return name.endOffset() <= endByHistory.getOrDefault(name.history(), 0L);
   }
 
   public void write(Encoder out) {

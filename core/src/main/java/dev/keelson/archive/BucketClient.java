@@ -40,6 +40,7 @@ public final class BucketClient {
   private volatile String clusterFolder = "";
   private volatile String markerKey = "";
   private volatile String firstUrl = "";
+  private volatile @Nullable String lastStoredKey;
   private volatile boolean isTrusted;
   private volatile boolean isAbandoned;
   private volatile boolean isHanging;
@@ -214,6 +215,7 @@ public final class BucketClient {
     try {
       bucket.get(markerKey, 0, 1).close();
     } catch (Bucket.BadObjectException e) {
+      noteLoss();
       throw new IOException(
           "it is not the cluster's archive, which was begun at %s and has the object %s. Give every node the same --archive, and mount the same folder on every machine"
               .formatted(firstUrl, markerKey),
@@ -228,6 +230,16 @@ public final class BucketClient {
   public void requireStored(Bucket bucket, String key) throws IOException {
     requireMarker(bucket);
     bucket.get(key, 0, 1).close();
+    noteStored(key);
+  }
+
+  public void noteStored(String key) {
+    lastStoredKey = key;
+  }
+
+  /** The last object of the backup that this node has stored. */
+  public @Nullable String lastStoredKey() {
+    return lastStoredKey;
   }
 
   public String clusterFolder() {

@@ -36,10 +36,15 @@ public record ObjectName(long firstOffset, long endOffset, long history, long no
     return String.format(Locale.ROOT, "%019d-%d-%x-%016x", endOffset, firstOffset, history, nonce);
   }
 
+  /** What to list after, to get the objects that end after the offset. */
+  public static String beforeAllEndingAfter(long offset) {
+    return String.format(Locale.ROOT, "%019d", offset + 1);
+  }
+
   /** Blocks. The first object in a partition's folder that ends after the offset. */
   public static Optional<ObjectName> firstEndingAfter(long offset, Bucket bucket, String folder)
       throws IOException {
-    return bucket.list(folder, String.format(Locale.ROOT, "%019d", offset + 1)).stream()
+    return bucket.list(folder, beforeAllEndingAfter(offset)).stream()
         .map(ObjectName::parse)
         .filter(Objects::nonNull)
         .findFirst();

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
+import dev.keelson.archive.LossWatch;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.Signatures.Match;
+import dev.keelson.cluster.archive.Signatures.Site;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.ValueFamily;
@@ -61,13 +63,6 @@ public final class BucketWatch {
           (marker, out) -> out.bits(marker.id).text(marker.url).end(),
           in -> in.end(new Marker(in.bits(), in.text())));
 
-  /** Whether this node's cluster is where it last signed. */
-  private enum Site {
-    SAME,
-    SAME_BY_A_PEER,
-    MOVED
-  }
-
   /**
    * What a check has found: the newest metadata's version, and until when that was current.
    *
@@ -86,7 +81,8 @@ public final class BucketWatch {
   private boolean isBusy;
   private boolean hasPermissions;
   private boolean isAtHome;
-  private int checksVouchedFor;
+  private @Nullable Site lastSite;
+  private int checksOfSite;
   private boolean hasSigned;
   private long ticks;
   private boolean isCalling;
@@ -107,6 +103,7 @@ public final class BucketWatch {
     process = loop.random().nextLong();
     noteCluster();
     cluster.onChange(this::noteCluster);
+    LossWatch.start(loop, client);
     loop.execute(this::tick);
     loop.every(client.settings().retryNanos(), this::tick);
   }
@@ -199,50 +196,37 @@ public final class BucketWatch {
         this::onChecked);
   }
 
-  /** A peer that has moved too may have yet to register, so its word counts only after a while. */
+  /** Peers may have yet to register or to be heard from, so a doubtful case must last a while. */
   private void checkSite(Node self) {
-    List<Node> peers =
-        cluster.metadata().nodes().stream()
+    List<Node> members = List.copyOf(cluster.metadata().nodes());
+    List<Node> upPeers =
+        members.stream()
             .filter(
                 node ->
                     node.id() != self.id()
                         && cluster.isUp(node.id())
-                        && cluster.isSyncedWithController())
+                        && (cluster.isSyncedWithController() || cluster.isRestoring()))
             .toList();
     run(
         bucket -> {
           client.requireMarker(bucket);
-          return siteOf(self, peers, new Signatures(bucket, client.clusterFolder()));
+          Site site = new Signatures(bucket, client.clusterFolder()).siteOf(self, upPeers, members);
+          client.requireMarker(bucket);
+          return site;
         },
         site -> {
-          checksVouchedFor = site == Site.SAME_BY_A_PEER ? checksVouchedFor + 1 : 0;
-          isAtHome = site == Site.SAME || checksVouchedFor >= CHECKS_AFTER_A_MOVE;
+          checksOfSite = site == lastSite ? checksOfSite + 1 : 1;
+          lastSite = site;
+          boolean hasLasted = checksOfSite >= CHECKS_AFTER_A_MOVE;
+          isAtHome = site == Site.SAME || (site == Site.PARTLY_MOVED && hasLasted);
           if (isAtHome) {
             step();
-          } else if (site == Site.MOVED) {
+          } else if (hasLasted) {
             client.distrust(
                 "no node that is up has the address from which it last wrote there, so this may be a copy of the cluster. Give a copy a bucket of its own. If the cluster has only moved, delete the folder %snodes there"
                     .formatted(client.clusterFolder()));
           }
         });
-  }
-
-  private static Site siteOf(Node self, List<Node> peers, Signatures signatures)
-      throws IOException {
-    Match own = signatures.ofAddress(self);
-    boolean hasAnyMoved = own == Match.OTHER;
-    for (Node peer : own == Match.SAME ? List.<Node>of() : peers) {
-      Match theirs = signatures.ofAddress(peer);
-      if (theirs == Match.OTHER) {
-        hasAnyMoved = true;
-      } else if (!hasAnyMoved) {
-        break;
-      } else if (theirs == Match.SAME || theirs == Match.OMITTED) {
-        // A peer of 0.4.0 uses the bucket wherever it is.
-        return Site.SAME_BY_A_PEER;
-      }
-    }
-    return hasAnyMoved ? Site.MOVED : Site.SAME;
   }
 
   private <T> void run(BucketClient.Job<T> job, Consumer<T> ifDone) {

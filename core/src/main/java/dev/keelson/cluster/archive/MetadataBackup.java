@@ -141,7 +141,11 @@ public final class MetadataBackup {
     client.call(
         bucket -> {
           var folder = new MetadataFolder(bucket, client.clusterFolder());
-          boolean isLost = folder.newest().isEmpty();
+          boolean isLost =
+              folder
+                  .newest()
+                  .filter(newest -> before == null || newest.version() >= before.version())
+                  .isEmpty();
           if (isNew || isLost) {
             return replace(folder, isLost ? null : before, snapshot, mark, audit);
           }

@@ -3,6 +3,7 @@ package dev.keelson.cluster.archive;
 import dev.keelson.archive.Bucket;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.schema.Feature;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -25,6 +26,52 @@ record Signatures(Bucket bucket, String clusterFolder) {
     UNSIGNED
   }
 
+  /** Whether a cluster is where its nodes last signed. */
+  enum Site {
+    SAME,
+    PARTLY_MOVED,
+    UNPROVEN
+  }
+
+  /**
+   * A bucket in which any node has signed with its address belongs to the cluster that has a node
+   * up at such an address. So a node that has never signed proves nothing.
+   */
+  Site siteOf(Node self, List<Node> upPeers, List<Node> members) throws IOException {
+    if (ofAddress(self) == Match.SAME || !hasAnyAddress()) {
+      return Site.SAME;
+    }
+    for (Node peer : upPeers) {
+      Match theirs = ofAddress(peer);
+      // A peer of 0.4.0 uses the bucket wherever it is.
+      boolean cannotSign = peer.release().featureLevels().max() < Feature.ARCHIVE_FLOORS.level();
+      if (theirs == Match.SAME || (theirs == Match.OMITTED && cannotSign)) {
+        return hasAnyMoved(members) ? Site.PARTLY_MOVED : Site.SAME;
+      }
+    }
+    return Site.UNPROVEN;
+  }
+
+  private boolean hasAnyAddress() throws IOException {
+    for (String name : bucket.listAll(folder(), "")) {
+      boolean isOfNode = name.chars().allMatch(Character::isDigit);
+      Match match = isOfNode ? compare(folder() + name, FIELD_BYTES, 0) : Match.UNSIGNED;
+      if (match != Match.OMITTED && match != Match.UNSIGNED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasAnyMoved(List<Node> members) throws IOException {
+    for (Node member : members) {
+      if (ofAddress(member) == Match.OTHER) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void sign(Node node, long process) throws IOException {
     byte[] bytes = new byte[2 * FIELD_BYTES];
     long address = addressOf(node);
@@ -33,16 +80,16 @@ record Signatures(Bucket bucket, String clusterFolder) {
   }
 
   Match ofProcess(Node node, long process) throws IOException {
-    return compare(node, 0, process);
+    return compare(keyOf(node), 0, process);
   }
 
-  Match ofAddress(Node node) throws IOException {
-    return compare(node, FIELD_BYTES, addressOf(node));
+  private Match ofAddress(Node node) throws IOException {
+    return compare(keyOf(node), FIELD_BYTES, addressOf(node));
   }
 
-  private Match compare(Node node, int position, long expected) throws IOException {
+  private Match compare(String key, int position, long expected) throws IOException {
     ByteBuffer found;
-    try (InputStream in = bucket.get(keyOf(node), 0, 2 * FIELD_BYTES)) {
+    try (InputStream in = bucket.get(key, 0, 2 * FIELD_BYTES)) {
       found = ByteBuffer.wrap(in.readNBytes(2 * FIELD_BYTES));
     } catch (Bucket.BadObjectException _) {
       return Match.UNSIGNED;
@@ -61,6 +108,10 @@ record Signatures(Bucket bucket, String clusterFolder) {
   }
 
   private String keyOf(Node node) {
-    return clusterFolder + "nodes/" + node.id();
+    return folder() + node.id();
+  }
+
+  private String folder() {
+    return clusterFolder + "nodes/";
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.schema.Encoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -61,12 +62,9 @@ public record Chain(
 
   /** Blocks. Whether the bucket has every copy. */
   public boolean isStored(Bucket bucket, String folder) throws IOException {
-    for (Copy copy : copies) {
-      if (!bucket.canRead(folder + copy.name)) {
-        return false;
-      }
-    }
-    return true;
+    return copies.isEmpty()
+        || Set.copyOf(bucket.listAll(folder, Stamp.COPY))
+            .containsAll(copies.stream().map(Copy::name).toList());
   }
 
   public long bytes() {

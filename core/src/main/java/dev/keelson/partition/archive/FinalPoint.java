@@ -101,12 +101,16 @@ public final class FinalPoint {
 
   private Optional<RestorePoint> lastSoundPoint(Bucket bucket) throws IOException {
     try {
-      return RestorePoint.orFinal(
-              RestorePoint.newestSince(source.recovery, bucket, folder),
-              source.recovery,
-              bucket,
-              folder)
-          .map(RestorePoint.Stored::point);
+      Optional<RestorePoint> last =
+          RestorePoint.orFinal(
+                  RestorePoint.newestSince(source.recovery, bucket, folder),
+                  source.recovery,
+                  bucket,
+                  folder)
+              .map(RestorePoint.Stored::point);
+      return last.isPresent() && last.get().chain().isStored(bucket, folder)
+          ? last
+          : Optional.empty();
     } catch (Bucket.BadObjectException _) {
       return Optional.empty();
     }

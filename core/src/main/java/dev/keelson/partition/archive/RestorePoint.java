@@ -59,13 +59,13 @@ public record RestorePoint(
     public boolean fits(@Nullable Stamp inCut) {
       return inCut == null
           ? !point.needsCut || name.startsWith(SEED)
-          : name.equals(Stamp.POINT + inCut);
+          : name.equals(inCut.nameOfPoint());
     }
   }
 
   /** Blocks. */
   public void put(Bucket bucket, String folder, Stamp stamp) throws IOException {
-    put(bucket, folder + Stamp.POINT + stamp, stamp.term());
+    put(bucket, folder + stamp.nameOfPoint(), stamp.term());
   }
 
   /** Blocks. See {@link FinalPoint}. */
@@ -120,7 +120,7 @@ public record RestorePoint(
   public static List<String> keysAfter(Stamp stamp, Bucket bucket, String folder)
       throws IOException {
     var keys = new ArrayList<String>();
-    String own = Stamp.POINT + stamp;
+    String own = stamp.nameOfPoint();
     for (List<String> page = bucket.list(folder, Stamp.pointsOf(stamp.history()));
         !page.isEmpty();
         page = bucket.list(folder, page.getLast())) {
@@ -200,7 +200,7 @@ public record RestorePoint(
       throws IOException {
     Stamp inCut = cut == null ? null : cut.get(partitionId);
     if (inCut != null) {
-      String name = Stamp.POINT + inCut;
+      String name = inCut.nameOfPoint();
       return get(
           bucket,
           folder,

@@ -6,222 +6,260 @@ import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.archive.ObjectName;
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.archive.Inventory.Hole;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.store.StoredLog;
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that the bucket still has a partition's oldest messages: once in each term, and whenever
- * the bucket has lost something. If not, it uploads again all that the log has of the missing
- * objects. It runs on the leader's shard, for one term.
+ * Checks that the bucket has what a replica counts as archived, and uploads again what it lacks. A
+ * replica checks at its start, and whenever the bucket has lost something. A leader also does in
+ * each term and each day, and reports what it cannot mend. This runs on the partition's shard.
  *
- * <p>The index does not change. Each missing root is written under its old name, and its head lists
- * new objects in place of those that it stood for. The oldest root goes last, so that the next
- * leader's check finds a repair that was interrupted.
+ * <p>The index does not change. Each missing object that a reader would look for is written under
+ * its old name. If those that it stood for are missing too, its head lists new ones in their place.
  */
 public final class Reupload {
+  /** Stands in place of a term. */
+  public static final long FOLLOWING = -1;
+
+  private static final int INTERVALS_PER_DAY = 1920;
+
+  /** A follower mends only the holes that it has found unchanged so many times. */
+  private static final int CHECKS_LEFT_TO_LEADER = 3;
+
   private final Loop loop;
   private final Archive archive;
   private final BucketClient client;
   private final StoredLog log;
   private final Supplier<PartitionState> state;
-  private final BooleanSupplier isOver;
+  private long term = FOLLOWING;
+  private long checkedTerm = FOLLOWING;
   private long checkedLosses = -1;
-  private long mendedLosses = -1;
   private long checkAtNanos;
+  private long retryAtNanos;
+  private List<Hole> holes = List.of();
+  private int checksWithoutChange;
   private boolean isBusy;
-  private boolean isMending;
-  private @Nullable String lostKey;
+  private boolean isClosed;
+  private @Nullable String reportedKey;
 
-  public Reupload(
-      Loop loop,
-      Archive archive,
-      StoredLog log,
-      Supplier<PartitionState> state,
-      BooleanSupplier isOver) {
+  public Reupload(Loop loop, Archive archive, StoredLog log, Supplier<PartitionState> state) {
     this.loop = loop;
     this.archive = archive;
     this.log = log;
     this.state = state;
-    this.isOver = isOver;
     client = archive.client;
-    checkAtNanos = loop.nanos();
+    retryAtNanos = loop.nanos();
+  }
+
+  /** Whether the bucket has been seen to have the log's archived messages since its last loss. */
+  public boolean mayDropArchived() {
+    return !isMending()
+        && (checkedLosses == client.losses()
+            || !hasObjectsFrom(heldOffset(), state.get().archive()));
   }
 
   /** Whether the log may have the only copy of messages that count as archived. */
   public boolean isMending() {
-    return isMending;
+    return !holes.isEmpty() && holes.getLast().endOffset() > heldOffset();
   }
 
-  public void review() {
+  /** Ends what is under way. */
+  public void close() {
+    isClosed = true;
+    report(List.of());
+  }
+
+  /**
+   * Begins a check, if one is due.
+   *
+   * @param ledTerm the term that this replica leads, or {@link #FOLLOWING}
+   * @param index with any object that the leader is about to confirm
+   */
+  public void review(long ledTerm, ArchiveIndex index) {
+    term = ledTerm;
     long losses = client.losses();
-    if (isBusy || losses == checkedLosses || loop.nanos() < checkAtNanos) {
+    boolean isNews = losses != checkedLosses || (term != FOLLOWING && term != checkedTerm);
+    boolean isRoutine = (term != FOLLOWING || !holes.isEmpty()) && loop.nanos() >= checkAtNanos;
+    if (isBusy || loop.nanos() < retryAtNanos || !(isNews || isRoutine)) {
       return;
     }
-    long startOffset = state.get().startOffset();
-    ArchiveIndex index = state.get().archive();
-    if (index.endOffset() <= startOffset) {
-      onChecked(losses, startOffset, index, Optional.empty());
+    long lowest = term == FOLLOWING ? heldOffset() : state.get().startOffset();
+    long from =
+        isNews || holes.isEmpty() ? lowest : Math.max(lowest, holes.getFirst().firstOffset());
+    Consumer<List<Hole>> onChecked =
+        found -> {
+          checkedLosses = losses;
+          checkedTerm = ledTerm;
+          onHoles(found, index);
+        };
+    if (hasObjectsFrom(from, index)) {
+      listFrom(from, index, new ArrayList<>(), onChecked);
     } else if (index.inherited().isCopied()) {
-      run(
-          bucket -> firstMissing(bucket, index, startOffset),
-          missing -> onChecked(losses, startOffset, index, missing));
+      onChecked.accept(List.of());
     }
   }
 
-  /** Blocks. A name is made up if the object that had it is not known. */
-  private Optional<ObjectName> firstMissing(Bucket bucket, ArchiveIndex index, long startOffset)
-      throws IOException {
-    Optional<ObjectName> first = ObjectName.firstEndingAfter(startOffset, bucket, folder());
-    long storedFrom = first.map(ObjectName::firstOffset).orElse(index.endOffset());
-    ObjectName root =
-        index.roots().stream()
-            .filter(each -> each.endOffset() > startOffset)
-            .findFirst()
-            .orElseThrow()
-            .name();
-    if (storedFrom <= startOffset
-        && (first.equals(Optional.of(root)) || bucket.has(folder(), root.toString()))) {
-      return Optional.empty();
-    }
-    client.requireMarker(bucket);
-    return Optional.of(
-        storedFrom > startOffset ? new ObjectName(startOffset, storedFrom, 0, 0) : root);
-  }
-
-  private void onChecked(
-      long losses, long startOffset, ArchiveIndex index, Optional<ObjectName> missing) {
-    isBusy = false;
-    isMending = missing.isPresent() && mendedLosses != losses;
-    if (lostKey != null) {
-      client.forgetDamage(lostKey);
-      lostKey = null;
-    }
-    if (missing.isEmpty()) {
-      checkedLosses = losses;
-    } else if (isMending) {
-      mend(index.roots(), losses);
-    } else if (startOffset == state.get().startOffset() && !isOver.getAsBoolean()) {
-      lostKey = folder() + missing.get();
-      client.noteDamage(new Bucket.BadObjectException(lostKey, Bucket.BadObjectException.MISSING));
-      checkAtNanos = loop.nanos() + client.settings().intervalNanos() / 3;
-    }
-  }
-
-  private void mend(List<ArchivedObject> roots, long losses) {
-    long startOffset = state.get().startOffset();
-    if (roots.isEmpty()
-        || roots.getLast().endOffset() <= Math.max(startOffset, log.startOffset())) {
-      mendedLosses = losses;
-      isBusy = false;
-      return;
-    }
-    ArchivedObject root = roots.getLast();
-    List<ArchivedObject> before = roots.subList(0, roots.size() - 1);
-    long neededOffset = Math.max(startOffset, before.isEmpty() ? 0 : before.getLast().endOffset());
-    long heldOffset = Math.max(neededOffset, log.startOffset());
+  /** Each page takes a turn of its own, so that a long history holds up no upload. */
+  private void listFrom(
+      long offset, ArchiveIndex index, List<Hole> found, Consumer<List<Hole>> done) {
     run(
-        bucket ->
-            !bucket.has(folder(), root.name().toString())
-                && (heldOffset == neededOffset
-                    || (heldOffset <= root.name().firstOffset()
-                        && ObjectName.firstEndingAfter(neededOffset, bucket, folder())
-                            .filter(survivor -> survivor.firstOffset() < heldOffset)
-                            .isEmpty())),
-        canBeMended -> {
-          var rewrite = new Rewrite(root, before, () -> mend(before, losses));
-          if (!canBeMended) {
-            rewrite.done.run();
-            return;
-          } else if (heldOffset > neededOffset) {
-            // Readers must wait at what is lost, and not pass over it.
-            rewrite.add(rewrite.next(neededOffset, heldOffset, root.maxTimeMillis()));
+        bucket -> inventory(bucket, index).pageFrom(offset),
+        page -> {
+          found.addAll(page.holes());
+          if (page.endOffset() < index.endOffset()) {
+            listFrom(page.endOffset(), index, found, done);
+          } else {
+            done.accept(found);
           }
-          rewrite.from(heldOffset);
         });
   }
 
-  /** Writes one root again, after the messages that it stands for. */
-  private final class Rewrite {
-    private final ArchivedObject root;
-    private final List<ArchivedObject> before;
-    private final Runnable done;
-    private ArchiveIndex parts = ArchiveIndex.EMPTY;
+  /** A restored partition is checked once it has copied its objects. */
+  private static boolean hasObjectsFrom(long offset, ArchiveIndex index) {
+    return index.endOffset() > offset && index.inherited().isCopied();
+  }
 
-    Rewrite(ArchivedObject root, List<ArchivedObject> before, Runnable done) {
-      this.root = root;
-      this.before = before;
-      this.done = done;
+  private void onHoles(List<Hole> found, ArchiveIndex index) {
+    checksWithoutChange = found.equals(holes) ? checksWithoutChange + 1 : 0;
+    holes = found;
+    isBusy = false;
+    long intervalNanos = client.settings().intervalNanos();
+    // Followers that would mend the same hole do not begin together.
+    checkAtNanos =
+        loop.nanos()
+            + (holes.isEmpty()
+                ? INTERVALS_PER_DAY * intervalNanos
+                : loop.random().nextLong(intervalNanos / 6, intervalNanos / 2));
+    if (isMending() && (term != FOLLOWING || checksWithoutChange >= CHECKS_LEFT_TO_LEADER)) {
+      mendFrom(0, index);
+    } else {
+      report(holes);
     }
+  }
 
-    void from(long offset) {
-      List<ArchivedObject> earlier =
-          Stream.concat(before.stream(), parts.roots().stream()).toList();
-      if (offset >= root.name().firstOffset()) {
-        upload(
-            new Upload.Plan(
-                offset,
-                root.endOffset(),
-                Long.MAX_VALUE,
-                earlier,
-                read -> read.endOffset() == root.endOffset() ? root : null),
-            _ -> done.run());
-      } else {
-        upload(
-            new Upload.Plan(
-                offset,
-                root.name().firstOffset(),
-                client.settings().objectBytes(),
-                earlier,
-                read -> next(offset, read.endOffset(), read.maxTimeMillis())),
-            part -> {
-              add(part);
-              from(part.endOffset());
-            });
+  private void mendFrom(long lowestOffset, ArchiveIndex index) {
+    long lowest = Math.max(lowestOffset, heldOffset());
+    Hole hole = holes.stream().filter(each -> each.endOffset() > lowest).findFirst().orElse(null);
+    if (hole == null) {
+      isBusy = false;
+      if (loop.nanos() < checkAtNanos) {
+        report(holes); // Nothing could be uploaded.
       }
+      return;
     }
+    long offset = Math.max(lowest, hole.firstOffset());
+    run(
+        bucket -> inventory(bucket, index).descendTo(offset),
+        stop -> {
+          long neededOffset = Math.max(state.get().startOffset(), Inventory.endOf(stop.earlier()));
+          if (stop.isMissing() && neededOffset >= log.startOffset()) {
+            rewrite(
+                stop.object(),
+                ArchiveIndex.of(stop.earlier()),
+                neededOffset,
+                () -> mendFrom(offset, index));
+          } else {
+            mendFrom(stop.object().endOffset(), index);
+          }
+        });
+  }
 
-    /** A part has its root's age and size, so that it expires no sooner than it should. */
-    ArchivedObject next(long firstOffset, long endOffset, long maxTimeMillis) {
-      var name =
-          new ObjectName(firstOffset, endOffset, root.name().history(), loop.random().nextLong());
-      return parts.next(
-          name, 0, root.endBytes() - parts.last().endBytes(), root.storedMillis(), maxTimeMillis);
+  /** Uploads the messages from an offset up to a missing object, and then that object. */
+  private void rewrite(ArchivedObject missing, ArchiveIndex stored, long offset, Runnable done) {
+    checkAtNanos = loop.nanos();
+    if (offset >= missing.name().firstOffset()) {
+      upload(
+          new Upload.Plan(
+              offset,
+              missing.endOffset(),
+              Long.MAX_VALUE,
+              stored.roots(),
+              read -> read.endOffset() == missing.endOffset() ? missing : null),
+          _ -> done.run());
+      return;
     }
+    upload(
+        new Upload.Plan(
+            offset,
+            missing.name().firstOffset(),
+            client.settings().objectBytes(),
+            stored.roots(),
+            read -> partOf(missing, stored, offset, read)),
+        part ->
+            rewrite(
+                missing,
+                stored.offer(part, 0, 0).confirm(part.name().nonce()),
+                part.endOffset(),
+                done));
+  }
 
-    void add(ArchivedObject part) {
-      parts = parts.offer(part, 0, 0).confirm(part.name().nonce());
+  /** A part has the missing object's age and size, so that it expires no sooner than it should. */
+  private ArchivedObject partOf(
+      ArchivedObject missing, ArchiveIndex stored, long offset, Upload.Content read) {
+    return stored.next(
+        new ObjectName(
+            offset, read.endOffset(), missing.name().history(), loop.random().nextLong()),
+        0,
+        missing.endBytes() - stored.last().endBytes(),
+        missing.storedMillis(),
+        read.maxTimeMillis());
+  }
+
+  /**
+   * Names the first hole as if it were an object. That ends where the log begins, at the latest,
+   * since the rest can be mended once the operator has given up what is before it.
+   */
+  private void report(List<Hole> left) {
+    if (reportedKey != null) {
+      client.forgetDamage(reportedKey);
+      reportedKey = null;
     }
+    long startOffset = state.get().startOffset();
+    Hole hole =
+        left.stream().filter(each -> each.endOffset() > startOffset).findFirst().orElse(null);
+    if (hole != null && term != FOLLOWING) {
+      long first = Math.max(startOffset, hole.firstOffset());
+      long end = heldOffset() > first ? Math.min(heldOffset(), hole.endOffset()) : hole.endOffset();
+      reportedKey = client.folderOf(log.id()) + new ObjectName(first, end, 0, 0);
+      client.noteDamage(
+          new Bucket.BadObjectException(reportedKey, Bucket.BadObjectException.MISSING));
+    }
+  }
+
+  private long heldOffset() {
+    return Math.max(state.get().startOffset(), log.startOffset());
+  }
+
+  private Inventory inventory(Bucket bucket, ArchiveIndex index) {
+    return new Inventory(bucket, client.folderOf(log.id()), log.id(), index);
   }
 
   private void upload(Upload.Plan plan, Consumer<ArchivedObject> then) {
     archive.uploads.await(
-        turn ->
-            new Upload(loop, client, log, plan, turn, object -> goOn(object, then))
-                .readNextBlock());
+        turn -> {
+          if (isClosed) {
+            turn.pass();
+          } else {
+            new Upload(loop, client, log, plan, turn, object -> goOn(object, then)).readNextBlock();
+          }
+        });
   }
 
   /** An unmounted folder lists as empty, so the marker must be there before and after. */
   private <T> void run(BucketClient.Job<T> job, Consumer<T> then) {
     isBusy = true;
-    boolean mustBeSure = isMending;
     archive.transfer(
         0,
         bucket -> {
-          if (mustBeSure) {
-            client.requireMarker(bucket);
-          }
+          client.requireMarker(bucket);
           T result = job.run(bucket);
-          if (mustBeSure) {
-            client.requireMarker(bucket);
-          }
+          client.requireMarker(bucket);
           return result;
         },
         (result, release) -> {
@@ -231,15 +269,12 @@ public final class Reupload {
   }
 
   private <T> void goOn(@Nullable T result, Consumer<T> then) {
-    if (result == null || isOver.getAsBoolean() || !client.isTrusted()) {
+    if (result == null || isClosed || !client.isTrusted()) {
       isBusy = false;
-      checkAtNanos = loop.nanos() + client.settings().retryNanos();
+      checkAtNanos = loop.nanos();
+      retryAtNanos = loop.nanos() + client.settings().retryNanos();
     } else {
       then.accept(result);
     }
-  }
-
-  private String folder() {
-    return client.folderOf(log.id());
   }
 }

@@ -16,6 +16,10 @@ public record Stamp(long history, long term, long count) {
     return POINT + Sealed.newestFirst(history) + "-";
   }
 
+  public String nameOfPoint() {
+    return POINT + this;
+  }
+
   public Stamp next() {
     return new Stamp(history, term, count + 1);
   }

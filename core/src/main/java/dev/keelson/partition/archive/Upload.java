@@ -172,6 +172,7 @@ final class Upload {
           bucket.put(folder + object.name(), parts);
           // A folder may have been unmounted. If it was mounted again since, the head is gone.
           client.requireMarker(bucket);
+          client.noteStored(folder + object.name());
           // A policy or a key of encryption may also let a node write what it cannot read.
           return ObjectHead.read(bucket, folder, partitionId, object.name()).object();
         },

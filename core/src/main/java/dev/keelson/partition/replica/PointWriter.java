@@ -344,9 +344,7 @@ final class PointWriter implements CutMember {
     try {
       Optional<RestorePoint.Stored> last = RestorePoint.newestSince(recovery, bucket, folder);
       boolean lacksCopies =
-          last.isPresent()
-              && archive.client().losses() > 0
-              && !last.get().point().chain().isStored(bucket, folder);
+          last.isPresent() && !last.get().point().chain().isStored(bucket, folder);
       return lacksCopies ? Optional.empty() : last;
     } catch (Bucket.BadObjectException _) {
       return Optional.empty();
@@ -442,6 +440,7 @@ final class PointWriter implements CutMember {
           RestorePoint best = extent.isBackedUp ? point : keepingTheLast(point, bucket, folder);
           best.put(bucket, folder, attempt);
           archive.client().requireMarker(bucket);
+          archive.client().noteStored(folder + attempt.nameOfPoint());
           return new Written(attempt, extent, best);
         },
         stored -> {

@@ -52,10 +52,14 @@ public final class Tiering {
   private long seenArchivedOffset;
   private long hadRoomAtNanos;
 
-  // These three are null unless this replica leads.
+  // These two are null unless this replica leads.
   private @Nullable PointWriter points;
   private @Nullable Inheritance inheritance;
+
+  /** Null unless the partition is archived. */
   private @Nullable Reupload reupload;
+
+  private long reuploadMember;
 
   // The last point that this replica has written: now, and as the last two periods of grace began.
   private PointWriter.@Nullable Written lastPoint;
@@ -106,6 +110,7 @@ public final class Tiering {
     noteEndOfTerm();
     Assignment assignment = replica.assignment();
     if (assignment == null || replica.isDeleted() || replica.isFenced()) {
+      keepReupload(false);
       replica.relyOnArchive(false, LocalRetention.ALL);
       reportBacklog(-1);
       archive.setSearching(replica.partitionId(), false);
@@ -115,8 +120,9 @@ public final class Tiering {
     CleanupPolicy policy = assignment.policy();
     LocalRetention local = localRetention(policy);
     boolean isTrusted = archive.client().isTrusted();
-    boolean isMending = reupload != null && reupload.isMending();
-    replica.relyOnArchive(local != null && isTrusted && !isMending, toKeep(local));
+    keepReupload(local != null);
+    replica.relyOnArchive(
+        isTrusted && reupload != null && reupload.mayDropArchived(), toKeep(local));
     long waitedMillis = backlogAgeMillis(local != null);
     replica.tiered().noteStart();
     replica
@@ -126,7 +132,7 @@ public final class Tiering {
                 && waitedMillis < 2 * Nanos.toMillis(settings.intervalNanos())
                 && !links.health().report().isFull());
     long unsavedMillis = backUp(policy, local != null);
-    if (isMending) {
+    if (reupload != null && reupload.isMending()) {
       long ageMillis = log.serviceMillis() - log.ages().storedMillis(log.startOffset() + 1);
       unsavedMillis = Math.max(ageMillis, Nanos.toMillis(settings.maxBehindNanos()) + 1);
     }
@@ -138,12 +144,10 @@ public final class Tiering {
     countGrace();
     if (isTrusted) {
       seedIfDue();
+      checkObjects(history);
       replica.tiered().boundDroppedTimes();
     }
     if (mayPropose() && isTrusted) {
-      if (reupload != null && local != null) {
-        reupload.review();
-      }
       if (local != null && waitedMillis >= 0) {
         archiveIfDue(history, local, waitedMillis);
       }
@@ -198,7 +202,6 @@ public final class Tiering {
       archive.led().remove(replica.partitionId(), points);
       points = null;
       inheritance = null;
-      reupload = null;
     }
   }
 
@@ -208,11 +211,35 @@ public final class Tiering {
       return -1;
     } else if (points == null) {
       points = new PointWriter(loop, archive, replica, this::review);
-      reupload = new Reupload(loop, archive, log, replica::state, points::isOver);
       archive.led().put(replica.partitionId(), points);
     }
     points.review(policy, isTiered);
     return points.behindMillis();
+  }
+
+  /** After a recovery the replica is another member, whose offsets may have other messages. */
+  private void keepReupload(boolean isWanted) {
+    if (reupload != null && (!isWanted || reuploadMember != replica.member())) {
+      reupload.close();
+      reupload = null;
+    }
+    if (reupload == null && isWanted) {
+      reupload = new Reupload(loop, archive, log, replica::state);
+      reuploadMember = replica.member();
+    }
+  }
+
+  /** An object that has yet to be named may have been lost too. */
+  private void checkObjects(long history) {
+    if (reupload == null || awaitsCommit()) {
+      return;
+    }
+    ArchiveIndex index = replica.state().archive();
+    ArchivedObject offered = index.offered();
+    if (points != null && offered != null && offered.name().history() == history) {
+      index = index.confirm(offered.name().nonce());
+    }
+    reupload.review(points == null ? Reupload.FOLLOWING : replica.raft().term(), index);
   }
 
   private void seedIfDue() {

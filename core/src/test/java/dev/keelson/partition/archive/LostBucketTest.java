@@ -8,13 +8,13 @@ import static dev.keelson.partition.archive.TieredStream.healthOf;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.io.IOException;
@@ -148,7 +148,11 @@ class LostBucketTest {
 
   @Test
   void oneNodeThatHasMovedGoesOnUsingTheBucketBesidePeersThatSignWithNoAddress() {
-    stream.withHistory(10);
+    Release release = Release.ofThisBuild("simulated");
+    var stream =
+        new TieredStream(
+            Simulation.setup(3).releases(id -> id == 3 ? release : release.limitedTo(5)));
+    Simulation cluster = stream.withHistory(10).cluster;
     cluster.readdress(cluster.node(3), 7);
     cluster.node(3).start();
     cluster.runUntil(
@@ -166,7 +170,6 @@ class LostBucketTest {
   }
 
   @Test
-  @KnownBug(id = "TJ4", failsWith = "the original's objects")
   void aCopyOfTheClusterLeavesTheBucketAloneThoughANodeJoinsIt() {
     List<String> keys = stream.withHistory(10).keys();
     List<SimNode> copies = List.copyOf(cluster.nodes());
@@ -184,7 +187,6 @@ class LostBucketTest {
   }
 
   @Test
-  @KnownBug(id = "TJ5", failsWith = "the objects after the repair")
   void aBucketThatIsPutBackFromALaggingReplicaGetsTheNewestObjectsAgain() {
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
     stream.publish(1);
@@ -200,6 +202,89 @@ class LostBucketTest {
 
     assertThat(isHealthy(cluster)).isTrue();
     assertThat(stream.keys()).as("the objects after the repair").containsAll(keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBucketThatGoesBackWithNoFailureIsMended(boolean publishesGoOn) {
+    stream.withHistory(100).set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    var replica = Map.copyOf(stream.bucket.objects);
+    stream.publish(400);
+    cluster.withStream("younger").runFor(seconds(3));
+    stream.bucket.objects.clear();
+    stream.bucket.objects.putAll(replica);
+    stream.publish(publishesGoOn ? 300 : 0);
+    cluster.runFor(seconds(5));
+
+    assertThat(isHealthy(cluster)).isTrue();
+    Simulation next = restored(cluster);
+    assertThat(next.readAll(NAME)).isEqualTo(stream.texts);
+    assertThat(next.metadata().topic("younger")).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 9, 10})
+  void aNewLeaderMendsHolesAmidOtherObjects(int spacing) {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(2_000);
+    cluster.runFor(seconds(2));
+    List<String> keys = stream.keys();
+    for (int i = spacing - 1; i < keys.size() - 1; i += spacing) {
+      stream.bucket.objects.remove(keys.get(i));
+    }
+    stream.leader().restart();
+    cluster.runFor(seconds(15));
+
+    assertThat(isHealthy(cluster)).isTrue();
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void aHoleThatNoNodeCanMendIsReportedBeforeAnyoneReadsIt() {
+    String lost = stream.withHistory(200).keys().get(3);
+    cluster.history.of(stream.partitionId).mayLoseCommits = true;
+    stream.bucket.objects.remove(lost);
+    stream.leader().restart();
+    cluster.runFor(seconds(10));
+
+    assertThat(healthOf(stream.leader()).damage()).contains(lost.replaceFirst("-\\w+$", ""));
+  }
+
+  @Test
+  void aFollowerUploadsWhatItsLeaderNoLongerHas() {
+    stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
+    stream.publish(300);
+    cluster.runFor(seconds(2));
+    SimNode added = cluster.addNode();
+    cluster.runFor(seconds(5));
+    cluster.submit(
+        new Command.Reassign(
+            List.of(new Command.Reassignment(stream.partitionId, List.of(4, 1, 2)))));
+    cluster.runFor(seconds(5));
+    while (!stream.leader().equals(added)) {
+      stream.leader().restart();
+      cluster.runFor(seconds(5));
+    }
+    assertThat(stream.logOf(added).startOffset()).isEqualTo(300);
+    cluster.history.of(stream.partitionId).mayLoseCommits = true;
+    loseTheBucket();
+    cluster.runFor(seconds(10));
+
+    assertThat(isHealthy(cluster)).isTrue();
+    assertThat(restored(cluster).readAll(NAME)).isEqualTo(stream.texts);
+  }
+
+  @Test
+  void aLeaderThatMissedTheLossDoesNotBuildOnMissingCopies() {
+    TieredStream state = RestoreTest.compacted();
+    RestoreTest.put(state, "depot", "open");
+    state.cluster.runFor(seconds(3));
+    state.cluster.nodes().forEach(SimNode::crash);
+    state.bucket.objects.keySet().removeIf(key -> !key.matches(".*/(marker|point)-.*"));
+    state.cluster.nodes().forEach(SimNode::start);
+    state.cluster.runFor(seconds(10));
+
+    assertThat(restored(state.cluster).readAll(NAME)).isEqualTo(state.texts);
   }
 
   @Test
