@@ -441,3 +441,4 @@ Models found these, as testers.
 - [TJ3: A stream whose only disk was lost leaves no end](tj3-lost-disk-leaves-no-end.md)
 - [TJ6: A merge frees a displaced stream's offsets for its former name](tj6-merge-frees-displaced-offsets.md)
 - [TK3: After a restore, lost messages whose keys had moved cannot be sent again](tk3-resend-refused-after-growth-and-restore.md)
+- [MQ5: An old password outlives a change for one mechanism](mq5-old-password-outlives-change.md)

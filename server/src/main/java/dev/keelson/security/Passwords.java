@@ -18,10 +18,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks passwords that arrive whole, as all but SCRAM's do. The first check is slow by design, and
@@ -118,26 +120,27 @@ public final class Passwords {
 
   private void begin(Check check, String password) {
     newestChecks.put(check.user(), check);
-    List<Credential> credentials = accounts.credentials(check.user());
-    Credential credential =
-        credentials.isEmpty()
-            ? accounts.challenge(check.user(), ScramMechanism.SCRAM_SHA_256)
-            : credentials.getFirst();
+    List<Credential> stored = accounts.credentials(check.user());
+    List<Credential> credentials =
+        stored.isEmpty()
+            ? List.of(accounts.challenge(check.user(), ScramMechanism.SCRAM_SHA_256))
+            : stored;
     hashers.execute(
         () -> {
-          boolean right = credential.accepts(password);
-          control.execute(
-              () ->
-                  finish(
-                      check, accounts.identify(Claim.ofPassword(check.user(), credential)), right));
+          Optional<Claim> proven =
+              credentials.stream()
+                  .filter(each -> each.accepts(password))
+                  .findFirst()
+                  .map(each -> Claim.ofPassword(check.user(), each));
+          control.execute(() -> finish(check, proven.map(accounts::identify).orElse(null)));
         });
   }
 
-  private void finish(Check check, Identity identity, boolean right) {
+  private void finish(Check check, @Nullable Identity identity) {
     newestChecks.remove(check.user(), check);
     waiting -= check.waiting().size();
     Finding finding =
-        right && identity.isCurrent() ? new Admitted(identity) : SignIn.WRONG_PASSWORD;
+        identity != null && identity.isCurrent() ? new Admitted(identity) : SignIn.WRONG_PASSWORD;
     if (finding instanceof Admitted proven) {
       verified.put(check.user(), new Verified(check.digest(), proven));
     }

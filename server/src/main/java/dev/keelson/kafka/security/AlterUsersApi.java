@@ -9,6 +9,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
@@ -25,7 +26,10 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
 
-/** Sets and deletes passwords. If one change to a user is invalid, none is made to that user. */
+/**
+ * Sets and deletes passwords. If one change to a user is invalid, none is made to that user. A
+ * password that is replaced for one mechanism is deleted for the other, or it would go on working.
+ */
 record AlterUsersApi(Cluster cluster, Accounts accounts)
     implements Api<AlterUserScramCredentialsRequestData> {
 
@@ -57,6 +61,7 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
     for (Plan plan : plans.values()) {
       response.results().add(plan.result);
       if (!plan.isRefused()) {
+        plan.outdated().forEach(command -> commands.add(command, plan::refuse));
         plan.commands.values().forEach(command -> commands.add(command, plan::refuse));
       }
       // A password that is not found may be one whose deletion is still pending.
@@ -83,6 +88,8 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
     final String user;
     final AlterUserScramCredentialsResult result;
     final Map<ScramMechanism, Command> commands = new EnumMap<>(ScramMechanism.class);
+
+    private boolean replaces;
 
     Plan(String user) {
       this.user = user;
@@ -124,7 +131,19 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
         var credential =
             Credential.ofSalted(mechanism, wanted.salt(), wanted.saltedPassword(), iterations);
         commands.put(mechanism, StoredAccounts.put(user, credential));
+        replaces |=
+            accounts.credentials(user).stream()
+                .anyMatch(old -> old.mechanism() == mechanism && !old.equals(credential));
       }
+    }
+
+    /** These go first, since a repeat of a request that has been carried out replaces nothing. */
+    List<Command> outdated() {
+      return accounts.credentials(user).stream()
+          .map(Credential::mechanism)
+          .filter(mechanism -> replaces && !commands.containsKey(mechanism))
+          .map(mechanism -> StoredAccounts.delete(user, mechanism))
+          .toList();
     }
 
     /** Null if this user's changes have been refused, now or before. */
