@@ -10,6 +10,9 @@
 
 **Cost.** While such an earlier partition is down, the later one waits.
 
-**What is left.** Nothing records the offsets at which keys moved. So order can still be lost for a key that moves away and back while the session is behind, or if a producer goes on with the old count. A record that another partitioner placed can pass for one of the later count, and so reorder other topics (TE6, found by a tester, a model). To ignore such records would let old partitions wait for each other without end. The fix needs each partition to record where a new count began. Shared subscriptions keep no such order. A node of 0.4.0 that resumes the session drops the field.
+**The second fix.** Order was still lost for a key that moved away and back, and a record that another partitioner had placed could pass for one of the later count (TE6, found by a tester, a model).
+From level 6 each partition records the offset from which its leader knew a new count (`Milestones`), and a message also waits until its key's earlier partition has been read that far.
 
-**Test.** `MqttDeliveryTest.aTopicKeepsItsOrderWhenPartitionsAreAdded`.
+**Limits.** Producers that use different counts at the same time have no order between them. Shared subscriptions keep no such order. A node of 0.4.0 that resumes the session drops the field.
+
+**Test.** `MqttDeliveryTest.aTopicKeepsItsOrderWhenPartitionsAreAdded`, `aTopicKeepsItsOrderBesideRecordsThatAnotherPartitionerPlaced` and `aTopicKeepsItsOrderThoughItMovesAwayAndBack`.

@@ -6,8 +6,13 @@
 
 **Cause.** TB1's fix searches by time, and Kafka's and HTTP's producers choose their messages' times.
 
-**Fix.** In part. Where the search finds a batch that is dated over a minute ahead, the partition is read from its end, as in 0.4.0.
+**Fix.** From level 6, a leader appends a `Milestone` before its first batch under new rules, and a session begins at the first one after its last denial.
+A leader may hear late, so the batches before that count too, as far back as they are dated since the denial. That is found by bisection, which a few dates in the future do not mislead.
+The store's `Ages` were considered. They are only as fine as a segment, so they would replay old commands.
 
-**What is left.** The skip, and a replay if the wrong date falls in the session's absence. Both need a search by the time at which a batch was stored.
+**Cost.** One small entry in each busy partition for each change of users or rules, and up to 400 bytes of heap for each replica.
 
-**Test.** `MqttRightsTest.aGrantReplaysNoOldCommandsThoughOneIsDatedAhead`, and `aSessionThatWasAwayGetsWhatASlowClockDatedAfterANewGrant`, which is expected to fail.
+**What is left.** Timestamps still decide below level 6, for what a leader stored before it heard, and between changes that were joined: a partition keeps eight offsets.
+To begin at the first of the joined changes would skip nothing, but would replay old commands where all clocks are right. `aSlowClocksMessageFollowsAGrant…` is expected to fail.
+
+**Test.** `MqttRightsTest.aGrantReplaysNoOldCommandsThoughOneIsDatedAhead`, `aSessionThatWasAwayGetsWhatASlowClockDatedAfterANewGrant` and `aSessionThatWasAwayGetsJustWhatFollowsAGrantWhateverTheDatesAndTheLeader`.

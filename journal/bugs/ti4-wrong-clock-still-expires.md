@@ -6,6 +6,9 @@
 
 **Cause.** `LeaderAppender` dates by its own wall clock, and two clocks have no majority.
 
-**Fix.** None yet.
+**Fix.** Leaders date by `MajorityClock`. A node notices its own clock's jump against the monotonic clock and says so in its heartbeats, and such a clock has no say in a tie.
+Where the time stays in doubt, messages are dated by the later reading and judged by the earlier.
 
-**Test.** `MqttDeliveryTest.aWrongClockExpiresNothingThoughOnlyOneOtherNodeIsUp`, which is expected to fail.
+**Cost.** In such a tie, a message can be delivered after its interval.
+
+**Test.** `MqttDeliveryTest.aWrongClockExpiresNothingThoughOnlyOneOtherNodeIsUp`, and the three tests after it.

@@ -70,6 +70,7 @@ class ArchitectureTest {
       record
       partition.host partition.fetch partition.leadership partition.produce
         partition.replication partition.replica partition.archive partition.state partition
+        partition.milestone
       archive
       record.decode
       peer.node peer.identity peer.transport peer.fault peer peer.health

@@ -77,7 +77,11 @@ public final class MqttBroker {
             user -> accounts != null && !accounts.usesSomeTopic(user));
     inflows =
         new Inflow.Shared(
-            loops, parts.partitions()::timeMillis, creator, state, heap.share(messageBytes));
+            loops,
+            parts.partitions().clock()::latestMillis,
+            creator,
+            state,
+            heap.share(messageBytes));
     state.publishWillsWith(new Wills(inflows, parts.door(), parts.accounts()));
     var feeds =
         new Feeds(

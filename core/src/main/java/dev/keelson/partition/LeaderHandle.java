@@ -1,5 +1,6 @@
 package dev.keelson.partition;
 
+import dev.keelson.partition.milestone.Milestones;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,6 +49,9 @@ public interface LeaderHandle {
 
   /** The most partitions over which keys have been spread, as the log has it. */
   void spread(Consumer<Integer> done);
+
+  /** Those that have committed, and at the end the one that the next batch would pass. */
+  void milestones(Consumer<? super Milestones> done);
 
   /** The oldest first. */
   void openTransactions(Consumer<List<Transaction.Open>> done);

@@ -1,6 +1,8 @@
 package dev.keelson.partition;
 
 import dev.keelson.partition.PartitionReader.Isolation;
+import dev.keelson.partition.milestone.Milestones;
+import dev.keelson.peer.health.MajorityClock;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -83,8 +85,11 @@ public interface Partitions {
    */
   void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done);
 
-  /** The time of day by most nodes' clocks, for dating a message that may expire. */
-  long timeMillis();
+  /** Asks the leader, wherever it is. Null if it cannot answer now. It needs feature level 6. */
+  void findMilestones(long partitionId, Consumer<@Nullable Milestones> done);
+
+  /** The time of day by most nodes' clocks, for messages that may expire. */
+  MajorityClock clock();
 
   /**
    * True while unanswered publishes fill their share of memory. The listeners then stop reading

@@ -1,6 +1,7 @@
 package dev.keelson.partition;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Feature;
@@ -36,6 +37,11 @@ public interface ReplicaManager {
 
     /** The version of this node's metadata. */
     long version();
+
+    Milestone latestMilestoneOf(long partitionId);
+
+    /** Changes after any partition's milestone has. */
+    long contentVersion();
 
     /** Whether the cluster has yet to reach {@link Feature#BASE_LEVEL}. */
     boolean isMigrating();

@@ -28,6 +28,7 @@ public enum Feature {
   ARCHIVE_FLOORS(
       6, "a late deletion in the bucket takes nothing that `stream restore` brought back"),
   NAME_ENDS(6, "a stream that is made again begins beyond the offsets that its name has had"),
+  MILESTONES(6, "an MQTT session knows where a grant or added partitions took effect in a stream"),
   CLAIMS_BY_SALT(6, "a will is stored with nothing that derives from its sender's password"),
   SUPERSEDED_BATCHES(6, "compaction does not make an idle producer's retry pass for a new batch");
 

@@ -10,8 +10,10 @@ import dev.keelson.partition.ReadHistory;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.Transaction;
+import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -115,7 +117,12 @@ final class MemoryPartitions implements Partitions {
   }
 
   @Override
-  public long timeMillis() {
+  public void findMilestones(long partitionId, Consumer<@Nullable Milestones> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public MajorityClock clock() {
     throw new UnsupportedOperationException();
   }
 
@@ -317,6 +324,11 @@ final class MemoryPartitions implements Partitions {
     @Override
     public void selfNamedAmong(List<Long> producerIds, Consumer<List<Long>> done) {
       done.accept(List.of());
+    }
+
+    @Override
+    public void milestones(Consumer<? super Milestones> done) {
+      done.accept(Milestones.NONE);
     }
 
     @Override

@@ -1,11 +1,13 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.AccountKeys;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -14,6 +16,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Versions;
+import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.schema.Feature;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -118,6 +121,20 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   @Override
   public boolean isOn(Feature feature) {
     return cluster.metadata().isOn(feature);
+  }
+
+  @Override
+  public Milestone latestMilestoneOf(long partitionId) {
+    Metadata metadata = cluster.metadata();
+    Topic topic = metadata.topicOf(partitionId);
+    return new Milestone(
+        metadata.hasValues(AccountKeys.RULES) ? metadata.accountsVersion() : 0,
+        topic == null || topic.earlierCounts().isEmpty() ? 0 : topic.partitions());
+  }
+
+  @Override
+  public long contentVersion() {
+    return cluster.metadata().contentVersion();
   }
 
   @Override

@@ -464,12 +464,12 @@ public final class Metadata implements ValueFamily.Values {
 
   private void publish(List<Change> applied) {
     deletedPartitions = nextPartitionId - placements.size();
-    if (!applied.stream().allMatch(Metadata::isAboutGrants)) {
-      contentVersion = version;
-    }
     // A snapshot replaces other metadata, and has no change for what was deleted in between.
     if (!hasPublished || applied.stream().anyMatch(Metadata::isAboutAccounts)) {
       accountsVersion = version;
+    }
+    if (!applied.stream().allMatch(Metadata::isAboutGrants)) {
+      contentVersion = version;
     }
     hasPublished = true;
     appliedVersion = version;

@@ -30,7 +30,7 @@ public final class ConfirmedTime {
     if (!round.isConfirmed.getAsBoolean()) {
       return round.earlierMillis;
     }
-    long nowMillis = partitions.timeMillis();
+    long nowMillis = partitions.clock().earliestMillis();
     if (Math.abs(nowMillis - round.askedMillis) >= GAP_MILLIS) {
       latest.compareAndSet(
           round, new Round(round.askedMillis, nowMillis, cluster.confirmMetadata()));

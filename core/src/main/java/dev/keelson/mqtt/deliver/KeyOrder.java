@@ -1,5 +1,8 @@
 package dev.keelson.mqtt.deliver;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
@@ -7,6 +10,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.door.Home;
 import dev.keelson.mqtt.topic.Destination;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.ArrayList;
@@ -25,9 +29,11 @@ import org.jspecify.annotations.Nullable;
  * the number of partitions over which its keys are spread. A message that a later spread has placed
  * waits until its key's earlier partitions have been read past all that earlier spreads put there.
  *
- * <p>Nothing records that offset. So a partition counts as read past it at the end that it had when
- * the session learned of the new spread. Keys also move between old partitions, which would then
- * wait for each other. For those it is enough to have reached a message of the later spread.
+ * <p>A Kafka producer may keep to the old spread for minutes. So a partition counts as read past
+ * that at the end that it had when the session learned of the new spread. Keys also move between
+ * old partitions, which would then wait for each other. For those it is enough to have reached both
+ * a message that fits only the later spread, and the {@linkplain Milestones offset} from which the
+ * leader knew that spread. Either alone can mislead: other partitioners place keys anywhere.
  */
 final class KeyOrder {
   /** Of a partition that may still have messages of an earlier spread for the session. */
@@ -40,9 +46,17 @@ final class KeyOrder {
 
     long endOffset = UNKNOWN;
 
+    /** Null until this connection has asked for them. */
+    @Nullable Milestones milestones;
+
     Backlog(int firstSpread) {
       this.firstSpread = firstSpread;
       spread = firstSpread;
+    }
+
+    /** The spread that the leader knew when it stored this offset, or an earlier one. */
+    int knownAt(long offset) {
+      return Math.max(firstSpread, milestones == null ? 0 : milestones.partitionsAt(offset));
     }
   }
 
@@ -75,19 +89,20 @@ final class KeyOrder {
 
   Stream<Long> unknownEnds() {
     return backlogs.entrySet().stream()
-        .filter(each -> each.getValue().endOffset == UNKNOWN)
+        .filter(each -> each.getValue().milestones == null)
         .map(Map.Entry::getKey);
   }
 
-  void onEnd(long partitionId, long offset) {
+  void onEnd(long partitionId, PartitionEnd end) {
     Backlog backlog = backlogs.get(partitionId);
     if (backlog != null) {
-      backlog.endOffset = Math.min(backlog.endOffset, offset);
+      backlog.endOffset = Math.min(backlog.endOffset, end.offset());
+      backlog.milestones = end.milestones();
     }
   }
 
   /** Whether the next message of a partition, which has this key, may be sent now. */
-  boolean allows(long partitionId, Destination place) {
+  boolean allows(long partitionId, long offset, Destination place) {
     Topic stream = backlogs.isEmpty() ? null : metadata().topicOf(partitionId);
     if (stream == null) {
       return true;
@@ -96,21 +111,30 @@ final class KeyOrder {
     int number = stream.numberOf(partitionId);
     NavigableSet<Integer> spreads = spreadsOf(stream);
     Backlog own = unsentBacklogOf(partitionId);
-    // A producer that chooses partitions in its own way fits no spread, and is promised no order.
-    int spread =
-        spreads.tailSet(own == null ? stream.partitions() : own.spread).stream()
-            .filter(each -> Home.of(key, each).partition() == number)
-            .findFirst()
-            .orElse(0);
-    if (own != null) {
-      own.spread = Math.max(own.spread, spread);
+    if (own != null && own.milestones == null) {
+      return false;
     }
-    NavigableSet<Integer> earlier = spreads.headSet(spread, false);
-    for (int each : earlier) {
-      int home = Home.of(key, each).partition();
-      Backlog other = home == number ? null : unsentBacklogOf(stream.partitionId(home));
-      int enough = number < earlier.last() ? spread : spread + 1;
-      if (other != null && other.firstSpread <= each && other.spread < enough) {
+    // A producer that chooses partitions in its own way may fit no spread, and is promised no
+    // order.
+    var fitting = new TreeSet<>(spreads);
+    fitting.removeIf(each -> Home.of(key, each).partition() != number);
+    int known = own == null ? stream.partitions() : own.knownAt(offset);
+    int byOffset = requireNonNullElse(fitting.floor(known), 0);
+    int byKey = requireNonNullElse(fitting.ceiling(own == null ? known : own.spread), 0);
+    if (own != null) {
+      own.spread = Math.max(own.spread, byKey);
+    }
+    int enough = number < requireNonNullElse(spreads.lower(byKey), 0) ? byKey : byKey + 1;
+    for (int earlier : spreads.headSet(Math.max(byOffset, byKey))) {
+      long homeId = stream.partitionId(Home.of(key, earlier).partition());
+      Backlog other = homeId == partitionId ? null : unsentBacklogOf(homeId);
+      if (other == null || other.firstSpread > earlier) {
+        continue;
+      }
+      // No partition waits for one that is further on by its offsets, so there is no circle.
+      int reached = other.knownAt(requireNonNull(reading.cursors.get(homeId)).readOffset);
+      if ((earlier < byOffset && reached <= earlier)
+          || (earlier < byKey && reached <= known && other.spread < enough)) {
         return false;
       }
     }
@@ -191,8 +215,9 @@ final class KeyOrder {
   KeyOrder read(Decoder in) {
     for (int left = in.integer(); left > 0; left--) {
       long partitionId = in.number();
-      backlogs.put(partitionId, new Backlog(in.integer()));
-      onEnd(partitionId, in.number());
+      var backlog = new Backlog(in.integer());
+      backlog.endOffset = in.number();
+      backlogs.put(partitionId, backlog);
     }
     return this;
   }

@@ -10,20 +10,20 @@ import org.jspecify.annotations.Nullable;
  * Keeps searching for offsets of one kind that a session lacks. A partition that is down is asked
  * again at each call, and holds up no other.
  */
-final class LackingOffsets {
+final class LackingOffsets<T> {
   private final Sources sources;
   private final Recipient client;
   private final Supplier<Stream<Long>> partitionIds;
-  private final BiConsumer<Long, Long> onFound;
+  private final BiConsumer<Long, T> onFound;
   private final Runnable onOver;
-  private @Nullable OffsetSearch search;
+  private @Nullable PartitionSurvey<T> search;
   private boolean mayLackSome;
 
   LackingOffsets(
       Sources sources,
       Recipient client,
       Supplier<Stream<Long>> partitionIds,
-      BiConsumer<Long, Long> onFound,
+      BiConsumer<Long, T> onFound,
       Runnable onOver) {
     this.sources = sources;
     this.client = client;
@@ -36,14 +36,13 @@ final class LackingOffsets {
     return mayLackSome;
   }
 
-  /** See {@link OffsetSearch#run} for {@code timeMillis}. */
-  void goOn(long timeMillis) {
+  void goOn(PartitionSurvey.Question<T> question) {
     takeFound();
     if (mayLackSome && search == null) {
       List<Long> ids = partitionIds.get().distinct().toList();
       mayLackSome = !ids.isEmpty();
       if (mayLackSome) {
-        search = OffsetSearch.run(sources, ids, timeMillis, 0, client, this::onSearched);
+        search = PartitionSurvey.run(sources, ids, question, 0, client, this::onSearched);
       }
     }
   }
@@ -58,7 +57,7 @@ final class LackingOffsets {
     mayLackSome = true;
   }
 
-  private void onSearched(OffsetSearch over) {
+  private void onSearched(PartitionSurvey<T> over) {
     if (over.equals(search)) {
       reset();
       onOver.run();

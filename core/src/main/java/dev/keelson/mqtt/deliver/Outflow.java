@@ -176,8 +176,8 @@ final class Outflow {
       drop(item);
       return true;
     }
-    if (!isInTurn(cursor, stored.place(), stored.message().topic())) {
-      holdBack(item, stored.place(), stored.message().topic());
+    if (!isInTurn(cursor, stored.offset(), stored.place(), stored.message().topic())) {
+      holdBack(item, stored.offset(), stored.place(), stored.message().topic());
       return true;
     }
     boolean isNew = stored.offset() >= cursor.sentBelow;
@@ -202,16 +202,16 @@ final class Outflow {
     return true;
   }
 
-  private boolean isInTurn(Reading.Cursor cursor, Destination place, String topic) {
+  private boolean isInTurn(Reading.Cursor cursor, long offset, Destination place, String topic) {
     return !cursor.reading().equals(own)
-        || (!retained.holdsBack(topic) && keyOrder.allows(cursor.partitionId, place));
+        || (!retained.holdsBack(topic) && keyOrder.allows(cursor.partitionId, offset, place));
   }
 
-  private void holdBack(Inbox.Item item, Destination place, String topic) {
+  private void holdBack(Inbox.Item item, long offset, Destination place, String topic) {
     var cursor = (Reading.Cursor) item.tap().owner;
     drop(item);
     stopped.remove(cursor);
-    heldBack.put(cursor, () -> isInTurn(cursor, place, topic));
+    heldBack.put(cursor, () -> isInTurn(cursor, offset, place, topic));
   }
 
   /** If the message has expired, a later tick ends its exchange. */
@@ -229,7 +229,7 @@ final class Outflow {
   }
 
   private @Nullable ApplicationMessage unlessExpired(StoredMessage stored) {
-    return stored.unlessExpired(sources.partitions().timeMillis());
+    return stored.unlessExpired(sources.partitions().clock().earliestMillis());
   }
 
   private boolean mayRead(StoredMessage stored) {

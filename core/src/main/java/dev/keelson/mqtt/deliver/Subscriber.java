@@ -79,8 +79,8 @@ public final class Subscriber {
   private final Outflow outflow;
   private final Reading own;
   private final Bookmarks bookmarks = new Bookmarks();
-  private final LackingOffsets starts;
-  private final LackingOffsets keyEnds;
+  private final LackingOffsets<Long> starts;
+  private final LackingOffsets<PartitionEnd> keyEnds;
   private final Map<String, ShareMember> shares = new TreeMap<>();
 
   /**
@@ -92,10 +92,9 @@ public final class Subscriber {
   private long metadataVersion;
 
   /**
-   * A stream that is opened to the client is read from this time on. Before it, either no rule let
-   * the client read, or it had no subscription. It moves only while every cursor has its offset.
+   * A stream that is opened later is read from here on. It moves only while no offset is lacking.
    */
-  private long deniedUntilMillis = OffsetSearch.ENDS;
+  private GrantSearch.Denial denial = GrantSearch.Denial.UNKNOWN;
 
   private long reviewedVersion = -1;
   private Weight charged = Weight.NONE;
@@ -192,10 +191,10 @@ public final class Subscriber {
   }
 
   private void findEnds(Set<Long> partitionIds, Consumer<Map<Long, Long>> then) {
-    OffsetSearch.run(
+    PartitionSurvey.<Long>run(
         sources,
         partitionIds,
-        OffsetSearch.ENDS,
+        (id, answer) -> PartitionEnd.findOffset(sources, id, answer),
         MqttState.PATIENCE_NANOS,
         client,
         search -> {
@@ -212,6 +211,7 @@ public final class Subscriber {
 
   /** One that replaces a subscription with the same filter goes on unbroken [MQTT-3.8.4-4]. */
   private void add(Interest interest, Map<Long, Long> ends, Consumer<ReasonCode> then) {
+    long version = sources.settled().mark().version();
     // The earlier subscriptions must come first to a new partition, to begin at its start.
     review();
     Map<Long, String> partitions = partitionsOf(List.of(interest));
@@ -228,7 +228,7 @@ public final class Subscriber {
       return;
     }
     if (own.interests.isEmpty() && shares.isEmpty()) {
-      deniedUntilMillis = sources.partitions().timeMillis();
+      denial = new GrantSearch.Denial(sources.partitions().clock().earliestMillis(), version);
       bookmarks.clear();
     }
     ShareMember member = interest.isShared() ? memberFor(interest) : null;
@@ -418,9 +418,9 @@ public final class Subscriber {
         : Reading.UNKNOWN;
   }
 
-  private LackingOffsets lacking(
-      Supplier<Stream<Long>> partitionIds, BiConsumer<Long, Long> onFound) {
-    return new LackingOffsets(
+  private <T> LackingOffsets<T> lacking(
+      Supplier<Stream<Long>> partitionIds, BiConsumer<Long, T> onFound) {
+    return new LackingOffsets<>(
         sources,
         client,
         partitionIds,
@@ -429,8 +429,9 @@ public final class Subscriber {
   }
 
   private void searchForOffsets() {
-    starts.goOn(deniedUntilMillis);
-    keyEnds.goOn(OffsetSearch.ENDS);
+    GrantSearch.Denial last = denial;
+    starts.goOn((id, answer) -> new GrantSearch(sources, id, last, answer).start());
+    keyEnds.goOn((id, answer) -> PartitionEnd.find(sources, id, answer));
   }
 
   private void resetSearches() {
@@ -440,9 +441,12 @@ public final class Subscriber {
 
   private void noteDenials() {
     long confirmedMillis = sources.confirmed().millis(); // Before the version is looked at.
-    if (!starts.mayLackSome() && sources.settled().mark().contentVersion() == reviewedVersion) {
-      deniedUntilMillis =
-          Math.min(Math.max(deniedUntilMillis, confirmedMillis), sources.partitions().timeMillis());
+    SettledMetadata.Mark metadata = sources.settled().mark();
+    if (!starts.mayLackSome() && metadata.contentVersion() == reviewedVersion) {
+      long millis = Math.max(denial.untilMillis(), confirmedMillis);
+      denial =
+          new GrantSearch.Denial(
+              Math.min(millis, sources.partitions().clock().earliestMillis()), metadata.version());
     }
   }
 
@@ -567,8 +571,9 @@ public final class Subscriber {
         .ignorable(3, own.endedFilters.isEmpty(), true, _ -> out.list(own.endedFilters, out::text))
         .ignorable(
             4, unacknowledged.isOfFirstHistory(), true, _ -> unacknowledged.writeHistory(out))
-        .ignorable(5, deniedUntilMillis, OffsetSearch.ENDS, out::number)
+        .ignorable(5, denial.untilMillis(), Long.MAX_VALUE, out::number)
         .ignorable(6, bookmarks.isEmpty(), true, _ -> bookmarks.write(out))
+        .ignorable(7, denial.untilVersion(), Long.MAX_VALUE, out::number)
         .end();
   }
 
@@ -601,8 +606,9 @@ public final class Subscriber {
     var _ = in.tagged(2, () -> outflow.keyOrder.read(in));
     own.endedFilters.addAll(in.tagged(3, () -> in.list(in::text), List.of()));
     var _ = in.tagged(4, () -> outflow.unacknowledged.readHistory(in));
-    deniedUntilMillis = in.tagged(5, in::number, OffsetSearch.ENDS);
+    long deniedUntilMillis = in.tagged(5, in::number, Long.MAX_VALUE);
     var _ = in.tagged(6, () -> bookmarks.read(in));
+    denial = new GrantSearch.Denial(deniedUntilMillis, in.tagged(7, in::number, Long.MAX_VALUE));
     return in.end(this);
   }
 

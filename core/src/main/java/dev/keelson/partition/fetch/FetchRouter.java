@@ -10,6 +10,7 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.ReadResult.Batches;
 import dev.keelson.partition.ReadResult.Unavailable;
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
@@ -17,6 +18,7 @@ import dev.keelson.schema.Encoder;
 import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -110,6 +112,19 @@ public final class FetchRouter {
                 findLocally(
                     search,
                     offset -> reply.accept(ByteBuffer.allocate(8).putLong(0, offset.orElse(-1)))));
+    links
+        .rpc()
+        .respond(
+            Service.MILESTONES,
+            in -> in.getLong(),
+            (_, partitionId, reply) ->
+                findMilestonesLocally(
+                    partitionId,
+                    found ->
+                        reply.accept(
+                            found == null
+                                ? ByteBuffer.allocate(0)
+                                : found.write(new Encoder()).written())));
   }
 
   /**
@@ -201,6 +216,50 @@ public final class FetchRouter {
             offset ->
                 done.accept(
                     offset == null || offset < 0 ? OptionalLong.empty() : OptionalLong.of(offset)));
+  }
+
+  /** See {@link Partitions#findMilestones}. */
+  public void findMilestones(
+      long partitionId, boolean isCutOff, Consumer<@Nullable Milestones> done) {
+    this.<Optional<Milestones>>askInTurn(
+        partitionId,
+        List.of(nodeToAsk(partitionId, isCutOff)),
+        (node, reply) ->
+            findMilestonesAt(node, partitionId, found -> reply.accept(Optional.ofNullable(found))),
+        Optional::isPresent,
+        found -> done.accept(found.orElse(null)));
+  }
+
+  private void findMilestonesAt(int leader, long partitionId, Consumer<@Nullable Milestones> done) {
+    if (leader == links.self()) {
+      findMilestonesLocally(partitionId, done);
+      return;
+    }
+    links
+        .rpc()
+        .<Optional<Milestones>>call(
+            leader,
+            Service.MILESTONES,
+            ByteBuffer.allocate(Long.BYTES).putLong(0, partitionId),
+            REPLY_WITHIN_NANOS,
+            in ->
+                in.hasRemaining()
+                    ? Optional.of(Milestones.read(new Decoder(in)))
+                    : Optional.empty(),
+            found -> done.accept(found == null ? null : found.orElse(null)));
+  }
+
+  private void findMilestonesLocally(long partitionId, Consumer<@Nullable Milestones> done) {
+    LeaderHandle leadership = leaderships.apply(partitionId);
+    if (leadership == null) {
+      done.accept(null);
+    } else {
+      confirm(
+          leadership.reader(),
+          tickets.getAsLong(),
+          () -> leadership.milestones(done),
+          () -> done.accept(null));
+    }
   }
 
   /**

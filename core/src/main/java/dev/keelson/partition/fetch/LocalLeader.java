@@ -9,6 +9,7 @@ import dev.keelson.partition.PartitionReader;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.Transaction;
+import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Cleanup;
@@ -125,6 +126,18 @@ public final class LocalLeader implements LeaderHandle, Confirmer {
   @Override
   public void spread(Consumer<Integer> done) {
     onShard(reply -> reply.accept(replica.state().logSpread()), done);
+  }
+
+  @Override
+  public void milestones(Consumer<? super Milestones> done) {
+    onShard(
+        reply ->
+            reply.accept(
+                replica
+                    .state()
+                    .milestones()
+                    .with(replica.latestMilestone(), replica.state().endOffset())),
+        done);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.partition.host;
 
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaManager.Versions;
+import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.schema.Feature;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,16 @@ final class LateDirectory implements Directory {
   @Override
   public boolean isOn(Feature feature) {
     return real != null && real.isOn(feature);
+  }
+
+  @Override
+  public Milestone latestMilestoneOf(long partitionId) {
+    return real == null ? Milestone.NONE : real.latestMilestoneOf(partitionId);
+  }
+
+  @Override
+  public long contentVersion() {
+    return real == null ? 0 : real.contentVersion();
   }
 
   @Override

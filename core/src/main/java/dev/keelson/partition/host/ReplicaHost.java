@@ -26,6 +26,7 @@ import dev.keelson.partition.fetch.FetchRouter;
 import dev.keelson.partition.fetch.LocalFollower;
 import dev.keelson.partition.fetch.ReadRounds;
 import dev.keelson.partition.leadership.LeaderBalancer;
+import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProducerRoom;
 import dev.keelson.partition.replica.Replica;
@@ -33,6 +34,7 @@ import dev.keelson.partition.replication.CatchUpFlow;
 import dev.keelson.partition.replication.CopyMemory;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.node.Links;
 import dev.keelson.peer.node.LoopLinks;
@@ -116,6 +118,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
             store,
             archive,
             directory,
+            links.clock(),
             new ReadRounds(loops, links, leaderships::handleOf),
             leaderships,
             coldReads,
@@ -337,8 +340,13 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public long timeMillis() {
-    return links.clock().millis();
+  public void findMilestones(long partitionId, Consumer<@Nullable Milestones> done) {
+    control.runOrFail(() -> fetchRouters.get().findMilestones(partitionId, isCutOff(), done));
+  }
+
+  @Override
+  public MajorityClock clock() {
+    return links.clock();
   }
 
   @Override

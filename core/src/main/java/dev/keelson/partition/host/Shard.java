@@ -41,6 +41,7 @@ import dev.keelson.partition.replication.Replication;
 import dev.keelson.partition.state.EndingsRoom;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.LinkRounds;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
@@ -80,6 +81,7 @@ final class Shard {
       Store store,
       @Nullable Archive archive,
       Directory directory,
+      MajorityClock clock,
       ReadRounds readRounds,
       Leaderships leaderships,
       ColdReadThrottle coldReads,
@@ -511,7 +513,8 @@ final class Shard {
 
     Hosted(StoredLog log) {
       replica = new Replica(loop, links, node.directory, log, node.archive, this);
-      appender = new LeaderAppender(loop, node.store, links.self(), replica, producers, this);
+      appender =
+          new LeaderAppender(loop, node.clock, node.store, links.self(), replica, producers, this);
       cleanup = new Cleanup(forCleanup, replica);
       tiering = node.archive == null ? null : new Tiering(loop, links, node.archive, replica);
 

@@ -11,6 +11,7 @@ import dev.keelson.partition.Outcome.Reason;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ProducerIds;
 import dev.keelson.partition.TrafficCounters;
+import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.partition.produce.ProducerRecall.Finding;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Fence;
@@ -20,6 +21,7 @@ import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.partition.state.ProducerTrail;
 import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.peer.health.MajorityClock;
 import dev.keelson.raft.Entry;
 import dev.keelson.schema.Feature;
 import dev.keelson.store.Store;
@@ -73,6 +75,7 @@ public final class LeaderAppender {
   private record Parked(long key, PendingProduce publish, long untilNanos) {}
 
   private final Loop loop;
+  private final MajorityClock clock;
   private final Store store;
   private final int self;
   private final Replica replica;
@@ -116,12 +119,14 @@ public final class LeaderAppender {
 
   public LeaderAppender(
       Loop loop,
+      MajorityClock clock,
       Store store,
       int self,
       Replica replica,
       RememberedProducers producers,
       Listener listener) {
     this.loop = loop;
+    this.clock = clock;
     this.store = store;
     this.self = self;
     this.replica = replica;
@@ -491,9 +496,12 @@ public final class LeaderAppender {
     Payload.stamp(payload, offset, replica.state().logEpoch().number());
     // What this node appends by itself is a copy, which keeps the time of its first append.
     boolean isPublished = publish.epoch == PendingProduce.ANY_EPOCH;
+    if (isPublished && replica.isOn(Feature.MILESTONES)) {
+      noteMilestone();
+    }
     long appendMillis =
         isPublished && Payload.wantsAppendTime(payload)
-            ? Payload.stampTime(payload, loop.wallMillis())
+            ? Payload.stampTime(payload, clock.latestMillis())
             : -1;
     long index =
         replica
@@ -501,6 +509,13 @@ public final class LeaderAppender {
             .propose(
                 Entry.Kind.DATA, Payload.records(payload), Payload.timeMillis(payload), payload);
     await(index, publish, new Outcome.Saved(offset, appendMillis));
+  }
+
+  private void noteMilestone() {
+    Milestone known = replica.latestMilestone();
+    if (replica.state().logMilestones().lack(known)) {
+      replica.raft().propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.Passed(known).encode());
+    }
   }
 
   private void await(long index, PendingProduce publish, Outcome outcome) {

@@ -12,6 +12,7 @@ import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.archive.Archive;
 import dev.keelson.partition.archive.TieredLog;
+import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.EndingsRoom;
 import dev.keelson.partition.state.ForgottenBelow;
@@ -114,6 +115,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private final StoredLog log;
   private final Raft raft;
   private PartitionState state = new PartitionState();
+  private Milestone milestone = Milestone.NONE;
+  private long milestoneVersion;
   private volatile @Nullable Assignment assignment;
   private Membership lastMembership;
   private int lastEntryBytes;
@@ -251,6 +254,16 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   public boolean isOn(Feature feature) {
     return directory.isOn(feature);
+  }
+
+  /** It is asked for each batch, and so is looked up only when the metadata has changed. */
+  public Milestone latestMilestone() {
+    long version = directory.contentVersion();
+    if (version != milestoneVersion) {
+      milestoneVersion = version;
+      milestone = directory.latestMilestoneOf(partitionId());
+    }
+    return milestone;
   }
 
   public long metadataVersion() {

@@ -2,6 +2,7 @@ package dev.keelson.partition.state;
 
 import dev.keelson.archive.ArchivedObject;
 import dev.keelson.partition.BatchSender;
+import dev.keelson.partition.milestone.Milestone;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.schema.TooNewException;
@@ -76,8 +77,13 @@ public sealed interface PartitionCommand {
   /** From here on, no batch is stored with a lower fence of this lane. It needs feature level 6. */
   record RaiseFence(long fence) implements PartitionCommand {}
 
+  /** The batches from here on were stored by leaders that knew this. It needs feature level 6. */
+  record Passed(Milestone milestone) implements PartitionCommand {}
+
   default ByteBuffer encode() {
     return switch (this) {
+      case Passed(Milestone(long rulesVersion, int partitions)) ->
+          encode(35, new Encoder().number(rulesVersion).number(partitions).end());
       case RaiseFence(long fence) -> encode(30, new Encoder().number(fence).end());
       case Trim(long offset) -> encode(0, offset);
       case ForgetProducers(int kept) -> encode(1, kept);
@@ -133,6 +139,7 @@ public sealed interface PartitionCommand {
           case 27 -> in.end(new Floor(in.number()));
           case 21 -> in.end(new Untrim(in.number()));
           case 30 -> in.end(new RaiseFence(in.number()));
+          case 35 -> in.end(new Passed(new Milestone(in.number(), in.integer())));
           default -> throw new TooNewException("partition command " + kind);
         };
     Decoder.require(!in.rest().hasRemaining(), "a command is too long");

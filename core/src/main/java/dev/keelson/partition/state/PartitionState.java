@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keelson.archive.ArchiveIndex;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
+import dev.keelson.partition.milestone.Milestones;
 import dev.keelson.partition.state.LeaderEpochs.Epoch;
 import dev.keelson.partition.state.ProducerStates.BatchStart;
 import dev.keelson.partition.state.ProducerStates.Producer;
@@ -52,6 +53,7 @@ public final class PartitionState {
 
   private static final int DIGEST = 10;
   private static final int FENCES = 20;
+  private static final int MILESTONES = 25;
 
   /** Where a batch stands in its producer's sequence. */
   public sealed interface SequenceCheck {
@@ -99,6 +101,8 @@ public final class PartitionState {
 
   private record Raised(long index, Fences fences) implements Summary {}
 
+  private record Passed(long index, Milestones milestones) implements Summary {}
+
   private record Admits(long index, long sinceVersion) implements Summary {}
 
   /** Where a producer stands after its newest uncommitted batch, which is at {@code index}. */
@@ -143,6 +147,8 @@ public final class PartitionState {
   private long logAdmitsSince;
   private Fences fences = Fences.NONE;
   private Fences logFences = Fences.NONE;
+  private Milestones milestones = Milestones.NONE;
+  private Milestones logMilestones = Milestones.NONE;
   private long forgettingIndex;
   private long forgettingIdleIndex;
   private ForgottenBelow forgetsAheadBelow = ForgottenBelow.NOBODY;
@@ -287,6 +293,15 @@ public final class PartitionState {
   /** Those of the whole log, committed or not. */
   public Fences fences() {
     return logFences;
+  }
+
+  public Milestones milestones() {
+    return milestones;
+  }
+
+  /** Those of the whole log, committed or not. */
+  public Milestones logMilestones() {
+    return logMilestones;
   }
 
   /** The digest of the whole log, committed or not. */
@@ -485,6 +500,8 @@ public final class PartitionState {
       case PartitionCommand.ForgetIdle(ForgottenBelow below) ->
           new ForgotIdle(index, below.atMost(logEndOffset));
       case PartitionCommand.RaiseFence(long fence) -> new Raised(index, logFences.with(fence));
+      case PartitionCommand.Passed(var milestone) ->
+          new Passed(index, logMilestones.with(milestone, logEndOffset));
       case PartitionCommand.AdmitSince(long version) -> new Admits(index, version);
       case PartitionCommand.ForgetProducer(long key) -> new ForgotOne(index, key);
       case PartitionCommand.ProducersOf(int user) -> new Declared(index, user);
@@ -528,6 +545,7 @@ public final class PartitionState {
     switch (summary) {
       case EpochStarted opened -> logEpoch = opened.epoch;
       case Raised raised -> logFences = raised.fences;
+      case Passed passed -> logMilestones = passed.milestones;
       case Admits admits -> logAdmitsSince = admits.sinceVersion;
       case Forgot _, ForgotIdle _ -> {
         forgettingIndex = summary.index();
@@ -552,6 +570,7 @@ public final class PartitionState {
     logEndOffset = endOffset;
     logAdmitsSince = admitsSince;
     logFences = fences;
+    logMilestones = milestones;
     uncommittedBytes = 0;
     uncommittedDigestSum = 0;
     forgettingIndex = 0;
@@ -586,6 +605,7 @@ public final class PartitionState {
           case PartitionCommand.Copied _ -> {} // The copies are there in any history.
           case PartitionCommand.Archived confirmation -> confirmations.add(confirmation);
           case PartitionCommand.Uploaded _ -> {} // The new history will never confirm it.
+          case PartitionCommand.Passed _ -> {} // It holds for the new history too.
           default -> isInexact = true;
         }
       }
@@ -631,6 +651,7 @@ public final class PartitionState {
       setDigest(new LogDigest(index, 0));
       archive = earlierArchive();
       epochs.rewind(offset);
+      milestones = milestones.cutAt(offset);
       producers().rewind(offset, firstByProducer);
       truncateAfter(index);
     }
@@ -677,6 +698,10 @@ public final class PartitionState {
         case EpochStarted opened -> epochs.add(opened.epoch);
         case Raised raised -> {
           fences = raised.fences;
+          allowSections();
+        }
+        case Passed passed -> {
+          milestones = passed.milestones;
           allowSections();
         }
         case Admits admits -> {
@@ -944,7 +969,8 @@ public final class PartitionState {
 
       var digest = new LogDigest(digestSinceIndex, digestSum);
       sections.tagged(DIGEST, digest, null, each -> each.write(sections));
-      sections.tagged(FENCES, fences, Fences.NONE, all -> all.write(sections)).end();
+      sections.tagged(FENCES, fences, Fences.NONE, all -> all.write(sections));
+      sections.tagged(MILESTONES, milestones, Milestones.NONE, all -> all.write(sections)).end();
     }
     int offsets = (hasSections ? 8 : 0) + (isCompacted() ? 40 : 16);
     int rest = epochs.encodedBytes() + producers().encodedBytes() + sections.written().remaining();
@@ -987,6 +1013,8 @@ public final class PartitionState {
 
       state.setDigest(sections.tagged(DIGEST, () -> LogDigest.read(sections), state.logDigest()));
       state.fences = sections.tagged(FENCES, () -> Fences.read(sections), Fences.NONE);
+      state.milestones =
+          sections.tagged(MILESTONES, () -> Milestones.read(sections), Milestones.NONE);
       sections.end();
       in.position(in.limit() - sections.rest().remaining());
     }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param busyLinks how many links share the sender's network, if together they carry so much that
  *     it may be full; otherwise 0
  * @param offer see {@link HeartbeatPace}
- * @param wallMillis the sender's time of day, or 0 if it does not say
+ * @param wallMillis the sender's time of day, or 0 if it does not say. It is negated after a jump:
+ *     see {@code MajorityClock.hasJumped}.
  */
 record Heartbeat(
     long durablePosition,

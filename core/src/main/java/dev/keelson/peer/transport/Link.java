@@ -306,7 +306,11 @@ final class Link {
       progress.onRecoveryVersion(
           heartbeat.lastRecoveryVersion(), heartbeat.heard(), heartbeat.echoNanos());
       if (heartbeat.wallMillis() != 0) {
-        clock.onReading(peer.node(), heartbeat.wallMillis(), loop.nanos() - heartbeat.echoNanos());
+        clock.onReading(
+            peer.node(),
+            Math.abs(heartbeat.wallMillis()),
+            heartbeat.wallMillis() < 0,
+            loop.nanos() - heartbeat.echoNanos());
       }
     }
   }

@@ -371,7 +371,7 @@ public final class LinkManager implements Relays.Dialer {
         loop.nanos() < busyUntilNanos ? table.up().size() : 0,
         sickNode.report(peer.watch(), link.takePackets()),
         offerTo(peer, link),
-        loop.wallMillis());
+        table.clock().hasJumped() ? -loop.wallMillis() : loop.wallMillis());
   }
 
   /**

@@ -49,7 +49,9 @@ public enum Service {
   /** A step of a cut across the partitions with transactions. Only feature level 5 sends it. */
   CUT,
   /** Leaders lend each other the room of an absent node. It takes wire version 6. */
-  ABSENT_ROOM;
+  ABSENT_ROOM,
+  /** Asks a leader for its partition's milestones. Only feature level 6 sends it. */
+  MILESTONES(0);
 
   private final int partitionIdAt;
 

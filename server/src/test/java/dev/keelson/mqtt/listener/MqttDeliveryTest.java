@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
@@ -161,7 +163,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "DE12", failsWith = "the commands of")
   void aTopicKeepsItsOrderBesideRecordsThatAnotherPartitionerPlaced() {
     cluster.withTopics(List.of(new Command.NewTopic("doors", 2, 3, TopicSettings.DEFAULT)));
     truck(1).subscribe(1, "doors/#").leave();
@@ -173,12 +174,26 @@ class MqttDeliveryTest {
     assertDoorsKeepTheirOrder(3);
   }
 
-  private void assertDoorsKeepTheirOrder(int after) {
-    String unlock = "unlock" + " ".repeat(8_000);
-    IntStream.range(0, 60).forEach(key -> mqtt.publish("doors/" + key, unlock));
-    cluster.submit(
-        new Command.AddPartitions(requireNonNull(cluster.metadata().topic("doors")).id(), after));
-    cluster.runFor(seconds(3));
+  @ParameterizedTest
+  @CsvSource({"1, 2, 3", "2, 3, 4", "3, 5, 6"})
+  void aTopicKeepsItsOrderThoughItMovesAwayAndBack(int before, int between, int after) {
+    cluster.withTopics(List.of(new Command.NewTopic("doors", before, 3, TopicSettings.DEFAULT)));
+    truck(1).subscribe(1, "doors/#").leave();
+
+    assertDoorsKeepTheirOrder(between, after);
+  }
+
+  private void assertDoorsKeepTheirOrder(int... counts) {
+    var commands = new ArrayList<String>();
+    for (int count : counts) {
+      commands.add("unlock " + count);
+      String unlock = commands.getLast() + " ".repeat(8_000);
+      IntStream.range(0, 60).forEach(key -> mqtt.publish("doors/" + key, unlock));
+      cluster.submit(
+          new Command.AddPartitions(requireNonNull(cluster.metadata().topic("doors")).id(), count));
+      cluster.runFor(seconds(3));
+    }
+    commands.add("lock");
     IntStream.range(0, 60).forEach(key -> mqtt.publish("doors/" + key, "lock"));
 
     SimMqttClient brief = truck(2);
@@ -190,7 +205,7 @@ class MqttDeliveryTest {
       String start = "PUBLISH doors/" + key + " ";
       assertThat(taken.stream().filter(each -> each.startsWith(start)))
           .as("the commands of %d", key)
-          .containsExactly(start + "unlock", start + "lock");
+          .isEqualTo(commands.stream().map(start::concat).toList());
     }
   }
 
@@ -241,7 +256,6 @@ class MqttDeliveryTest {
   }
 
   @Test
-  @KnownBug(id = "TI4", failsWith = "for 60")
   void aWrongClockExpiresNothingThoughOnlyOneOtherNodeIsUp() {
     truck(2).subscribe(1, "orders/7").leave();
     cluster.node(3).crash();
@@ -249,6 +263,53 @@ class MqttDeliveryTest {
     cluster.node(1).loop().jumpWallClock(-3_600_000);
 
     assertOnlyTheFreshMessageComes();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, -3600000", "2, 3600000"})
+  void aMessageThatComesJustAfterAJumpIsFresh(int node, long errorMillis) {
+    SimMqttClient truck = truck(2).subscribe(1, "orders/7");
+    SimMqttClient publisher = mqtt.connect(1);
+    cluster.runFor(Nanos.seconds(1));
+
+    cluster.node(node).loop().jumpWallClock(errorMillis);
+    publishForAMinute(publisher, "orders/7");
+
+    assertThat(truck.takeAll()).containsExactly("PUBLISH orders/7 fresh");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, -3600000", "2, 3600000"})
+  void aNodeThatStartsWithAWrongClockBesideOneOtherExpiresNothing(int node, long errorMillis) {
+    truck(2).subscribe(1, "orders/7").leave();
+    cluster.node(3).crash();
+    cluster.node(node).restart();
+    cluster.node(node).loop().jumpWallClock(errorMillis);
+    cluster.runFor(Nanos.seconds(10));
+
+    publishForAMinute(mqtt.connect(1), "orders/7");
+
+    assertThat(truck(2).takeAll()).containsExactly("PUBLISH orders/7 fresh");
+  }
+
+  @Test
+  void aLeaderWithAWrongClockDatesItsAppendsByMostClocks() {
+    TopicSettings settings =
+        TopicSettings.DEFAULT.with(
+            List.of(SettingEdit.set(TopicSetting.MESSAGE_TIMESTAMP_TYPE, "LogAppendTime")));
+    cluster.withTopics(List.of(new Command.NewTopic("dated", 1, 3, settings)));
+    truck(2).subscribe(1, "dated/7").leave();
+    cluster.leaderOf("dated").loop().jumpWallClock(-3_600_000);
+    cluster.runFor(Nanos.seconds(1));
+
+    publishForAMinute(mqtt.connect(1), "dated/7");
+
+    assertThat(truck(2).takeAll()).containsExactly("PUBLISH dated/7 fresh");
+  }
+
+  private static void publishForAMinute(SimMqttClient publisher, String topic) {
+    MqttProperties expiry = Packets.number(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, 60);
+    publisher.send(Packets.message(topic, "fresh", 1, 1).properties(expiry).build()).next();
   }
 
   private void assertOnlyTheFreshMessageComes() {

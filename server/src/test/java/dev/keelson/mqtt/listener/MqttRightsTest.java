@@ -14,6 +14,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.loop.Nanos;
 import dev.keelson.security.Issuers;
 import dev.keelson.security.TokenIssuer;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
@@ -399,7 +400,6 @@ class MqttRightsTest {
   }
 
   @Test
-  @KnownBug(id = "TI3", failsWith = "payroll/7 after")
   void aSessionThatWasAwayGetsWhatASlowClockDatedAfterANewGrant() {
     mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
 
@@ -408,5 +408,37 @@ class MqttRightsTest {
 
     assertThat(mqtt.connect(3, as("seven").build()).takeAll())
         .containsExactly("PUBLISH payroll/7 after");
+  }
+
+  @Test
+  void aSessionThatWasAwayGetsJustWhatFollowsAGrantWhateverTheDatesAndTheLeader() {
+    assertAGrantIsFoundBehind(6);
+  }
+
+  @Test
+  @KnownBug(id = "TI3", failsWith = "payroll/7 slow")
+  void aSlowClocksMessageFollowsAGrantThoughTheRulesHaveChangedManyTimesSince() {
+    assertAGrantIsFoundBehind(20);
+  }
+
+  private void assertAGrantIsFoundBehind(int changes) {
+    producePayroll("a day ahead", 86_400_000);
+    producePayroll("ahead into the absence", 8_000);
+    IntStream.range(0, 10).forEach(_ -> producePayroll("old", 0));
+    cluster.runFor(Nanos.seconds(1));
+    mqtt.connect(2, as("seven").build()).subscribe(1, "+/7").leave();
+
+    change(StoredAccounts.put(readingPayroll()));
+    producePayroll("slow", -60_000);
+    var expected = new ArrayList<>(List.of("PUBLISH payroll/7 slow"));
+    for (int i = 0; i < changes; i++) {
+      change(StoredAccounts.put("other-" + i, PASSWORD));
+      producePayroll("new " + i, 0);
+      expected.add("PUBLISH payroll/7 new " + i);
+    }
+    cluster.nodes().forEach(SimNode::restart);
+    cluster.runFor(Nanos.seconds(10));
+
+    assertThat(mqtt.connect(3, as("seven").build()).takeAll()).isEqualTo(expected);
   }
 }

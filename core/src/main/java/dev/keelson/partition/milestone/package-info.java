@@ -1,0 +1,8 @@
+/**
+ * Where changes of the metadata fall in a partition's log. These are immutable values, for any
+ * thread.
+ */
+@NullMarked
+package dev.keelson.partition.milestone;
+
+import org.jspecify.annotations.NullMarked;
