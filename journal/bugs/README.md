@@ -442,3 +442,5 @@ Models found these, as testers.
 - [TJ6: A merge frees a displaced stream's offsets for its former name](tj6-merge-frees-displaced-offsets.md)
 - [TK3: After a restore, lost messages whose keys had moved cannot be sent again](tk3-resend-refused-after-growth-and-restore.md)
 - [MQ5: An old password outlives a change for one mechanism](mq5-old-password-outlives-change.md)
+- [TH5: A follower's final point lacks saved messages](th5-final-point-lacks-saved.md)
+- [TC2: A stream that a recovered controller lacks stays in the bucket](tc2-recovery-lacks-archived-stream.md)

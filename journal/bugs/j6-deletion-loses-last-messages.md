@@ -10,6 +10,6 @@
 
 **Cost.** A few requests for each replica. Its files go a second or two later, or 90 s if the bucket fails.
 
-**What is left.** Nothing is uploaded from a full disk, or by a node that restarts meanwhile. A follower uploads only what it knows to be committed, which can lack the last few acknowledged messages (TH5). A restored cluster cannot bring back a stream that the old one had deleted.
+**What is left.** Nothing is uploaded from a full disk, or by a node that restarts meanwhile. A restored cluster cannot bring back a stream that the old one had deleted.
 
 **Test.** `DeletedStreamTest.itHasAllThatWasSavedSinceItsLastPoint`.

@@ -4,12 +4,10 @@
 
 **How it showed.** One of a transaction's two streams was deleted and restored. The commit was acknowledged, and only the other had its message.
 
-**Cause.** The seed aborted every open transaction, though its coordinator lived on.
+**Cause.** The seed aborted every open transaction, though its coordinator lived on. And a coordinator forgot a commit whose partition was gone.
 
-**Fix.** From level 6, open transactions stay open in a restored stream.
+**Fix.** From level 6, open transactions stay open in a restored stream. A commit's marker for a deleted partition goes to the bucket, as an empty object. The restored partition looks for that before it aborts a transaction that its coordinator no longer knows.
 
-**Cost.** None that was seen.
+**Cost.** If the bucket fails, such a marker stays owed for up to 90 s. It is then given up, like the stream's last messages.
 
-**What is left.** A transaction that commits while the stream is deleted is aborted there after the restore, since its coordinator has forgotten it. To owe the marker for a day would hold up its producer and every cut.
-
-**Test.** `TransactionsTest.aTransactionThatIsOpenWhileItsStreamIsDeletedAndRestoredCommitsThere`. `aTransactionThatCommitsWhileItsStreamIsDeletedIsThereAfterTheRestore` is expected to fail.
+**Test.** `TransactionsTest.aTransactionThatIsOpenWhileItsStreamIsDeletedAndRestoredCommitsThere` and `aTransactionThatCommitsWhileItsStreamIsDeletedIsThereAfterTheRestore`.

@@ -21,6 +21,16 @@ public interface BackupView {
         public void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored) {
           areStored.accept(true);
         }
+
+        @Override
+        public void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled) {
+          isSettled.accept(true);
+        }
+
+        @Override
+        public void findCommit(long partitionId, String transaction, Consumer<Boolean> ifKnown) {
+          ifKnown.accept(false);
+        }
       };
 
   /** For how long a deleted stream may come back. Any loop may ask. */
@@ -36,4 +46,13 @@ public interface BackupView {
    * Whether a restore would have the partition up to that offset, or it is not backed up at all.
    */
   void hasMessages(long partitionId, long endOffset, Consumer<Boolean> areStored);
+
+  /**
+   * Stands in for a commit's marker in a deleted partition, which may yet be restored. Any loop may
+   * call, and should try again unless {@code isSettled} is told true.
+   */
+  void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled);
+
+  /** Whether {@link #keepCommit} has kept that commit. There is no answer if the bucket fails. */
+  void findCommit(long partitionId, String transaction, Consumer<Boolean> ifKnown);
 }

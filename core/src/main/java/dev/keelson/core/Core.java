@@ -102,7 +102,7 @@ public final class Core {
       member.setBackup(new StoredBackup(loop, cluster, archive));
       new ReturningNodes(loop, cluster, archive);
       new DeletedPartitions(loop, cluster, replicas, archive.client());
-      var backup = new MetadataBackup(loop, cluster, replicas, archive);
+      var backup = new MetadataBackup(loop, cluster, replicas, archive, member::merge);
       new ConsistentCuts(loop, cluster, replicas, archive, cutSteps, backup);
     }
     restores = new Restores(loop, links, cluster, replicas, archive);

@@ -40,6 +40,11 @@ public record Transaction(long producerId, long serial) implements Comparable<Tr
         : Long.compare(producerId, other.producerId);
   }
 
+  /** For the names of objects in the bucket. */
+  public String toHex() {
+    return "%016x-%016x".formatted(producerId, serial);
+  }
+
   public Encoder write(Encoder out) {
     return out.bits(producerId).number(serial);
   }

@@ -9,6 +9,7 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.Transaction;
 import dev.keelson.partition.state.TransactionalBatches;
+import dev.keelson.schema.Feature;
 import dev.keelson.transaction.TransactionalId.Decision;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -26,11 +27,15 @@ record Markers(Loops loops, Partitions partitions, Cluster cluster, Groups group
   void tryPartition(Decision decision, long partitionId, Consumer<Boolean> done) {
     // A partition that returns asks about its open transactions, so only a commit need wait for it.
     Metadata metadata = cluster.metadata();
+    Transaction transaction = decision.transaction();
     if (decision.commits() ? metadata.isGone(partitionId) : metadata.isDeleted(partitionId)) {
-      done.accept(true);
+      if (decision.commits() && metadata.isOn(Feature.RESTORED_TRANSACTIONS)) {
+        cluster.backup().keepCommit(partitionId, transaction.toHex(), done);
+      } else {
+        done.accept(true);
+      }
       return;
     }
-    Transaction transaction = decision.transaction();
     ByteBuffer marker =
         TransactionalBatches.marker(transaction, decision.commits(), decision.wallMillis());
     partitions.publish(

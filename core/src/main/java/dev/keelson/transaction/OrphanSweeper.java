@@ -132,12 +132,31 @@ final class OrphanSweeper {
             open ->
                 open.stream()
                     .filter(each -> each.transaction().equals(transaction))
-                    .forEach(
-                        each -> {
-                          warnIfRecovered(partitionId, each);
-                          markers.tryPartition(decision, partitionId, _ -> {});
-                        }));
+                    .forEach(each -> end(partitionId, each)));
       }
+    }
+  }
+
+  /** A transaction that was restored with its stream may have committed while that was deleted. */
+  private void end(long partitionId, Transaction.Open open) {
+    Consumer<Boolean> mark =
+        commits -> {
+          if (!commits) {
+            warnIfRecovered(partitionId, open);
+          }
+          Participants own = Participants.ofPartitions(List.of(partitionId));
+          markers.tryPartition(
+              new Decision(open.transaction(), commits, loop.wallMillis(), own),
+              partitionId,
+              _ -> {});
+        };
+    Placement placement = markers.cluster().metadata().placement(partitionId);
+    if (placement != null
+        && placement.recovery().seedTerm() > 0
+        && open.firstOffset() < placement.recovery().resumeOffset()) {
+      markers.cluster().backup().findCommit(partitionId, open.transaction().toHex(), mark);
+    } else {
+      mark.accept(false);
     }
   }
 

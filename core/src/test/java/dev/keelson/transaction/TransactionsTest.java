@@ -819,7 +819,6 @@ class TransactionsTest {
   }
 
   @Test
-  @KnownBug(id = "TH1", failsWith = "credit")
   void aTransactionThatCommitsWhileItsStreamIsDeletedIsThereAfterTheRestore() {
     end(writeAndDeleteTheStream(), true);
     cluster.runFor(seconds(1));

@@ -3,8 +3,10 @@ package dev.keelson.cluster.archive;
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.History;
 import dev.keelson.cluster.archive.MetadataFolder.Mark;
 import dev.keelson.cluster.audit.AuditBackup;
+import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataUpdate.Snapshot;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -14,13 +16,18 @@ import dev.keelson.partition.archive.Archive;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the metadata in the bucket. Three times in each interval, the node that leads the
  * controller has its copy confirmed, and then stores a snapshot, or notes that the last one is
  * still current. A change to the accounts is stored at once, since its answer waits for that.
+ *
+ * <p>After a recovery of the controller, the bucket may have the only copy of the last changes. So
+ * its snapshot is first merged, like that of a returning node.
  */
 public final class MetadataBackup {
   private static final int ROUNDS_PER_INTERVAL = 3;
@@ -33,6 +40,10 @@ public final class MetadataBackup {
   private final Partitions partitions;
   private final Archive archive;
   private final BucketClient client;
+  private final BiConsumer<Metadata, Consumer<Boolean>> merge;
+
+  /** The last history that is known to have all that the bucket had. */
+  private long mergedHistory;
 
   /** The last snapshot that this node has stored, while it leads. */
   private @Nullable Snapshot stored;
@@ -49,7 +60,13 @@ public final class MetadataBackup {
 
   private @Nullable Round round;
 
-  public MetadataBackup(Loop loop, Cluster cluster, Partitions partitions, Archive archive) {
+  public MetadataBackup(
+      Loop loop,
+      Cluster cluster,
+      Partitions partitions,
+      Archive archive,
+      BiConsumer<Metadata, Consumer<Boolean>> merge) {
+    this.merge = merge;
     this.loop = loop;
     this.cluster = cluster;
     this.partitions = partitions;
@@ -76,6 +93,8 @@ public final class MetadataBackup {
     archive.setBacklogAge(Cluster.CONTROLLER_PARTITION, isLate ? Nanos.toMillis(lateNanos) : -1);
     if (lateNanos < 0 || !client.isTrusted()) {
       storeAccounts();
+    } else if (mergedHistory != History.idOf(cluster.metadata())) {
+      mergeStored();
     } else if (round == null) {
       round =
           new Round(
@@ -87,6 +106,37 @@ public final class MetadataBackup {
     } else {
       storeAccounts();
     }
+  }
+
+  private void mergeStored() {
+    if (isBusy) {
+      return;
+    }
+    isBusy = true;
+    long history = History.idOf(cluster.metadata());
+    Consumer<Boolean> done =
+        isMerged -> {
+          isBusy = false;
+          mergedHistory = isMerged ? history : mergedHistory;
+        };
+    client.call(
+        bucket -> newestBefore(history, bucket),
+        found -> {
+          if (found != null
+              && found.isPresent()
+              && History.isYetToMerge(found.get().version(), cluster.metadata())) {
+            merge.accept(found.get(), done);
+          } else {
+            done.accept(found != null);
+          }
+        });
+  }
+
+  /** Blocks. Empty if the newest snapshot is no older than the version, or is damaged. */
+  private Optional<Metadata> newestBefore(long version, Bucket bucket) throws IOException {
+    client.requireMarker(bucket);
+    return newestUpTo(version - 1, new MetadataFolder(bucket, client.clusterFolder()))
+        .map(Snapshot::toMetadata);
   }
 
   private void storeAccounts() {
@@ -170,7 +220,8 @@ public final class MetadataBackup {
       Mark mark,
       AuditBackup audit)
       throws IOException {
-    Snapshot before = known != null ? known : lastLeaders(folder, snapshot);
+    Snapshot before =
+        known != null ? known : newestUpTo(snapshot.version(), folder).orElse(snapshot);
     if (known == null) {
       folder.writeFirstCut(mark.wallMillis());
     }
@@ -183,13 +234,13 @@ public final class MetadataBackup {
   }
 
   /** A damaged snapshot must not keep the next from being stored. */
-  private static Snapshot lastLeaders(MetadataFolder folder, Snapshot otherwise)
+  private static Optional<Snapshot> newestUpTo(long version, MetadataFolder folder)
       throws IOException {
-    Optional<Mark> newest = folder.newest().filter(mark -> mark.version() <= otherwise.version());
+    Optional<Mark> newest = folder.newest().filter(mark -> mark.version() <= version);
     try {
-      return newest.isEmpty() ? otherwise : folder.read(newest.get());
+      return newest.isEmpty() ? Optional.empty() : Optional.of(folder.read(newest.get()));
     } catch (Bucket.BadObjectException _) {
-      return otherwise;
+      return Optional.empty();
     }
   }
 }

@@ -8,6 +8,8 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.archive.Archive;
+import dev.keelson.partition.archive.RestorePoint;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The backup as any node finds it in the bucket. */
@@ -17,10 +19,13 @@ public final class StoredBackup implements BackupView {
   /** A controller whose release knows only lower levels stores no change at once. */
   private static final int PROMPT_LEVEL = 6;
 
+  private static final String COMMIT = "commit-";
+
   private final Loop loop;
   private final Cluster cluster;
   private final Archive archive;
   private final BucketClient client;
+  private final long startedNanos;
   private long storedVersion;
   private boolean isLooking;
 
@@ -29,6 +34,7 @@ public final class StoredBackup implements BackupView {
     this.cluster = cluster;
     this.archive = archive;
     client = archive.client();
+    startedNanos = loop.nanos();
   }
 
   @Override
@@ -69,6 +75,43 @@ public final class StoredBackup implements BackupView {
           boolean hasAll = storedOffset != null && storedOffset >= endOffset;
           loop.schedule(
               hasAll ? 0 : client.settings().retryNanos(), () -> areStored.accept(hasAll));
+        });
+  }
+
+  /** As with a deleted stream's last messages, a bucket that keeps failing is done without. */
+  @Override
+  public void keepCommit(long partitionId, String transaction, Consumer<Boolean> isSettled) {
+    long patienceNanos = 2 * client.settings().intervalNanos();
+    if (!client.isTrusted()) {
+      isSettled.accept(
+          client.isDistrustedFor(patienceNanos)
+              && loop.loops().nanos() - startedNanos > patienceNanos);
+      return;
+    }
+    String folder = client.folderOf(partitionId);
+    client.call(
+        bucket -> {
+          bucket.put(folder + RestorePoint.NONE_YET, List.of());
+          bucket.put(folder + COMMIT + transaction, List.of());
+          client.requireMarker(bucket);
+          return true;
+        },
+        isStored -> isSettled.accept(isStored != null));
+  }
+
+  @Override
+  public void findCommit(long partitionId, String transaction, Consumer<Boolean> ifKnown) {
+    if (!client.isTrusted() || client.isHanging()) {
+      return;
+    }
+    client.call(
+        bucket ->
+            new MountedBackup(bucket, client.clusterFolder())
+                .has(client.folderOf(partitionId), COMMIT + transaction),
+        isKept -> {
+          if (isKept != null) {
+            ifKnown.accept(isKept);
+          }
         });
   }
 

@@ -92,6 +92,7 @@ public final class ClusterMember implements Cluster {
   private final Registration registration;
   private final StartRecord startRecord;
   private final Recoveries recoveries;
+  private final HistoryKeeper history;
   private final StrayHistory strayHistory;
   private final AuditLog audit;
   private final LoadSurvey survey;
@@ -167,7 +168,7 @@ public final class ClusterMember implements Cluster {
     cache.onChange(
         _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
     var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.recovery());
-    var history = new HistoryKeeper(loop, peers, cache, client, replicaManager.recovery(), store);
+    history = new HistoryKeeper(loop, peers, cache, client, replicaManager.recovery(), store);
     strayHistory = new StrayHistory(peers, cache, controllerRecovery);
     gossip.setHistoryGate(history);
     cache.onChange(_ -> announceIfHistoryIsNew());
@@ -528,5 +529,10 @@ public final class ClusterMember implements Cluster {
             ? new ControllerReply.NotNow()
             : new ControllerReply.Elsewhere(node.id(), node.peer());
     reply.accept(answer.encode());
+  }
+
+  /** See {@link HistoryKeeper#merge}. */
+  public void merge(Metadata earlier, Consumer<Boolean> isMerged) {
+    history.merge(earlier, isMerged);
   }
 }

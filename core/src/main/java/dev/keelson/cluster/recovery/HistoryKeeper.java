@@ -180,6 +180,11 @@ public final class HistoryKeeper implements Gossip.HistoryGate {
                     && decided.verdict() == Verdict.DONE));
   }
 
+  /** Has the controller merge metadata of an earlier history that no node brings. Tries once. */
+  public void merge(Metadata earlier, Consumer<Boolean> isMerged) {
+    cut(earlier, cache.metadata(), fragments -> upload(fragments, this::passOn, isMerged));
+  }
+
   private void submit(List<ByteBuffer> fragments) {
     upload(
         fragments,

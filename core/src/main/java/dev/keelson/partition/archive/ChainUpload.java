@@ -3,14 +3,16 @@ package dev.keelson.partition.archive;
 import dev.keelson.archive.ArchiveSettings;
 import dev.keelson.archive.Sealed;
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.raft.Entry;
 import dev.keelson.schema.Encoder;
 import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** One attempt to add a copy to a {@link Chain}. It runs on the partition's shard. */
 public final class ChainUpload {
@@ -27,7 +29,7 @@ public final class ChainUpload {
   private final Loop loop;
   private final Archive archive;
   private final StoredLog log;
-  private final LongSupplier stableOffset;
+  private final Supplier<PartitionState> state;
   private final Chain chain;
   private final long targetOffset;
   private final String name;
@@ -41,7 +43,7 @@ public final class ChainUpload {
       Loop loop,
       Archive archive,
       StoredLog log,
-      LongSupplier stableOffset,
+      Supplier<PartitionState> state,
       Chain chain,
       long targetOffset,
       Stamp stamp,
@@ -49,7 +51,7 @@ public final class ChainUpload {
     this.loop = loop;
     this.archive = archive;
     this.log = log;
-    this.stableOffset = stableOffset;
+    this.state = state;
     this.chain = chain;
     this.targetOffset = targetOffset;
     this.done = done;
@@ -59,7 +61,28 @@ public final class ChainUpload {
   }
 
   public void start() {
-    archive.uploads.await(this::read);
+    archive.uploads.await(endOffset < state.get().endOffset() ? this::read : this::readUncommitted);
+  }
+
+  /** Only a {@link FinalPoint} gets so far. */
+  private void readUncommitted(UploadQueue.Turn turn) {
+    for (long index = state.get().appliedIndex() + 1;
+        endOffset < targetOffset && bytes < archive.client.settings().copyBytes();
+        index++) {
+      Entry entry = log.cached(index);
+      if (entry == null) {
+        turn.pass();
+        done.accept(new Failed());
+        return;
+      } else if (entry.kind() == Entry.Kind.DATA
+          && Payload.baseOffset(entry.payload()) + entry.records() > endOffset) {
+        add(
+            ByteBuffer.allocate(entry.payload().remaining())
+                .put(entry.payload().duplicate())
+                .flip());
+      }
+    }
+    send(turn);
   }
 
   private void read(UploadQueue.Turn turn) {
@@ -79,7 +102,8 @@ public final class ChainUpload {
             return;
           }
           piece.payloads().forEach(this::add);
-          if (endOffset < targetOffset && bytes < settings.copyBytes()) {
+          if (endOffset < Math.min(targetOffset, state.get().endOffset())
+              && bytes < settings.copyBytes()) {
             loop.schedule(loop.nanos() - askedNanos, () -> read(turn));
           } else {
             send(turn);
@@ -103,7 +127,7 @@ public final class ChainUpload {
     long compactedOffset =
         Math.max(
             chain.compactedOffset(),
-            Math.min(log.allowed().compactBelow(), stableOffset.getAsLong()));
+            Math.min(log.allowed().compactBelow(), state.get().stableOffset()));
     var longer = new Chain(chain.startOffset(), endOffset, cleanedOffset, compactedOffset, copies);
     String folder = archive.client.folderOf(log.id());
     String key = folder + name;

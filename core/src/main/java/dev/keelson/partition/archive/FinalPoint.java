@@ -1,9 +1,12 @@
 package dev.keelson.partition.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.archive.Bucket;
 import dev.keelson.archive.BucketClient;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.partition.archive.RestorePoint.Stored;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.store.StoredLog;
 import java.io.IOException;
@@ -15,8 +18,9 @@ import java.util.function.Consumer;
 /**
  * Saves what the bucket lacks of a replica whose stream has been deleted, before its log goes. The
  * partition commits nothing any more, so the messages go into a {@link Chain}, which only this
- * point names. Any replica may do so, and {@code stream restore} takes the one that got furthest.
- * The replica must be fenced meanwhile. This runs on its shard.
+ * point names. Any replica may do so, and {@code stream restore} takes the one that got furthest. A
+ * replica cannot know which of its last entries have committed, so it saves them all, as a new
+ * leader would commit them. The replica must be fenced meanwhile. This runs on its shard.
  */
 public final class FinalPoint {
   /**
@@ -28,9 +32,11 @@ public final class FinalPoint {
       StoredLog log,
       PartitionState state,
       RecoveryPoint recovery,
-      long term,
       long startOffset,
       boolean isTiered) {}
+
+  /** The last point that a leader wrote, and the one that a restore would now take. */
+  private record Points(Optional<Stored> leaders, Optional<Stored> furthest) {}
 
   private final Loop loop;
   private final Archive archive;
@@ -39,6 +45,11 @@ public final class FinalPoint {
   private final Runnable done;
   private final String folder;
   private final long beganNanos;
+
+  /** The state as if the whole log had committed. */
+  private final PartitionState whole;
+
+  private final long startOffset;
   private Stamp stamp;
   private boolean isOver;
 
@@ -52,10 +63,25 @@ public final class FinalPoint {
     this.done = done;
     folder = archive.client.folderOf(source.log.id());
     beganNanos = loop.nanos();
+    whole = withUncommitted(source.state, source.log);
+    startOffset = Math.max(source.startOffset, whole.startOffset());
+    long term = source.log.termAt(source.log.lastIndex());
     // The replicas share a term, so each counts from a place of its own.
-    stamp =
-        new Stamp(
-            source.recovery.version(), source.term, loop.random().nextLong(1L << 40, 1L << 62));
+    stamp = new Stamp(source.recovery.version(), term, loop.random().nextLong(1L << 40, 1L << 62));
+  }
+
+  private static PartitionState withUncommitted(PartitionState state, StoredLog log) {
+    if (log.lastIndex() <= state.appliedIndex()) {
+      return state;
+    }
+    state.setTime(log.serviceMillis());
+    PartitionState copy = PartitionState.decode(state.appliedIndex(), state.encode(0, 0).flip());
+    copy.resumeAt(log.serviceMillis(), true);
+    for (long index = state.appliedIndex() + 1; index <= log.lastIndex(); index++) {
+      copy.appended(requireNonNull(log.cached(index)));
+    }
+    copy.commit(log.lastIndex());
+    return copy;
   }
 
   /** A follower waits a little, and then usually finds that its leader has saved everything. */
@@ -81,52 +107,47 @@ public final class FinalPoint {
     }
   }
 
+  /** Another final point's last entries may differ from this log's, so no chain goes on from it. */
   private void lookUp() {
     persist(
         0,
-        this::lastSoundPoint,
-        last -> {
-          if (last.filter(this::hasEverything).isPresent()) {
+        this::findPoints,
+        found -> {
+          if (found.furthest.filter(this::hasEverything).isPresent()) {
             end();
           } else {
             copyFrom(
-                last.filter(_ -> !source.isTiered)
-                    .map(RestorePoint::chain)
-                    .filter(chain -> chain.endsBetween(source.startOffset, endOffset()))
-                    .map(chain -> chain.from(source.startOffset))
+                found
+                    .leaders
+                    .filter(_ -> !source.isTiered)
+                    .map(stored -> stored.point().chain())
+                    .filter(chain -> chain.endsBetween(startOffset, whole.endOffset()))
+                    .map(chain -> chain.from(startOffset))
                     .orElseGet(this::newChain));
           }
         });
   }
 
-  private Optional<RestorePoint> lastSoundPoint(Bucket bucket) throws IOException {
+  private Points findPoints(Bucket bucket) throws IOException {
     try {
-      Optional<RestorePoint> last =
-          RestorePoint.orFinal(
-                  RestorePoint.newestSince(source.recovery, bucket, folder),
-                  source.recovery,
-                  bucket,
-                  folder)
-              .map(RestorePoint.Stored::point);
-      return last.isPresent() && last.get().chain().isStored(bucket, folder)
-          ? last
-          : Optional.empty();
+      Optional<Stored> leaders = RestorePoint.newestWhole(source.recovery, bucket, folder);
+      return new Points(leaders, RestorePoint.orFinal(leaders, source.recovery, bucket, folder));
     } catch (Bucket.BadObjectException _) {
-      return Optional.empty();
+      return new Points(Optional.empty(), Optional.empty());
     }
   }
 
-  private boolean hasEverything(RestorePoint point) {
-    return point.endOffset() >= endOffset()
-        && (point.index() >= source.state.appliedIndex()
-            || point.startOffset() == source.startOffset);
+  private boolean hasEverything(Stored stored) {
+    RestorePoint point = stored.point();
+    return stored.hasReached(stamp.term(), whole.appliedIndex())
+        || (stored.term() == stamp.term()
+            && point.endOffset() == whole.endOffset()
+            && point.startOffset() == startOffset);
   }
 
   private Chain newChain() {
-    long tieredOffset =
-        source.isTiered ? source.state.unarchivedOffset() : source.log.startOffset();
-    return Chain.startingAt(
-        Math.max(source.startOffset, tieredOffset), tieredOffset > source.startOffset);
+    long tieredOffset = source.isTiered ? whole.unarchivedOffset() : source.log.startOffset();
+    return Chain.startingAt(Math.max(startOffset, tieredOffset), tieredOffset > startOffset);
   }
 
   private void copyFrom(Chain chain) {
@@ -134,16 +155,16 @@ public final class FinalPoint {
       return;
     }
     stamp = stamp.next();
-    if (chain.endOffset() >= endOffset()) {
+    if (chain.endOffset() >= whole.endOffset()) {
       write(chain, stamp);
     } else if (archive.client.isTrusted()) {
       new ChainUpload(
               loop,
               archive,
               source.log,
-              source.state::stableOffset,
+              source::state,
               chain,
-              endOffset(),
+              whole.endOffset(),
               stamp,
               result -> onCopied(chain, result))
           .start();
@@ -162,15 +183,14 @@ public final class FinalPoint {
   }
 
   private void write(Chain chain, Stamp name) {
-    PartitionState state = source.state;
-    state.setTime(source.log.serviceMillis());
-    ByteBuffer encoded = state.encode(0, 0).flip();
+    whole.setTime(source.log.serviceMillis());
+    ByteBuffer encoded = whole.encode(0, 0).flip();
     var point =
         new RestorePoint(
-            state.appliedIndex(),
-            source.startOffset,
-            endOffset(),
-            state.archive().readAt(source.log.serviceMillis()),
+            whole.appliedIndex(),
+            startOffset,
+            whole.endOffset(),
+            whole.archive().readAt(source.log.serviceMillis()),
             chain,
             encoded,
             false);
@@ -205,10 +225,6 @@ public final class FinalPoint {
       isOver = true;
       done.run();
     }
-  }
-
-  private long endOffset() {
-    return source.state.endOffset();
   }
 
   private long retryNanos() {

@@ -47,12 +47,17 @@ public record RestorePoint(
   private static final String FINAL = "final-";
 
   /** Precedes a partition's first object, so that points which are lost differ from none so far. */
-  static final String NONE_YET = Stamp.POINT + "none";
+  public static final String NONE_YET = Stamp.POINT + "none";
 
   /** A point, and a term that is no lower than that of any of its entries. */
   public record Stored(String name, long term, RestorePoint point) {
     public boolean isBefore(Stamp stamp) {
       return name.startsWith(SEED) || stamp.isAfter(name);
+    }
+
+    /** Compares as Raft compares logs in an election. */
+    boolean hasReached(long lastTerm, long lastIndex) {
+      return term > lastTerm || (term == lastTerm && point.index >= lastIndex);
     }
 
     /** Whether it fits a cut that has this point of its partition, or has none. */
@@ -82,7 +87,7 @@ public record RestorePoint(
     for (String name : bucket.listAll(folder, FINAL + Sealed.newestFirst(recovery.version()))) {
       Stored found = read(bucket, folder, name);
       if (found.term > recovery.seedTerm()
-          && (best.isEmpty() || found.point.index >= best.get().point.index)) {
+          && (best.isEmpty() || found.hasReached(best.get().term, best.get().point.index))) {
         best = Optional.of(found);
       }
     }
@@ -139,6 +144,22 @@ public record RestorePoint(
       throws IOException {
     Optional<String> name = bucket.first(folder, Stamp.pointsOf(recovery.version()));
     return get(bucket, folder, name).filter(found -> found.term > recovery.seedTerm());
+  }
+
+  /**
+   * Blocks. As {@link #newestSince}, unless that is damaged or has outlived its copies, which must
+   * not keep the next point from being written.
+   */
+  public static Optional<Stored> newestWhole(RecoveryPoint recovery, Bucket bucket, String folder)
+      throws IOException {
+    try {
+      Optional<Stored> last = newestSince(recovery, bucket, folder);
+      return last.isPresent() && last.get().point.chain.isStored(bucket, folder)
+          ? last
+          : Optional.empty();
+    } catch (Bucket.BadObjectException _) {
+      return Optional.empty();
+    }
   }
 
   /** Blocks. As {@link #newestSince}, or else the seed, or else an earlier history's last point. */

@@ -309,7 +309,7 @@ final class PointWriter implements CutMember {
     String folder = folder();
     run(
         0,
-        bucket -> lastSoundPoint(bucket, folder),
+        bucket -> RestorePoint.newestWhole(recovery, bucket, folder),
         found -> {
           hasLookedUp = true;
           chain = found.map(last -> last.point().chain()).orElse(Chain.startingAt(0, false));
@@ -332,22 +332,6 @@ final class PointWriter implements CutMember {
       long ageMillis =
           nowMillis - Math.min(nowMillis, replica.log().ages().storedMillis(offset + 1));
       changedAtNanos = loop.nanos() - Nanos.millis(Math.max(ageMillis, behindMillis()));
-    }
-  }
-
-  /**
-   * Blocks. A damaged point must not keep the next from being written. One that was written as the
-   * bucket was lost can name copies that have gone.
-   */
-  private Optional<RestorePoint.Stored> lastSoundPoint(Bucket bucket, String folder)
-      throws IOException {
-    try {
-      Optional<RestorePoint.Stored> last = RestorePoint.newestSince(recovery, bucket, folder);
-      boolean lacksCopies =
-          last.isPresent() && !last.get().point().chain().isStored(bucket, folder);
-      return lacksCopies ? Optional.empty() : last;
-    } catch (Bucket.BadObjectException _) {
-      return Optional.empty();
     }
   }
 
@@ -408,15 +392,7 @@ final class PointWriter implements CutMember {
           }
           endStep(result instanceof ChainUpload.Longer);
         };
-    new ChainUpload(
-            loop,
-            archive,
-            replica.log(),
-            () -> replica.state().stableOffset(),
-            from,
-            targetOffset,
-            stamp,
-            done)
+    new ChainUpload(loop, archive, replica.log(), replica::state, from, targetOffset, stamp, done)
         .start();
   }
 

@@ -175,7 +175,7 @@ public final class Tiering {
     if (assignment == null
         || !assignment.policy().isBackedUp()
         || replica.isFenced()
-        || replica.state().endOffset() == 0
+        || replica.state().logEndOffset() == 0
         || log.lacksRetainedData()
         || log.endOffset() < replica.state().endOffset()
         || mustGiveUp.getAsBoolean()) {
@@ -188,7 +188,6 @@ public final class Tiering {
             log,
             replica.state(),
             assignment.recovery(),
-            replica.raft().term(),
             replica.startOffset(),
             localRetention(assignment.policy()) != null);
     finalPoint = new FinalPoint(loop, archive, source, mustGiveUp, retry);

@@ -11,7 +11,6 @@ import static dev.keelson.partition.archive.TieredStream.NAME;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.KnownBug;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.archive.RestoreResult;
 import dev.keelson.cluster.metadata.TopicSetting;
@@ -160,7 +159,6 @@ class DeletedStreamTest {
   }
 
   @Test
-  @KnownBug(id = "TH5", failsWith = "the last")
   void itsFollowersSaveEvenTheMessageWhoseCommitTheyHadNotHeardOf() {
     var stream = atProductionPace();
     stream.set(TopicSetting.LOCAL_RETENTION_MS, -2);
@@ -184,5 +182,6 @@ class DeletedStreamTest {
     assertThat(done.ends().getFirst().endOffset())
         .as("the last")
         .isGreaterThanOrEqualTo(savedOffset);
+    assertThat(stream.cluster.readAll(NAME)).hasSize((int) done.ends().getFirst().endOffset());
   }
 }

@@ -17,6 +17,8 @@ import dev.keelson.sim.Simulation;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery gives up comes back from the bucket, and stays in the backup. */
 class RecoveredBackupTest {
@@ -24,6 +26,13 @@ class RecoveredBackupTest {
 
   /** Node 3 misses what happens meanwhile, and then is the only node that keeps its disk. */
   private static Operator recoverAfter(Simulation cluster, Runnable meanwhile) {
+    Operator operator = recoverOnceAfter(cluster, meanwhile);
+    operator.awaitWhole();
+    cluster.runFor(seconds(60));
+    return operator;
+  }
+
+  private static Operator recoverOnceAfter(Simulation cluster, Runnable meanwhile) {
     cluster.runFor(seconds(2));
     cluster.node(3).crash();
     cluster.runFor(seconds(3));
@@ -34,8 +43,6 @@ class RecoveredBackupTest {
     cluster.runFor(seconds(5));
     var operator = new Operator(cluster);
     operator.recover(cluster.node(3));
-    operator.awaitWhole();
-    cluster.runFor(seconds(60));
     return operator;
   }
 
@@ -100,19 +107,24 @@ class RecoveredBackupTest {
     assertThat(restored(stream.cluster).readAll(NAME)).hasSize(7);
   }
 
-  @Test
-  @KnownBug(id = "TC2", failsWith = "Expecting actual not to be null")
-  void aStreamThatTheRecoveredControllerLacksComesBackFromTheBucket() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aStreamThatTheRecoveredControllerLacksComesBackFromTheBucket(int replicas) {
     Simulation cluster = RestoreTest.withLongGrace().cluster;
 
-    recoverAfter(
-        cluster,
-        () -> {
-          cluster.withStream("orders", 2);
-          cluster.await("a message", cluster.publish("orders", "order 1")::isSaved);
-        });
+    Operator operator =
+        recoverOnceAfter(
+            cluster,
+            () -> {
+              cluster.withStream("orders", replicas);
+              cluster.await("a message", cluster.publish("orders", "order 1")::isSaved);
+            });
+    cluster.runFor(seconds(5));
 
     assertThat(cluster.metadata().topic("orders")).isNotNull();
+    operator.recover(cluster.node(3));
+    cluster.runFor(seconds(30));
+    assertThat(operator.returnedOf("orders")).containsExactly("order 1");
   }
 
   @Test

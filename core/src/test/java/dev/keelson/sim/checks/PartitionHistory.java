@@ -315,6 +315,9 @@ public final class PartitionHistory {
       giveUpLastCommitted();
     }
     if (seed != null) {
+      if (node.simulation.bucket().hasFinalPoint(partitionId)) {
+        commitTailOf(seed);
+      }
       if (lastCommitted().index != seed.index() - 1
           || lastCommitted().endOffset != seed.endOffset()) {
         throw COMMITTED_NEVER_CHANGES.broken(
@@ -479,6 +482,11 @@ public final class PartitionHistory {
       throw FREE_NAME_SAVES_NOTHING.broken("%s commits %s of %s".formatted(node, entry, this));
     }
     boolean first = lastCommitted().term != entry.term;
+    recordCommitted(entry);
+    history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, partitionId);
+  }
+
+  private void recordCommitted(WrittenEntry entry) {
     var fresh = new ArrayList<WrittenEntry>();
     for (WrittenEntry at = entry; at.index > lastCommitted().index; at = at.previous()) {
       fresh.add(at);
@@ -490,7 +498,17 @@ public final class PartitionHistory {
       answers.committed(next);
       compaction.committed(next);
     }
-    history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, partitionId);
+  }
+
+  /** Like an election, a restore commits the entries that were undecided at a stream's deletion. */
+  private void commitTailOf(RestorePoint seed) {
+    long index = seed.index() - 1;
+    WrittenEntry last = index < byIndex.size() ? byIndex.get((int) index) : null;
+    for (; last != null && index > lastCommitted().index; last = last.rival) {
+      if (last.includes(lastCommitted()) && last.endOffset == seed.endOffset()) {
+        recordCommitted(last);
+      }
+    }
   }
 
   /**
