@@ -215,6 +215,11 @@ public final class LocalNode {
   /** Kills the node, and deletes the high-water mark in the machine's memory, as a reboot would. */
   public void cutPower() {
     kill();
+    deleteMarkOf(data);
+  }
+
+  /** Makes this machine forget how far it has seen a data folder synced. */
+  public static void deleteMarkOf(Path data) {
     try {
       Map<String, Object> id = Files.readAttributes(data, "unix:uid,dev,ino");
       Path marks = Path.of("/dev/shm/keelson-" + id.get("uid"));

@@ -88,13 +88,14 @@ public final class FolderFixture {
    * one node, and are opened as a restored backup is.
    */
   static SecureCluster open(Path work, SecureCluster.Watcher watcher) throws IOException {
-    if (!Files.exists(work.resolve("n2"))) {
+    List<Path> folders = FOLDERS.stream().map(work::resolve).filter(Files::exists).toList();
+    // A copy with the inode of a deleted copy would otherwise pass for that folder, rolled back.
+    folders.forEach(LocalNode::deleteMarkOf);
+    if (folders.size() == 1) {
       return start(work, LocalCluster.ofNodes(1), node -> recover(work, node, ""));
     }
-    for (String name : FOLDERS) {
-      if (Files.exists(work.resolve(name))) {
-        passForTheOriginal(work.resolve(name));
-      }
+    for (Path folder : folders) {
+      passForTheOriginal(folder);
     }
     return start(work, LocalCluster.ofNodes(3).withMqtt(), watcher);
   }

@@ -38,8 +38,7 @@ class FolderFixtureIT {
   /** A copied folder needs a recovery, after which a partition goes on at an offset like this. */
   private static final String JUMPED = "1\\d{3}0{6}";
 
-  /** A copy that got the inode of a deleted copy would pass for that folder, rolled back. */
-  @TempDir static Path folder;
+  @TempDir Path folder;
 
   /** The clusters run at once, since each mostly waits. */
   @TestFactory
