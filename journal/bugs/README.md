@@ -444,3 +444,5 @@ Models found these, as testers.
 - [MQ5: An old password outlives a change for one mechanism](mq5-old-password-outlives-change.md)
 - [TH5: A follower's final point lacks saved messages](th5-final-point-lacks-saved.md)
 - [TC2: A stream that a recovered controller lacks stays in the bucket](tc2-recovery-lacks-archived-stream.md)
+- [J61: After a fast clock, a merge overwrites audit records](j61-merge-overwrites-audit-records.md)
+- [J62: A large batch is never copied or repaired over a link of under 100 KB/s](j62-large-batch-on-a-slow-link.md)

@@ -52,14 +52,15 @@ public final class AuditRecorder {
 
   /**
    * Puts back a record that a recovery of the controller had lost. It keeps its id and its place,
-   * unless later records may have gone to the audit topic already. Either way it is added at the
-   * end, since a reader who follows the log has passed that place.
+   * unless another record has that id, or later ones may have gone to the audit topic already.
+   * Either way it is added at the end, since a reader who follows the log has passed that place.
    */
   public void restore(ByteBuffer encoded) {
     AuditRecord record = AuditRecord.decode(encoded.duplicate());
-    if (delta.topic(AuditLog.TOPIC) == null) {
+    String key = RecentRecords.keyOf(record.id());
+    if (delta.topic(AuditLog.TOPIC) == null && delta.value(key) == null) {
       lastId = Math.max(lastId, record.id());
-      delta.add(new Change.ValuePut(RecentRecords.keyOf(record.id()), encoded));
+      delta.add(new Change.ValuePut(key, encoded));
       addCopy(record);
     } else {
       add(record);

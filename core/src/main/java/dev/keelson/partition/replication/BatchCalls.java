@@ -31,7 +31,6 @@ final class BatchCalls {
   private static final long MAX_QUEUED_BYTES = Peers.MAX_QUEUED_BYTES / 4;
 
   private static final int LONG_REPLY_BYTES = 256 << 10;
-  private static final long SLOWEST_BYTES_PER_SECOND = 100_000;
 
   /** A call's share of the {@link CopyMemory}. */
   final class Room {
@@ -132,10 +131,7 @@ final class BatchCalls {
   }
 
   private long nanosToCarry(int peer, int bytes) {
-    return bytes <= LONG_REPLY_BYTES
-        ? 0
-        : Math.min(
-            longReplyNanos.getOrDefault(peer, 0L), Nanos.seconds(bytes) / SLOWEST_BYTES_PER_SECOND);
+    return bytes <= LONG_REPLY_BYTES ? 0 : longReplyNanos.getOrDefault(peer, 0L);
   }
 
   private static <T> Sized<T> decodeReply(

@@ -1386,6 +1386,30 @@ class HistoryTest {
                     && copy.items().equals(records.getFirst().items()));
   }
 
+  /** While the ids are ahead of the clock, each side counts on from the last that both had. */
+  @Test
+  void aMergeKeepsBothSidesAuditRecordsThoughAFastClockGaveThemTheSameIds() {
+    ofNodes(7);
+    cluster.nodes().forEach(node -> node.loop().jumpWallClock(3_600_000));
+    putAudited("early");
+    cluster.nodes().forEach(node -> node.loop().jumpWallClock(-3_600_000));
+    var records = new ArrayList<AuditRecord>();
+    loseTheController(
+        () -> {
+          texts("theirs", 4).forEach(this::putAudited);
+          records.addAll(cluster.node(1).core().cluster().audit().newest(100));
+        });
+    texts("ours", 2).forEach(this::putAudited);
+    cluster.runFor(seconds(1));
+    records.addAll(cluster.node(7).core().cluster().audit().newest(100));
+    start(4, 5, 6);
+    operator.awaitWhole();
+
+    assertThat(cluster.node(7).core().cluster().audit().newest(100))
+        .extracting(AuditRecord::items)
+        .containsAll(records.stream().map(AuditRecord::items).toList());
+  }
+
   /** The metadata is then just as at the recovery, and yet the deletion is the later command. */
   @Test
   void aUserWhoIsDeletedAfterTheRecoveryDoesNotReturnWithTheAbsentNodes() {
@@ -1699,6 +1723,13 @@ class HistoryTest {
 
   private void put(String key) {
     cluster.submit(new Command.PutValue(key, ByteBuffer.allocate(8), false));
+  }
+
+  private void putAudited(String user) {
+    var results = new ArrayList<CommandResult>();
+    var put = new Command.PutValue("u/" + user + "/1", ByteBuffer.allocate(8), false);
+    cluster.node(1).core().cluster().submit(Operator.ACTOR, put, results::add);
+    cluster.await("the new user", () -> !results.isEmpty());
   }
 
   private void alter(SettingEdit... edits) {

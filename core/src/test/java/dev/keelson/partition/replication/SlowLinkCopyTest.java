@@ -48,7 +48,7 @@ class SlowLinkCopyTest {
         "compaction", () -> cluster.nodes().stream().allMatch(n -> logOn(n).base().offset() > 0));
     SimNode replaced = cluster.node(3);
     replaced.wipe();
-    slowTheLinks();
+    slowTheLinks(LINK_BYTES_PER_SECOND);
 
     replaced.start();
     cluster.runFor(seconds(60));
@@ -59,18 +59,32 @@ class SlowLinkCopyTest {
 
   @Test
   void damageIsRepaired() {
+    SimNode damaged = damageTheBatch(LINK_BYTES_PER_SECOND);
+
+    cluster.runFor(seconds(60));
+
+    assertThat(readOn(damaged)).isInstanceOf(Read.Entries.class);
+  }
+
+  @Test
+  void damageIsRepairedOverALinkOfAQuarterOfThatRate() {
+    SimNode damaged = damageTheBatch(LINK_BYTES_PER_SECOND / 4);
+
+    cluster.runFor(seconds(600));
+
+    assertThat(readOn(damaged)).isInstanceOf(Read.Entries.class);
+  }
+
+  private SimNode damageTheBatch(int linkBytesPerSecond) {
     saveALargeBatch(TopicSettings.DEFAULT);
     cluster.runFor(seconds(30));
     SimNode damaged = cluster.leaderOf("photos");
-    slowTheLinks();
-
+    slowTheLinks(linkBytesPerSecond);
     damaged.rot(disk -> Operator.damage(disk, Kind.SEGMENT, "the last pixel"));
     damaged.restart();
     cluster.runFor(seconds(5));
     assertThat(readOn(damaged)).isInstanceOf(Read.Damaged.class);
-    cluster.runFor(seconds(60));
-
-    assertThat(readOn(damaged)).isInstanceOf(Read.Entries.class);
+    return damaged;
   }
 
   private Read readOn(SimNode node) {
@@ -91,8 +105,8 @@ class SlowLinkCopyTest {
     cluster.await("the publish", publish::isSaved);
   }
 
-  private void slowTheLinks() {
-    cluster.nodes().forEach(node -> node.host().setBytesPerSecond(LINK_BYTES_PER_SECOND));
+  private void slowTheLinks(int bytesPerSecond) {
+    cluster.nodes().forEach(node -> node.host().setBytesPerSecond(bytesPerSecond));
   }
 
   private StoredLog logOn(SimNode node) {
