@@ -279,7 +279,9 @@ public final class Conversation {
         terms,
         peer::isConnectLate,
         reply -> {
-          if (!(reply instanceof StateReply.Granted granted)) {
+          if (reply == StateReply.Plain.LOST && phase == Phase.OPEN) {
+            giveWay();
+          } else if (!(reply instanceof StateReply.Granted granted)) {
             fail(reply);
           } else if (bringsLateMessages()) {
             close(ReasonCode.UNAVAILABLE);
@@ -781,9 +783,27 @@ public final class Conversation {
     }
   }
 
+  /**
+   * Another connection wants the session. What the client had sent is taken first, if a fence keeps
+   * it from following the newcomer's messages.
+   */
+  private void giveWay() {
+    if (!peer.hasSentMore() || standing.fence() == Fence.NONE) {
+      fail(StateReply.Plain.LOST);
+      return;
+    }
+    Runnable end = () -> close(ReasonCode.TAKEN_OVER);
+    broker.loop().schedule(SessionHold.LAST_MESSAGES_NANOS / 2, () -> peer.execute(end));
+    leaveSoon();
+  }
+
+  private void leaveSoon() {
+    broker.loop().schedule(SessionHold.LAST_MESSAGES_NANOS, () -> peer.execute(this::leave));
+  }
+
   private void fail(StateReply reply) {
     if (reply == StateReply.Plain.LOST && !inflow.isIdle()) {
-      broker.loop().schedule(SessionHold.LAST_MESSAGES_NANOS, () -> peer.execute(this::leave));
+      leaveSoon();
     }
     close(
         reply == StateReply.Plain.NO_ROOM

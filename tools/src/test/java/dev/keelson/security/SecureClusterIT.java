@@ -87,6 +87,13 @@ class SecureClusterIT {
         }
       }
 
+      while (cluster
+          .http(cluster.admin(), "GET /metrics")
+          .body()
+          .contains("keelson_connections_evicted_total 0")) {
+        Thread.sleep(50); // The node has yet to read what the crowd sent.
+      }
+
       assertThat(early.call(new ApiVersionsRequestData())).isNotNull();
       KafkaWire.signedIn(node.kafka(), cluster.admin()).close();
       assertThat(cluster.http(cluster.admin(), "GET /metrics").body())

@@ -334,7 +334,9 @@ final class HistoryMerge {
       }
       case RIGHT -> {
         // A new password is two changes: the old one's revocation, and a new right.
-        if (our != null && (their == null || haveTheyReplacedOurs)) {
+        // A fleet that has changed here may still hold a key that they have revoked.
+        if (our != null
+            && (their == null || haveTheyReplacedOurs || ValueFamily.FLEETS.owns(key))) {
           ByteBuffer left = sharedPartOf(key, our, their);
           if (!our.equals(left)) {
             noteValue(key, left, true);

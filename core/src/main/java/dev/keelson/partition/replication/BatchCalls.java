@@ -1,7 +1,6 @@
 package dev.keelson.partition.replication;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;

@@ -291,6 +291,20 @@ class HistoryTest {
     assertThat(cluster.metadata().value(trucksOf().key())).isEqualTo(trucksOf("kept").value());
   }
 
+  @Test
+  void aFleetLosesARevokedAuthorityThoughItHasChangedSinceTheRecovery() {
+    beforeTheCut = () -> cluster.submit(trucksOf("kept", "revoked"));
+    recoverFromALogWith(
+        whileCutOff(() -> new Command.PutValue(EVE, ByteBuffer.allocate(77), false)),
+        () -> cluster.submit(cluster.node(4), trucksOf("kept")),
+        true);
+    cluster.submit(trucksOf("kept", "revoked", "added"));
+    secureWith("admin");
+    startTheRest();
+
+    assertThat(cluster.metadata().value(trucksOf().key())).isEqualTo(trucksOf("kept").value());
+  }
+
   private static Command.PutValue trucksOf(String... authorities) {
     return (Command.PutValue)
         new Fleet(List.of(authorities), Fleet.NameField.CN, null).put("trucks");

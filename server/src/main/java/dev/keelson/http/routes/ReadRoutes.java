@@ -54,6 +54,10 @@ public final class ReadRoutes {
   private static final long FIRST_RETRY_NANOS = Nanos.millis(1);
 
   private static final long RETRY_TIMEOUT_NANOS = Nanos.seconds(5);
+
+  /** How long a page may look for its first message among gaps, beyond its wait. */
+  private static final long SEEK_NANOS = Nanos.seconds(1);
+
   private static final long MEMORY_WAIT_NANOS = Nanos.seconds(30);
   private static final long NOT_FAILING = Long.MAX_VALUE;
 
@@ -460,11 +464,14 @@ public final class ReadRoutes {
           page.text(), pageRoom, page.nextOffset() < endOffset ? this::read : this::awaitMore);
     }
 
-    /** The client's next request would name an offset, and no longer the time that it wants. */
+    /**
+     * Reads on past offsets that have no message. A search by time never gives that up, since the
+     * client's next request would name an offset, and no longer the time that it wants.
+     */
     private void replyOrSeekOn(MessagePage page) {
-      if (notBeforeMillis != Long.MIN_VALUE
-          && page.isEmpty()
-          && page.nextOffset() > position.offset()) {
+      if (page.isEmpty()
+          && page.nextOffset() > position.offset()
+          && (notBeforeMillis != Long.MIN_VALUE || loop.nanos() < waitUntilNanos + SEEK_NANOS)) {
         position = position.at(page.nextOffset());
         failingSinceNanos = NOT_FAILING;
         read();

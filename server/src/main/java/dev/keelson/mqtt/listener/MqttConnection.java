@@ -555,8 +555,27 @@ final class MqttConnection implements LoopSocket.Handler, MqttPeer {
     }
   }
 
+  /** A DISCONNECT that has arrived cancels the will, though packets before it are dropped. */
+  private void takeGoodbye() {
+    isTaking = true;
+    try {
+      for (int bytes;
+          isAccepted() && (bytes = input.packetBytes()) > 0 && bytes <= input.readableBytes(); ) {
+        boolean isGoodbye = input.firstByte() >> 4 == MqttMessageType.DISCONNECT.value();
+        ByteBuf packet = input.take(bytes);
+        if (isGoodbye) {
+          requireNonNull(reader).read(listener.codecsFor(client).get(), packet);
+        }
+      }
+    } catch (BadPacketException _) {
+      listener.badPackets.increment();
+    }
+    isTaking = false;
+  }
+
   private void dispose() {
     if (!isTaking) {
+      takeGoodbye();
       input.discard();
     }
     if (state != State.CLOSED) {

@@ -69,6 +69,15 @@ class PositionTest {
   }
 
   @Test
+  void firstPageOfANamesakeHasItsFirstMessages() {
+    save("old");
+    makeAgain();
+
+    assertThat(page("start").values()).containsExactly("a", "b");
+    assertThat(page("0").values()).containsExactly("a", "b");
+  }
+
+  @Test
   void bareOffsetInANamesakeIsToldThatItMayBeOfTheEarlierStream() {
     save("old");
     String next = page("start").text("/next");

@@ -15,6 +15,7 @@ import dev.keelson.sim.Simulation;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders.ConnectBuilder;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -66,6 +67,34 @@ class MqttPresenceTest {
     connect(2, "status/7").send(retained("status/7", "newest", 1)).soon();
 
     assertThat(mqtt.values("status")).hasSize(11).endsWith("state 9", "newest");
+  }
+
+  @Test
+  void aGoodbyeBehindABurstCountsThoughItsClientIsBackAtOnce() {
+    sendStatesAndGoodbye(80);
+
+    connect(2, "status/7").send(retained("status/7", "newest", 1)).soon();
+
+    assertThat(mqtt.values("status")).hasSize(81).endsWith("state 79", "newest");
+  }
+
+  @Test
+  void aGoodbyeCancelsTheWillThoughTheMessagesBeforeItCannotBeStored() {
+    connect(1, "status/8").send(retained("status/8", "makes the state", 1)).soon();
+    cluster.nodes().forEach(node -> node.disk().setSyncNanos(Nanos.millis(200)));
+    sendStatesAndGoodbye(600);
+
+    connect(2, "status/7");
+    cluster.runFor(Nanos.seconds(20));
+
+    assertThat(mqtt.values("status")).contains("state 0").doesNotContain("state 599", "offline");
+  }
+
+  private void sendStatesAndGoodbye(int states) {
+    var packets = new MqttMessage[states + 1];
+    Arrays.setAll(packets, i -> retained("status/7", "state " + i, 0));
+    packets[states] = MqttMessage.DISCONNECT;
+    connect(1, "status/7").send(packets).hangUp();
   }
 
   /** The node stops with messages, or with wills, at every stage of their way. */
